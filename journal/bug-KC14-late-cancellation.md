@@ -9,7 +9,10 @@ alone under a timeout of 1 s on a busy machine, ended at most 70 ms late; the fi
 
 **Cause.** The case functions converted a whole value without charging the thread's meter. `initcap` also copied
 it into an array of code points, whose memory was not reserved.
+`gcd` and `lcm` of the longest numerics were one library call of up to 4 s, and a digest was one call too.
 
-**Fix.** They share one loop, which charges the meter every 4,096 code points. Cost: not measured.
+**Fix.** The case functions share one loop, which charges the meter every 4,096 code points. Digests charge it every 64 KB, and `gcd`
+at each step of Euclid's algorithm. Cost: not measured. Under a timeout of 200 ms on a busy machine, 34 statements with huge values then ended
+at most 90 ms late. The loading of classes in a new process is not charged.
 
-**Test.** `UnicodeTextTest.checksForCancellationWithinALongText`.
+**Tests.** `UnicodeTextTest.checksForCancellationWithinALongText` and `FunctionCancellationTest`.

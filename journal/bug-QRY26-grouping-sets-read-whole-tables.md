@@ -10,4 +10,5 @@
 `CommonFilters` moves the conditions that all references have into that read. Bind keys do not reach a view below a domain join,
 or a sample in a correlated look-up, which costs time only.
 
-**Test.** `LayoutTest.declaresItsScansRepeatable` and `QueryLoweringTest.filtersAViewBelowGroupingSetsInItsBackend`.
+**Test.** `LayoutTest.declaresItsScansRepeatable` and `QueryLoweringTest.filtersAViewBelowGroupingSetsInItsBackend`;
+`filtersASampleOfACorrelatedSubqueryInItsBackend` is expected to fail.

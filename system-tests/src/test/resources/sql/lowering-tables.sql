@@ -25,8 +25,13 @@ CREATE TABLE billing.tariffs AS SELECT n::float8 AS volume FROM generate_series(
 CREATE COLLATION sales.ignoring_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 CREATE TABLE sales.brands AS SELECT 'Alpha'::text COLLATE sales.ignoring_case AS name;
 INSERT INTO sales.brands VALUES ('ALPHA'), ('beta'), ('Gamma'), (NULL);
+CREATE VIEW sales.brand_tokens AS SELECT name, gen_random_uuid() AS token FROM sales.brands;
 CREATE COLLATION billing.ignoring_case (provider = icu, locale = 'und-u-ks-level1', deterministic = false);
 CREATE TABLE sales.people (name text COLLATE sales.ignoring_case, nickname text COLLATE billing.ignoring_case,
   code char(5) COLLATE sales.ignoring_case, codes char(3)[] COLLATE sales.ignoring_case);
 INSERT INTO sales.people VALUES ('Ann', 'Ann', 'Ann', '{a,NULL}'), ('Änn', 'Änn', 'Änn', NULL);
+CREATE TYPE sales.stage AS ENUM ('open', 'held', 'shipped');
+CREATE TYPE billing.stage AS ENUM ('held', 'open', 'paid');
+CREATE TABLE sales.stages AS SELECT 'shipped'::sales.stage AS stage;
+CREATE TABLE billing.stages AS SELECT 'paid'::billing.stage AS stage;
 ANALYZE;

@@ -119,10 +119,13 @@ public final class StatementAnalyzer {
                 () -> prepareQuery(text, tokenizeStatement(text), typedContext, laziness))
             .withRowLimitOf(query);
     PlanNode plan = query.getTemplate().getPlan();
+    // Constants fail before the run, and are computed outside the plan, so equal plans can differ
+    // in them.
     boolean hasRun = laziness != Laziness.CONSTANTS;
     boolean isUseless =
-        variant.getTemplate().getPlan().equals(plan)
-            || (hasRun && PlanProperties.hasSideEffects(plan))
+        (hasRun
+                && (variant.getTemplate().getPlan().equals(plan)
+                    || PlanProperties.hasSideEffects(plan)))
             || !variant.getTemplate().getOutputTypes().equals(query.getTemplate().getOutputTypes());
     return isUseless ? null : variant;
   }

@@ -3,6 +3,7 @@ package dev.shunter.core.catalog;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,14 +34,32 @@ public interface Catalog {
     return List.of();
   }
 
+  /** Returns the {@link #getBackendTypes} of the tables in {@code schema}. */
+  default List<Type> getBackendTypes(String schema) {
+    return List.of();
+  }
+
   /**
-   * Finds an enum type by its name, whose schema is ignored. Those of {@code preferredTables} come
-   * first.
+   * Finds an enum type. The schema that qualifies {@code name} decides if it has such a type; the
+   * qualifier can also be the type's schema in its backend. Otherwise the types of {@code
+   * preferredTables} come first, and {@code searchPath} decides among several.
    */
-  default @Nullable Type findType(String name, List<Table> preferredTables) {
-    return Stream.concat(
-            preferredTables.stream().flatMap(Table::streamBackendTypes), getBackendTypes().stream())
-        .filter(type -> type.kind() == TypeKind.ENUM && ("." + name).endsWith("." + type))
+  default @Nullable Type findType(
+      String name, List<Table> preferredTables, List<String> searchPath) {
+    Predicate<Type> isMatch =
+        type -> type.kind() == TypeKind.ENUM && ("." + name).endsWith("." + type);
+    List<Type> preferred =
+        preferredTables.stream().flatMap(Table::streamBackendTypes).filter(isMatch).toList();
+    List<Type> candidates =
+        preferred.isEmpty() ? getBackendTypes().stream().filter(isMatch).toList() : preferred;
+    String qualifier = name.substring(0, Math.max(0, name.lastIndexOf('.')));
+    return Stream.of(
+            getBackendTypes(qualifier).stream().filter(isMatch),
+            searchPath.stream()
+                .flatMap(schema -> getBackendTypes(schema).stream())
+                .filter(candidates::contains),
+            candidates.stream())
+        .flatMap(types -> types)
         .findFirst()
         .orElse(null);
   }

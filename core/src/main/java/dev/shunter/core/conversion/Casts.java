@@ -18,6 +18,7 @@ import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.Numerics;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Interval;
+import dev.shunter.core.type.NamedFieldList;
 import dev.shunter.core.type.ObjectNameResolver;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeCategory;
@@ -198,6 +199,9 @@ public final class Casts {
       int index = converted.size();
       converted.add(
           cast(element, from.getComponentType(index), to.getComponentType(index), context));
+    }
+    if (to.hasMixedFieldNames()) {
+      return new NamedFieldList(NamedFieldList.getFieldNames(from, elements), converted);
     }
     return elements instanceof ZeroBasedList ? new ZeroBasedList(converted) : converted;
   }

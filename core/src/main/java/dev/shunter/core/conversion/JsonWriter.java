@@ -9,6 +9,7 @@ import dev.shunter.core.json.Jsonb;
 import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.number.Numerics;
 import dev.shunter.core.text.TextJoiner;
+import dev.shunter.core.type.NamedFieldList;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
@@ -34,11 +35,12 @@ public final class JsonWriter {
       case ARRAY, RECORD -> {
         boolean isArray = type.kind() == TypeKind.ARRAY;
         TextJoiner parts = new TextJoiner(",", isArray ? "[" : "{", isArray ? "]" : "}");
+        List<String> names =
+            isArray ? List.of() : NamedFieldList.getFieldNames(type, (List<?>) value);
         int index = 0;
         for (Object element : (List<?>) value) {
-
           parts.add(
-              (isArray ? "" : Jsonb.quote(type.getFieldName(index)) + ":")
+              (isArray ? "" : Jsonb.quote(names.get(index)) + ":")
                   + format(type.getComponentType(index++), element, context));
         }
         yield parts.toString();

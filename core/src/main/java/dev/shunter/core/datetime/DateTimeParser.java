@@ -27,10 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class DateTimeParser {
   private static final int UNSET = -1;
   private static final int MAXIMUM_TEXT_LENGTH = 256;
-  private static final Pattern CLOCK = Pattern.compile("(\\d+):(\\d+)(?::(\\d+))?(\\.\\d*)?");
+  private static final String IGNORED_CHARACTERS = "!\"#$%&'()*,;<=>?@[\\]^`{|}~";
+  private static final Pattern CLOCK = Pattern.compile("(\\d+):(\\d*)(?::(\\d*))?(\\.\\d*)?");
   private static final Pattern DATE =
       Pattern.compile("(\\d+|[a-z]{3,9}(?=[-/.]\\d+[-/.]))([-/.])(\\d+|[a-z]+)\\2(\\d+)");
   private static final Pattern DAY_OF_YEAR = Pattern.compile("(\\d{4})[-.](\\d{3})(?!\\d)");
+  private static final Pattern TIME_START = Pattern.compile("[\\s,]*(?=\\d)");
   private static final Pattern NUMBER = Pattern.compile("(\\d+)(\\.\\d*)?");
   private static final Pattern JULIAN_DAY = Pattern.compile("j(\\d+)(\\.\\d+)?");
   private static final Pattern OFFSET = Pattern.compile("([+-]) *(\\d+)(?::(\\d+))?(?::(\\d+))?");
@@ -47,11 +49,13 @@ public final class DateTimeParser {
   private long year = UNSET;
   private long month = UNSET;
   private long day = UNSET;
+  private long daysAfterNewYear;
   private long hour = UNSET;
   private long minute;
   private long microseconds;
   private boolean hasShortYear;
   private boolean hasMonthName;
+  private boolean hasJulianDay;
   private boolean hasZone;
   private boolean isBeforeCommonEra;
   private @Nullable Boolean isAfternoon;
@@ -87,15 +91,17 @@ public final class DateTimeParser {
   private void readField() {
     char first = input.charAt(position);
     Matcher matcher;
-    if (Texts.isWhitespace(first) || first == ',') {
+    if (Texts.isWhitespace(first) || IGNORED_CHARACTERS.indexOf(first) >= 0) {
       position++;
     } else if (position == 0 && startsWithIsoDate()) {
       setYear(input.substring(0, 4));
       month = Integer.parseInt(input, 5, 7, 10);
       day = Integer.parseInt(input, 8, 10, 10);
       position = 10;
+      skipTrailingSeparators("-");
     } else if ((matcher = match(DATE)) != null) {
-      check(month == UNSET && day == UNSET && year == UNSET);
+      check(month == UNSET && day == UNSET && year == UNSET && hour == UNSET);
+      skipTrailingSeparators(matcher.group(2));
       List<String> parts = List.of(matcher.group(1), matcher.group(3), matcher.group(4));
       parts.stream()
           .filter(part -> Texts.isLetter(part.charAt(0)))
@@ -108,11 +114,15 @@ public final class DateTimeParser {
           matcher.group(omitsHour ? 1 : 2),
           matcher.group(omitsHour ? 2 : 3),
           matcher.group(4));
+      DateTimes.createTime(hour, minute, microseconds);
     } else if ((matcher = match(DAY_OF_YEAR)) != null) {
       int dayOfYear = Integer.parseInt(matcher.group(2));
       check(dayOfYear >= 1 && dayOfYear <= 366);
-      setDate(DateTimes.createDate(Integer.parseInt(matcher.group(1)), 1, 1) + dayOfYear - 1);
+      check(year == UNSET && month == UNSET && day == UNSET);
+      setYear(matcher.group(1));
+      readDatePart(matcher.group(2));
     } else if ((matcher = match(JULIAN_DAY)) != null) {
+      hasJulianDay = true;
       setDate(Integer.parseInt(matcher.group(1)) - DateTimes.EPOCH_JULIAN_DAY);
       if (matcher.group(2) != null) {
         setTimeOfDay(
@@ -136,6 +146,14 @@ public final class DateTimeParser {
         && Texts.skipDigits(input, 5) == 7
         && input.startsWith("-", 7)
         && Texts.skipDigits(input, 8) == 10;
+  }
+
+  /** A date's own separator cannot start an offset or a fourth part. */
+  private void skipTrailingSeparators(String separator) {
+    while (input.startsWith(separator, position)) {
+      position++;
+      check(Texts.skipDigits(input, position) == position);
+    }
   }
 
   private @Nullable Matcher match(Pattern pattern) {
@@ -173,7 +191,15 @@ public final class DateTimeParser {
   }
 
   private void readDatePart(String digits) {
-    if (year == UNSET && (digits.length() >= 3 || (month != UNSET && day != UNSET))) {
+    if (digits.length() == 3
+        && year != UNSET
+        && month == UNSET
+        && Integer.parseInt(digits) >= 1
+        && Integer.parseInt(digits) <= 366) {
+      month = 1;
+      day = 1;
+      daysAfterNewYear = Integer.parseInt(digits) - 1L;
+    } else if (year == UNSET && (digits.length() >= 3 || (month != UNSET && day != UNSET))) {
       setYear(digits);
     } else if (month == UNSET) {
       month = Integer.parseInt(digits);
@@ -200,7 +226,7 @@ public final class DateTimeParser {
       String hours, String minutes, @Nullable String seconds, @Nullable String fraction) {
     check(hour == UNSET);
     hour = Integer.parseInt(hours);
-    minute = Integer.parseInt(minutes);
+    minute = parseOptional(minutes);
     microseconds = parseOptional(seconds) * MICROSECONDS_PER_SECOND + parseFraction(fraction);
   }
 
@@ -212,7 +238,7 @@ public final class DateTimeParser {
   }
 
   private static int parseOptional(@Nullable String digits) {
-    return digits == null ? 0 : Integer.parseInt(digits);
+    return digits == null || digits.isEmpty() ? 0 : Integer.parseInt(digits);
   }
 
   private void readOffset(Matcher matcher) {
@@ -242,7 +268,8 @@ public final class DateTimeParser {
   private void readWord(String word) {
     check(specialValue == null);
     switch (word) {
-      case "t", "at", "on", "ad" -> {}
+      case "t" -> check(match(TIME_START) != null);
+      case "at", "on", "ad" -> {}
       case "bc" -> isBeforeCommonEra = true;
       case "am", "pm" -> isAfternoon = word.equals("pm");
       case "epoch" -> specialValue = 0L;
@@ -317,8 +344,8 @@ public final class DateTimeParser {
               && !hasZone);
       return specialValue;
     }
-    if (isAfternoon != null && hour != UNSET) {
-      hour = hour > 12 ? Integer.MAX_VALUE : hour % 12 + (isAfternoon ? 12 : 0);
+    if (isAfternoon != null && (hour != UNSET || type.kind() != TypeKind.TIME)) {
+      hour = hour > 12 ? Integer.MAX_VALUE : Math.max(hour, 0) % 12 + (isAfternoon ? 12 : 0);
     }
     long time = hour == UNSET ? 0 : DateTimes.createTime(hour, minute, microseconds);
     if (type.kind() == TypeKind.TIME) {
@@ -341,7 +368,7 @@ public final class DateTimeParser {
 
   private long buildDate() {
     boolean isWindowed = hasShortYear && !isBeforeCommonEra;
-    if ((year == 0 && !isWindowed)
+    if ((year == 0 && !isWindowed && !hasJulianDay)
         || month == 0
         || month > MONTHS_PER_YEAR
         || day == 0
@@ -351,8 +378,10 @@ public final class DateTimeParser {
     }
     check(hasDate());
     long fullYear =
-        isWindowed ? year + (year < 70 ? 2000 : 1900) : isBeforeCommonEra ? 1 - year : year;
-    return DateTimes.createDate(fullYear, month, day);
+        isWindowed
+            ? year + (year < 70 ? 2000 : 1900)
+            : isBeforeCommonEra && !hasJulianDay ? 1 - year : year;
+    return DateTimes.createDate(fullYear, month, day) + daysAfterNewYear;
   }
 
   private void check(boolean isValid) {

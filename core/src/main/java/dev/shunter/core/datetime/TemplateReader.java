@@ -373,11 +373,9 @@ public final class TemplateReader {
       }
     }
     long day =
-        getOr(
-            Field.DAY,
-            get(Field.WEEK_OF_MONTH) != 0
-                ? get(Field.WEEK_OF_MONTH) * 7 - 6
-                : base == null ? 1 : base.getDayOfMonth());
+        get(Field.WEEK_OF_MONTH) != 0
+            ? get(Field.WEEK_OF_MONTH) * 7 - 6
+            : getOr(Field.DAY, base == null ? 1 : base.getDayOfMonth());
     return DateTimes.createDate(
         base == null ? year : base.getYear(),
         getOr(Field.MONTH, base == null ? 1 : base.getMonthValue()),

@@ -199,10 +199,18 @@ record Signature(
     return results.stream()
         .map(
             slot ->
-                slot.type().equals(Type.CITEXT)
-                    ? argumentTypes.getFirst()
-                    : bindSlot(slot, elementType))
+                switch (slot.type().kind()) {
+                  case CITEXT -> argumentTypes.getFirst();
+                  case RECORD -> removeRelation(argumentTypes.getFirst().withoutModifiers());
+                  default -> bindSlot(slot, elementType);
+                })
         .toList();
+  }
+
+  private static Type removeRelation(Type record) {
+    return record.hasMixedFieldNames()
+        ? record
+        : Type.createRecord(record.components(), record.fieldNames());
   }
 
   private static Type bindSlot(Slot slot, Type elementType) {

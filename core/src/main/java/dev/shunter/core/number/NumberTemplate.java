@@ -23,6 +23,10 @@ public final class NumberTemplate {
           "([09.,]|%s|%s)|\"((?:[^\"\\\\]++|\\\\.?)*+)\"?|\\\\(\")|(.)"
               .formatted(KEYWORDS, Texts.toLowerCase(KEYWORDS)),
           Pattern.DOTALL);
+
+  /** The keywords that never combine with RN. */
+  private static final Set<String> MODIFIERS = Set.of(".", "V", "S", "MI", "PL", "SG", "PR");
+
   private static final TemplateCache<NumberTemplate> CACHE =
       new TemplateCache<>(NumberTemplate::new);
 
@@ -39,16 +43,18 @@ public final class NumberTemplate {
 
   final List<Item> items = new ArrayList<>();
   private final Set<String> keywords = new HashSet<>();
+  private boolean hasModifier;
+  private boolean hasLeadingBlank;
 
   /** The digits before the point, including those after V. */
   int integerDigitCount;
 
   int fractionDigitCount;
 
-  /** The digits after V, by which the value is shifted. */
+  /** The nines after V, by which the value is shifted. */
   int shiftDigitCount;
 
-  /** The index among all digits of the first 0 before the point, or -1. */
+  /** The digits before the first 0 of the integer part, without the nines after V, or -1. */
   int firstZeroIndex = -1;
 
   /** The digits after the point up to the last 0. */
@@ -95,33 +101,38 @@ public final class NumberTemplate {
           case "MI", "PL", "SG" -> List.of("S");
           case "PR" -> List.of("S", "PL", "MI", "SG");
           case "RN" -> List.of("RN");
-          case "EEEE" -> List.of("B", "FM", "S", "PR", "MI", "PL", "SG", "RN", "V");
+          case "EEEE" -> List.of("FM", "S", "PR", "MI", "PL", "SG", "RN", "V");
           default -> List.of();
         };
-    boolean mixesRoman =
-        has("RN")
-            ? !item.keyword().equals("FM")
-            : item.keyword().equals("RN") && !Set.of("FM").containsAll(keywords);
+    boolean isModifier =
+        MODIFIERS.contains(item.keyword())
+            || (item.keyword().equals("0") && !has("."))
+            || (item.keyword().equals("B") && integerDigitCount == 0 && fractionDigitCount == 0);
     if (has("EEEE")
         || conflicts.stream().anyMatch(this::has)
-        || (mixesRoman && !item.keyword().equals("9") && !has("9"))) {
+        || (item.keyword().equals("EEEE") && hasLeadingBlank)
+        || (has("RN") ? isModifier : item.keyword().equals("RN") && hasModifier)) {
       throw new SqlException(
           SYNTAX_ERROR,
           "\"" + item.text() + "\" cannot be used at this position of a number template");
     }
+    hasModifier |= isModifier;
+    hasLeadingBlank |= isModifier && item.keyword().equals("B");
     if (item.isDigit()) {
       boolean isZero = item.keyword().equals("0");
       if (has(".")) {
         fractionDigitCount++;
         requiredFractionDigitCount = isZero ? fractionDigitCount : requiredFractionDigitCount;
       } else {
-        firstZeroIndex = isZero && firstZeroIndex < 0 ? integerDigitCount : firstZeroIndex;
+        firstZeroIndex =
+            isZero && firstZeroIndex < 0 ? integerDigitCount - shiftDigitCount : firstZeroIndex;
         integerDigitCount++;
-        shiftDigitCount += has("V") ? 1 : 0;
+        shiftDigitCount += has("V") && !isZero ? 1 : 0;
         hasTrailingSign = false;
       }
     }
-    hasTrailingSign |= item.keyword().equals("S");
+    // PostgreSQL takes the nines after V for digits that follow S, wherever S is.
+    hasTrailingSign |= item.keyword().equals("S") && shiftDigitCount == 0;
     if (item.isDigit() || item.keyword().equals(".")) {
       lastDigitItemIndex = items.size();
     }

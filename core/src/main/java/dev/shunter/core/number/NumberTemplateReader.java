@@ -2,6 +2,7 @@ package dev.shunter.core.number;
 
 import dev.shunter.core.text.Texts;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Reads one number for {@code to_number}. Each template position skips a character that does not
@@ -9,7 +10,10 @@ import java.math.BigDecimal;
  */
 final class NumberTemplateReader {
   private final NumberTemplate template;
-  private final String text;
+
+  /** The input in UTF-8, since PostgreSQL skips single bytes at the positions of digits. */
+  private final byte[] bytes;
+
   private final StringBuilder digits = new StringBuilder();
   private int position;
   private char sign = ' ';
@@ -18,17 +22,17 @@ final class NumberTemplateReader {
 
   NumberTemplateReader(NumberTemplate template, String text) {
     this.template = template;
-    this.text = text;
+    bytes = text.getBytes(StandardCharsets.UTF_8);
   }
 
   BigDecimal read() {
     for (NumberTemplate.Item item : template.items) {
       switch (item.keyword()) {
-        case "" -> position += item.text().length();
+        case "" -> item.text().codePoints().forEach(_ -> skipCharacter());
         case "9", "0", "." -> readDigit(item.isDigit());
-        case "," -> position += peek() == ',' ? 1 : 0;
+        case "," -> position += peek() == ',' && !template.has("FM") ? 1 : 0;
         case "L" -> skipNonData(1);
-        case "TH" -> skipNonData(2);
+        case "TH" -> skipNonData(template.has(".") ? 0 : 2);
         case "MI", "PL", "SG" -> {
           if (!acceptSign(
               item.keyword().equals("SG") ? "+-" : item.keyword().equals("MI") ? "-" : "+")) {
@@ -42,10 +46,8 @@ final class NumberTemplateReader {
     int shift = template.shiftDigitCount;
     BigDecimal result =
         Numerics.constrain(
-            value,
-            Math.max(1, template.integerDigitCount + fractionDigitCount),
-            fractionDigitCount);
-    return shift == 0
+            value, template.integerDigitCount + fractionDigitCount, fractionDigitCount);
+    return !template.has("V")
         ? result
         : result.multiply(NumericMath.computePower(BigDecimal.TEN, BigDecimal.valueOf(-shift)));
   }
@@ -87,19 +89,23 @@ final class NumberTemplateReader {
   private boolean acceptSign(String allowedSigns) {
     boolean isMatch = allowedSigns.indexOf(peek()) >= 0;
     if (isMatch) {
-      sign = text.charAt(position++);
+      sign = (char) bytes[position++];
     }
     return isMatch;
   }
 
   private void skipNonData(int count) {
-    position =
-        Math.min(
-            position + count,
-            Texts.skipWhile(text, position, unit -> "0123456789.,+-".indexOf(unit) < 0));
+    for (int index = 0; index < count && "0123456789.,+-".indexOf(peek()) < 0; index++) {
+      skipCharacter();
+    }
+  }
+
+  private void skipCharacter() {
+    int first = peek();
+    position += first < 0xC0 ? 1 : first < 0xE0 ? 2 : first < 0xF0 ? 3 : 4;
   }
 
   private int peek() {
-    return position < text.length() ? text.charAt(position) : -1;
+    return position < bytes.length ? Byte.toUnsignedInt(bytes[position]) : -1;
   }
 }

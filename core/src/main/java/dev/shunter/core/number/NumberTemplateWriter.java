@@ -20,6 +20,7 @@ public final class NumberTemplateWriter {
   private final NumberTemplate template;
   private final boolean isCompact;
   private final boolean isNegative;
+  private final boolean overflows;
   private final String integerDigits;
   private final String fractionDigits;
   private final StringBuilder output = new StringBuilder();
@@ -33,7 +34,7 @@ public final class NumberTemplateWriter {
     this.isNegative = isNegative;
     isCompact = template.has("FM");
     String[] parts = magnitude.split("\\.");
-    boolean overflows = parts[0].length() > template.integerDigitCount;
+    overflows = parts[0].length() > template.integerDigitCount;
     integerDigits = overflows ? "#".repeat(template.integerDigitCount) : parts[0];
     String decimals = parts.length > 1 ? parts[1] : "";
     fractionDigits = overflows ? "#".repeat(decimals.length()) : decimals;
@@ -111,7 +112,7 @@ public final class NumberTemplateWriter {
     }
     String name = Double.toString(Math.abs(value));
     boolean fits = name.length() <= template.integerDigitCount;
-    if (fits && template.has("TH") && !template.has(".") && !(value < 0)) {
+    if (fits && template.has("TH") && !template.has("RN") && !template.has(".") && !(value < 0)) {
       throw Types.createSyntaxError(Type.INTEGER, name);
     }
     int scale =
@@ -145,11 +146,16 @@ public final class NumberTemplateWriter {
   }
 
   private String write(BigDecimal value) {
+    int signItemIndex = findSignItemIndex();
+    int digitsEnd = 0;
     for (int index = 0; index < template.items.size(); index++) {
       NumberTemplate.Item item = template.items.get(index);
+      if (template.has("RN") && (item.isDigit() || item.keyword().equals("TH"))) {
+        continue;
+      }
       if (isAfterLastDigit(item.keyword())) {
-        boolean hasPoint = !fractionDigits.isEmpty() || integerDigits.contains("#");
-        return output.append(hasPoint ? getTrailingSign() : "").toString();
+        boolean hasPoint = !fractionDigits.isEmpty() || overflows;
+        return output.insert(digitsEnd, hasPoint ? getTrailingSign() : "").toString();
       }
       switch (item.keyword()) {
         case "" -> output.append(item.text());
@@ -162,20 +168,43 @@ public final class NumberTemplateWriter {
         case "SG" -> output.append(isNegative ? '-' : '+');
         case "RN" -> output.append(formatRoman(value, item.text().equals("RN")));
         case "TH" -> {
-          if (!isNegative
-              && !template.has(".")
-              && !integerDigits.isEmpty()
-              && !integerDigits.contains("#")) {
+          if (!isNegative && !template.has(".") && !integerDigits.contains("#")) {
+            if (integerDigits.isEmpty()) {
+              throw Types.createSyntaxError(Type.INTEGER, ".");
+            }
             output.append(NumberTemplate.getOrdinalSuffix(integerDigits, item.text().equals("TH")));
           }
         }
         default -> {}
       }
-      if (index == template.lastDigitItemIndex) {
+      if (item.isDigit() || item.keyword().equals(".")) {
+        digitsEnd = output.length();
+      }
+      if (index == signItemIndex) {
         output.append(getTrailingSign());
       }
     }
     return output.toString();
+  }
+
+  /**
+   * Returns the index of the item that the trailing sign follows. Beside MI or SG, PostgreSQL
+   * closes the bracket of PR one position early if the value has no padding, and never just before
+   * the last decimal that FM shows.
+   */
+  private int findSignItemIndex() {
+    int index = template.lastDigitItemIndex;
+    if (hasWrittenSign && integerDigits.length() == template.integerDigitCount) {
+      if (isCompact && template.has(".") && countShownDecimals() == fractionDigits.length()) {
+        return -1;
+      }
+      do {
+        index--;
+      } while (index >= 0
+          && !template.items.get(index).isDigit()
+          && !template.items.get(index).keyword().equals("."));
+    }
+    return index;
   }
 
   /** PostgreSQL's output ends where the template asks for more digits than the value's text has. */
@@ -191,7 +220,12 @@ public final class NumberTemplateWriter {
   private String getTrailingSign() {
     return template.hasTrailingSign
         ? (isNegative ? "-" : "+")
-        : template.has("PR") ? (isNegative ? ">" : getBlank()) : "";
+        : template.has("PR") ? (isNegative ? ">" : getPositiveBracket()) : "";
+  }
+
+  /** FM removes the blanks in place of brackets only if the template has no other sign. */
+  private String getPositiveBracket() {
+    return template.has("MI") || template.has("SG") || template.has("PL") ? " " : getBlank();
   }
 
   private String getBlank() {
@@ -240,7 +274,9 @@ public final class NumberTemplateWriter {
   private void writeLeadingSign() {
     if (!hasWrittenSign && !template.hasTrailingSign) {
       output.append(
-          isNegative ? (template.has("PR") ? "<" : "-") : template.has("S") ? "+" : getBlank());
+          isNegative
+              ? (template.has("PR") ? "<" : "-")
+              : template.has("S") ? "+" : template.has("PR") ? getPositiveBracket() : getBlank());
     }
     hasWrittenSign = true;
   }

@@ -25,6 +25,21 @@ public final class NumericMath {
 
   private NumericMath() {}
 
+  /**
+   * Unlike {@link BigInteger#gcd}, which takes seconds for the longest numerics, charges the meter.
+   */
+  public static BigInteger computeGreatestCommonDivisor(BigInteger left, BigInteger right) {
+    BigInteger dividend = left;
+    BigInteger divisor = right;
+    while (divisor.bitLength() > 2048) {
+      WorkMeter.chargeLoop(divisor.bitLength() / 16);
+      BigInteger remainder = dividend.remainder(divisor);
+      dividend = divisor;
+      divisor = remainder;
+    }
+    return dividend.gcd(divisor);
+  }
+
   public static BigDecimal computeSquareRoot(BigDecimal value) {
     if (value.signum() < 0) {
       throw createPowerError("cannot take square root of a negative number");

@@ -107,7 +107,7 @@ public final class Numerics {
       return value;
     }
     BigDecimal rounded = isFinite(value) ? value.setScale(scale, RoundingMode.HALF_UP) : value;
-    if (rounded.precision() > precision) {
+    if (rounded.precision() > precision && rounded.signum() != 0) {
       throw new SqlException(NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow")
           .withHint(
               "A field with precision %d, scale %d must round to an absolute value less than 10^%d."

@@ -3,6 +3,7 @@ package dev.shunter.core.type;
 import dev.shunter.core.text.CaseMapping;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param scale the declared scale of a numeric type, or {@link #UNCONSTRAINED}
  * @param components the element type of an array or the field types of a record; otherwise empty
  * @param fieldNames the names of a record's fields; empty if they are anonymous
- * @param definition set for an enum, an opaque type, the row of a relation, and citext with a case
- *     mapping other than the reference's
+ * @param definition set for an enum, an opaque type, the row of a relation, a record with mixed
+ *     field names, and citext with a case mapping other than the reference's
  */
 public record Type(
     TypeKind kind,
@@ -86,6 +87,16 @@ public record Type(
         new TypeDefinition.RelationRow(qualifiedName));
   }
 
+  /** Returns this record type as one whose values carry their own field names. */
+  public Type withMixedFieldNames() {
+    return new Type(
+        kind, precision, scale, components, fieldNames, new TypeDefinition.MixedFieldNames());
+  }
+
+  public boolean hasMixedFieldNames() {
+    return definition instanceof TypeDefinition.MixedFieldNames;
+  }
+
   /** Creates an enum type whose {@code labels} are in ascending order. */
   public static Type createEnum(String name, List<String> labels) {
     return createDefined(TypeKind.ENUM, new TypeDefinition.Enumeration(name, labels));
@@ -136,6 +147,13 @@ public record Type(
   /** Returns the name of a record's field, which is f1, f2 and so on if it is anonymous. */
   public String getFieldName(int index) {
     return fieldNames.isEmpty() ? "f" + (index + 1) : fieldNames.get(index);
+  }
+
+  /** Returns {@link #getFieldName} of each field. */
+  public List<String> getFieldNames() {
+    return fieldNames.isEmpty()
+        ? IntStream.range(0, components.size()).mapToObj(this::getFieldName).toList()
+        : fieldNames;
   }
 
   /**

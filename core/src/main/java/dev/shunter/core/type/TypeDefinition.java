@@ -71,4 +71,14 @@ public sealed interface TypeDefinition {
 
   /** The row type of the table or view with the quoted, qualified {@code name}. */
   record RelationRow(String name) implements TypeDefinition {}
+
+  /**
+   * The common type of records with different field names. Each value is a {@link NamedFieldList}.
+   */
+  record MixedFieldNames() implements TypeDefinition {
+    @Override
+    public String name() {
+      return TypeKind.RECORD.getSqlName();
+    }
+  }
 }

@@ -317,7 +317,17 @@ public final class Types {
                 "%s types %s and %s cannot be matched".formatted(construct, common, type)),
             types);
       } else if (common.kind() == TypeKind.RECORD) {
+        boolean isMixed =
+            common.hasMixedFieldNames()
+                || type.hasMixedFieldNames()
+                || (common.definition() == null
+                    && !common.getFieldNames().equals(type.getFieldNames()));
         common = mergeRecords(common, type, construct);
+        common = isMixed ? common.withMixedFieldNames() : common;
+      } else if (isRecordArray(common) && isRecordArray(type)) {
+        common =
+            Type.createArray(
+                findCommonType(List.of(common.getElementType(), type.getElementType()), construct));
       } else if (common.equals(Type.CITEXT) && type.kind() == TypeKind.CITEXT) {
         common = type;
       } else if (!TypeCategory.isPreferred(common)
@@ -339,6 +349,10 @@ public final class Types {
       return Type.TEXT;
     }
     return types.stream().allMatch(common::equals) ? common : common.withoutModifiers();
+  }
+
+  private static boolean isRecordArray(Type type) {
+    return type.kind() == TypeKind.ARRAY && type.getElementType().kind() == TypeKind.RECORD;
   }
 
   private static Type mergeRecords(Type left, Type right, String construct) {
@@ -490,7 +504,9 @@ public final class Types {
       case NUMERIC -> type.scale() == Type.UNCONSTRAINED;
       case BPCHAR -> type.precision() == Type.UNCONSTRAINED;
       case REAL, DOUBLE, INTERVAL, CITEXT, OPAQUE, JSON, JSONB -> true;
-      default -> type.components().stream().anyMatch(Types::hasSeveralSpellings);
+      default ->
+          type.hasMixedFieldNames()
+              || type.components().stream().anyMatch(Types::hasSeveralSpellings);
     };
   }
 }

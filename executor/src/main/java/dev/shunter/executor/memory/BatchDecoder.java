@@ -2,6 +2,7 @@ package dev.shunter.executor.memory;
 
 import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.type.Interval;
+import dev.shunter.core.type.NamedFieldList;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.DecimalVector;
 import dev.shunter.core.vector.DoubleVector;
@@ -114,6 +115,11 @@ public final class BatchDecoder {
       case INTERVAL -> new Interval(buffer.getInt(), buffer.getInt(), buffer.getLong());
       case UUID -> new UUID(buffer.getLong(), buffer.getLong());
       case LIST -> Arrays.asList(readValues(buffer.getInt()));
+      case NAMED_FIELD_LIST -> {
+        int fieldCount = buffer.getInt();
+        List<String> names = Arrays.stream(readValues(fieldCount)).map(String.class::cast).toList();
+        yield new NamedFieldList(names, Arrays.asList(readValues(fieldCount)));
+      }
     };
   }
 

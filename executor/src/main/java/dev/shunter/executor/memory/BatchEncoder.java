@@ -2,6 +2,7 @@ package dev.shunter.executor.memory;
 
 import dev.shunter.core.number.NonFiniteNumerics;
 import dev.shunter.core.type.Interval;
+import dev.shunter.core.type.NamedFieldList;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.DecimalVector;
 import dev.shunter.core.vector.DoubleVector;
@@ -42,7 +43,8 @@ public final class BatchEncoder {
     BYTES,
     INTERVAL,
     UUID,
-    LIST
+    LIST,
+    NAMED_FIELD_LIST
   }
 
   /** Covers the tag and the fixed-size part of any vector or value. */
@@ -150,6 +152,11 @@ public final class BatchEncoder {
           writeTag(ValueTag.UUID)
               .putLong(uuid.getMostSignificantBits())
               .putLong(uuid.getLeastSignificantBits());
+      case NamedFieldList record -> {
+        writeTag(ValueTag.NAMED_FIELD_LIST).putInt(record.size());
+        record.getNames().forEach(this::writeValue);
+        record.forEach(this::writeValue);
+      }
       case List<?> elements -> {
         writeTag(ValueTag.LIST).putInt(elements.size());
         elements.forEach(this::writeValue);

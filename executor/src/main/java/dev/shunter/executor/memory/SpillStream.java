@@ -45,8 +45,8 @@ final class SpillStream implements AutoCloseable {
   }
 
   /**
-   * Writes {@code block}, which must not change afterwards, from its start to its limit, and returns
-   * its offset. If the write fails, this call or all later appends and reads throw.
+   * Writes {@code block}, which must not change afterwards, from its start to its limit, and
+   * returns its offset. If the write fails, this call or all later appends and reads throw.
    */
   synchronized long appendBlock(ByteBuffer block) {
     SpillFile.awaitOperation(lastWrite);
@@ -125,7 +125,9 @@ final class SpillStream implements AutoCloseable {
         pageCount++;
       }
       int length = Math.min(byteCount - copiedCount, pageCount * PAGE_BYTE_COUNT - pageOffset);
-      extents.add(new Extent((long) pages.getInt(index) * PAGE_BYTE_COUNT + pageOffset, copiedCount, length));
+      extents.add(
+          new Extent(
+              (long) pages.getInt(index) * PAGE_BYTE_COUNT + pageOffset, copiedCount, length));
       copiedCount += length;
     }
     return extents;

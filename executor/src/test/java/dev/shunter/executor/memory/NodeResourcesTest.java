@@ -34,8 +34,13 @@ final class NodeResourcesTest {
     SpillFile file = new SpillFile(directory);
     IntArrayList pages = new IntArrayList();
     file.allocatePages(1, pages);
-    SpillFile.awaitOperation(file.startWrite(List.of(new SpillFile.Extent(0, 0, 1)), new byte[] {1}, 1));
-    assertThatThrownBy(() -> SpillFile.awaitOperation(file.startWrite(List.of(new SpillFile.Extent(0, 0, 1)), new byte[] {2}, Integer.MAX_VALUE)))
+    SpillFile.awaitOperation(
+        file.startWrite(List.of(new SpillFile.Extent(0, 0, 1)), new byte[] {1}, 1));
+    assertThatThrownBy(
+            () ->
+                SpillFile.awaitOperation(
+                    file.startWrite(
+                        List.of(new SpillFile.Extent(0, 0, 1)), new byte[] {2}, Integer.MAX_VALUE)))
         .hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
     byte[] content = new byte[1];
     SpillFile.awaitOperation(file.startRead(List.of(new SpillFile.Extent(0, 0, 1)), content));

@@ -1,5 +1,6 @@
 package dev.shunter.server.catalog;
 
+import com.google.common.collect.Maps;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
@@ -46,6 +47,7 @@ public final class CatalogSnapshot implements Catalog {
 
   private final long version;
   private final List<Type> backendTypes;
+  private final Map<String, List<Type>> backendTypesBySchema;
   private final List<String> backendNames;
   private final Map<String, Supplier<String>> undiscoveredBackends;
   private final Map<String, Long> schemaOids = new TreeMap<>();
@@ -89,19 +91,18 @@ public final class CatalogSnapshot implements Catalog {
       }
     }
     views.forEach(view -> addRelation(view.schema(), view.name(), null, view));
-    backendTypes =
-        getRelations().stream()
-            .map(Relation::table)
-            .filter(Objects::nonNull)
-            .flatMap(Table::streamBackendTypes)
-            .distinct()
-            .toList();
+    backendTypes = collectBackendTypes(getRelations());
+    backendTypesBySchema =
+        Map.copyOf(
+            Maps.transformValues(
+                relationsBySchema, relations -> collectBackendTypes(relations.values())));
   }
 
   private CatalogSnapshot(CatalogSnapshot base) {
     this.base = base;
     version = LAST_DERIVED_VERSION.decrementAndGet();
     backendTypes = base.backendTypes;
+    backendTypesBySchema = base.backendTypesBySchema;
     backendNames = base.backendNames;
     undiscoveredBackends = base.undiscoveredBackends;
     unservedRelations = base.unservedRelations;
@@ -169,6 +170,20 @@ public final class CatalogSnapshot implements Catalog {
   @Override
   public List<Type> getBackendTypes() {
     return backendTypes;
+  }
+
+  @Override
+  public List<Type> getBackendTypes(String schema) {
+    return backendTypesBySchema.getOrDefault(schema, List.of());
+  }
+
+  private static List<Type> collectBackendTypes(Collection<Relation> relations) {
+    return relations.stream()
+        .map(Relation::table)
+        .filter(Objects::nonNull)
+        .flatMap(Table::streamBackendTypes)
+        .distinct()
+        .toList();
   }
 
   @Override

@@ -36,6 +36,13 @@ final class CatalogFunctions {
         stable,
         "pg_get_userbyid(oid) name",
         (session, arguments) -> getRoleName(session, getArgument(arguments, 0)));
+    define(
+        stable,
+        "pg_type_is_visible(oid) bool",
+        (session, arguments) ->
+            !(TypeTables.findType(session.getCatalog(), getArgument(arguments, 0), -1)
+                    instanceof Type type)
+                || TypeTables.findOwnSchema(session.getCatalog(), type) == null);
     defineForRelation(
         stable,
         "pg_table_is_visible(oid) bool",
@@ -75,7 +82,7 @@ final class CatalogFunctions {
         null);
     defineConstants(
         stable,
-        "pg_type_is_visible pg_function_is_visible pg_collation_is_visible pg_operator_is_visible(oid) bool",
+        "pg_function_is_visible pg_collation_is_visible pg_operator_is_visible(oid) bool",
         true);
     defineConstants(stable, "pg_relation_is_publishable(regclass) bool", false);
     stable.defineTable(
@@ -159,12 +166,16 @@ final class CatalogFunctions {
     Type type =
         TypeTables.findType(session.getCatalog(), oid, modifier == null ? -1 : modifier.intValue());
     if (type != null && modifier == null) {
-      return Types.formatName(type).replaceFirst("^bpchar\\b", "character");
+      return formatTypeName(session, type).replaceFirst("^bpchar\\b", "character");
     }
     if (type == null && session.getCatalog().findOwningRelation(oid) != null) {
       return session.formatName(TypeKind.REGTYPE, oid);
     }
-    return type != null ? Types.formatName(type) : oid == 0 ? "-" : "???";
+    return type != null ? formatTypeName(session, type) : oid == 0 ? "-" : "???";
+  }
+
+  private static String formatTypeName(SessionContext session, Type type) {
+    return TypeTables.formatQualifier(session.getCatalog(), type) + Types.formatName(type);
   }
 
   private static String getRoleName(SessionContext session, Long oid) {

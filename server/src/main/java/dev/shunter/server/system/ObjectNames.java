@@ -82,7 +82,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
           case REGPROC -> findKey(TypeTables.getFunctionOids(), oid);
           default ->
               Optional.ofNullable(TypeTables.findType(catalog, oid, -1))
-                  .map(Type::toString)
+                  .map(type -> TypeTables.formatQualifier(catalog, type) + type)
                   .or(
                       () ->
                           Optional.ofNullable(catalog.findOwningRelation(oid))
@@ -143,7 +143,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
     Type type =
         Types.findByName(baseName) instanceof Type builtIn
             ? builtIn
-            : catalog.findType(baseName, List.of());
+            : catalog.findType(baseName, List.of(), searchPath);
     if (type == null) {
       return null;
     }

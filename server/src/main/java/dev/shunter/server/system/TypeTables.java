@@ -1,6 +1,7 @@
 package dev.shunter.server.system;
 
 import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
@@ -53,7 +54,7 @@ final class TypeTables {
         "pg_catalog.pg_type",
         session ->
             Stream.concat(TYPES.stream(), listBackendTypes(session.getCatalog()))
-                .map(TypeTables::describeType),
+                .map(type -> describeType(session.getCatalog(), type)),
         "pg_catalog.pg_enum",
         TypeTables::listEnumLabels,
         "pg_catalog.pg_proc",
@@ -77,6 +78,34 @@ final class TypeTables {
             .filter(type -> type.getCatalogOid() == oid)
             .findFirst()
             .orElse(null);
+  }
+
+  /**
+   * Returns the schema of the tables that use an enum, or its array type, if another enum has the
+   * same name. All other types are in pg_catalog.
+   */
+  static @Nullable String findOwnSchema(CatalogSnapshot catalog, Type type) {
+    Type scalar = type.kind() == TypeKind.ARRAY ? type.getElementType() : type;
+    boolean isAmbiguous =
+        scalar.kind() == TypeKind.ENUM
+            && catalog.getBackendTypes().stream()
+                .anyMatch(
+                    other ->
+                        other.kind() == TypeKind.ENUM
+                            && other.toString().equals(scalar.toString())
+                            && other.getCatalogOid() != scalar.getCatalogOid());
+    return isAmbiguous
+        ? catalog.getSchemaOids().keySet().stream()
+            .filter(schema -> catalog.getBackendTypes(schema).contains(scalar))
+            .min(String::compareTo)
+            .orElse(null)
+        : null;
+  }
+
+  static String formatQualifier(CatalogSnapshot catalog, Type type) {
+    return findOwnSchema(catalog, type) instanceof String schema
+        ? Quoting.quoteIdentifier(schema) + "."
+        : "";
   }
 
   static int getTypeOid(Type type) {
@@ -130,7 +159,7 @@ final class TypeTables {
                                 .set("enumlabel", type.getLabels().get(index))));
   }
 
-  private static Row describeType(Type type) {
+  private static Row describeType(CatalogSnapshot catalog, Type type) {
     boolean isArray = type.kind() == TypeKind.ARRAY;
     int length = Types.getLength(type);
     String category = getCategory(type.kind());
@@ -155,6 +184,9 @@ final class TypeTables {
                         ? Type.createArray(type).getCatalogOid()
                         : type.kind().getArrayOid())
             .set("typcollation", getCollationOid(type));
+    if (findOwnSchema(catalog, type) instanceof String schema) {
+      row.set("typnamespace", catalog.getSchemaOids().get(schema));
+    }
     FUNCTION_SUFFIXES.forEach(
         (column, suffix) -> row.set(column, FUNCTION_OIDS.get(getFunctionName(type, suffix))));
     return row;

@@ -69,6 +69,7 @@ public final class BindingContext {
   private final Map<Column, List<String>> aliasesByPlaceholder = new HashMap<>();
   private final Map<Column, RelationName> relationsByColumn = new HashMap<>();
   private int queryBlockCount;
+  private boolean hasSettingChange;
 
   public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
     this.hasViewBarriers = hasViewBarriers;
@@ -254,6 +255,15 @@ public final class BindingContext {
 
   Origin getOrigin(Expression expression) {
     return origins.getOrDefault(expression, Origin.WRITTEN);
+  }
+
+  void recordSettingChange() {
+    hasSettingChange = true;
+  }
+
+  /** Tests whether the part of the statement that is already bound calls {@code set_config}. */
+  boolean hasSettingChange() {
+    return hasSettingChange;
   }
 
   void recordAlias(String alias) {

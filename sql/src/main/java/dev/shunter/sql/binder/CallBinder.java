@@ -204,7 +204,14 @@ final class CallBinder {
         && coerced.stream().anyMatch(Constants::hasColumns)) {
       coerced.set(pinned, terms.context.getParameters().pinLiterals(coerced.get(pinned)));
     }
-    return new Call(resolved.function(), coerced, resolved.resultType());
+    if (name.equals("set_config")) {
+      terms.context.recordSettingChange();
+    }
+    boolean isVolatile = name.equals("current_setting") && terms.context.hasSettingChange();
+    return new Call(
+        isVolatile ? new VolatileFunction(resolved.function()) : resolved.function(),
+        coerced,
+        resolved.resultType());
   }
 
   /**

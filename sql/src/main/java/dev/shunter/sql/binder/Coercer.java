@@ -57,7 +57,7 @@ public final class Coercer {
     Type type = Types.findByName(name.name());
     Catalog catalog = context.getAnalysis().catalog();
     if (type == null) {
-      type = catalog.findType(name.name(), context.getTables());
+      type = catalog.findType(name.name(), context.getTables(), context.getSearchPath());
     }
     if (type == null) {
       UnsupportedBuiltIns.rejectBackendObject(catalog, "type", name.name());
@@ -98,7 +98,12 @@ public final class Coercer {
         && type.kind() == TypeKind.RECORD
         && fields.size() == type.components().size()
         && !rowType.withoutModifiers().equals(type.withoutModifiers())) {
-      return new Constructor(coerceEach(fields, type.components()), type);
+      List<Expression> coerced = coerceEach(fields, type.components());
+      return type.hasMixedFieldNames()
+          ? new Cast(
+              new Constructor(coerced, Type.createRecord(type.components(), rowType.fieldNames())),
+              type)
+          : new Constructor(coerced, type);
     }
     if (!isUnknown(expression) || type.kind() == TypeKind.UNKNOWN) {
       return PlanFactory.convertType(expression, type);
@@ -135,13 +140,25 @@ public final class Coercer {
     if (!isComparedWithoutCast(operand.type(), type)) {
       return coerce(operand, type);
     }
-    boolean isSaturating =
-        !Constants.hasColumns(operand)
-            || context.getFactory().getLaziness().includes(Laziness.OVERFLOWS);
     return context.markGenerated(
-        operand.type().kind() == TypeKind.DATE && isSaturating
+        operand.type().kind() == TypeKind.DATE && canSaturate(operand)
             ? new Call(new SaturatingDateCast(type), List.of(operand), type)
             : coerce(operand, type));
+  }
+
+  /** Converts the array of an ANY or ALL comparison to an array of {@code elementType}. */
+  Expression coerceArrayOperand(Expression array, Type elementType) {
+    Type type = CompositeBinder.createArrayType(elementType);
+    return canSaturate(array)
+            && array.type().equals(Type.createArray(Type.DATE))
+            && isComparedWithoutCast(Type.DATE, elementType)
+        ? context.markGenerated(new Call(new SaturatingDateCast(type), List.of(array), type))
+        : coerce(array, type);
+  }
+
+  private boolean canSaturate(Expression operand) {
+    return !Constants.hasColumns(operand)
+        || context.getFactory().getLaziness().includes(Laziness.CONSTANTS);
   }
 
   static boolean isComparedWithoutCast(Type operandType, Type comparisonType) {
@@ -225,6 +242,6 @@ public final class Coercer {
     }
     return expression.type().equals(type)
         ? RoundingCasts.addCast(expression, context)
-        : new Cast(expression, type);
+        : RoundingCasts.createWrittenCast(expression, type);
   }
 }

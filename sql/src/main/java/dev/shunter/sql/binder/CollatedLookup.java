@@ -18,7 +18,6 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.algebra.PlanFactory;
-import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.Predicates;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,8 +73,7 @@ final class CollatedLookup {
         sources.size() == 1
             ? sources
             : sources.stream().filter(each -> isReadAs(each, column)).toList();
-    if (origins.size() != 1
-        || !PlanProperties.isRepeatable(origins.getFirst().createScan(column))) {
+    if (origins.size() != 1) {
       return comparison;
     }
     StoredColumn source = origins.getFirst();

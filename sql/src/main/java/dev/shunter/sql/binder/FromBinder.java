@@ -101,6 +101,11 @@ final class FromBinder {
                 source.plan(),
                 names,
                 source.fields().stream().map(Field::column).toList());
+        if (inner instanceof FromItem.FunctionTable) {
+          renamed =
+              renamed.mapVariables(
+                  variable -> variable.withRowMarker(source.variables().getFirst().rowMarker()));
+        }
         if ((inner instanceof NamedRelation && source.variables().getFirst().schema() != null)
             || (inner instanceof FromItem.FunctionTable
                 && !source.variables().getFirst().rowTypeNames().isEmpty())) {

@@ -110,13 +110,19 @@ final class FunctionTableBinder {
         values.stream()
             .map(each -> factory.createColumn(each.name(), each.value().type()))
             .toList();
+    Column marker = factory.createColumn("is_present", Type.BOOLEAN);
     return Source.createRelation(
             null,
             functionName,
-            Nodes.createProject(plan, outputs, values.stream().map(NamedValue::value).toList()),
+            Nodes.createProject(
+                plan,
+                Nodes.concatenate(outputs, List.of(marker)),
+                Nodes.concatenate(
+                    values.stream().map(NamedValue::value).toList(),
+                    List.of(Expression.Literal.TRUE))),
             outputs.stream().map(Column::name).toList(),
             outputs)
-        .mapVariables(variable -> variable.withRowTypeNames(rowTypeNames));
+        .mapVariables(variable -> variable.withRowTypeNames(rowTypeNames).withRowMarker(marker));
   }
 
   Source bindRecords(RecordTable table) {

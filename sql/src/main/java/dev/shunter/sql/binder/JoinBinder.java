@@ -134,7 +134,7 @@ final class JoinBinder {
         throw createDuplicateAlias(join.usingAlias());
       }
       variables.add(
-          new RangeVariable(null, join.usingAlias(), merged, plan, false, false, List.of()));
+          new RangeVariable(null, join.usingAlias(), merged, plan, false, false, List.of(), null));
     }
     return new Source(
         plan,

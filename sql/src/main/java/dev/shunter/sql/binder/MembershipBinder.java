@@ -186,6 +186,6 @@ final class MembershipBinder {
         operator,
         isAll,
         terms.coercer.coerceOperand(value, types.getFirst()),
-        terms.coercer.coerce(array, CompositeBinder.createArrayType(types.getLast())));
+        terms.coercer.coerceArrayOperand(array, types.getLast()));
   }
 }

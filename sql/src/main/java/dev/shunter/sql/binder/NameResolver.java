@@ -84,7 +84,8 @@ final class NameResolver {
 
   /** Returns the row of a relation as a record, which is NULL where an outer join padded it. */
   Expression resolveWholeRow(List<String> qualifier, int offset) {
-    RangeVariable variable = locateVariable(qualifier, offset).variable();
+    Located located = locateVariable(qualifier, offset);
+    RangeVariable variable = located.variable();
     List<NamedValue> fields = expandStar(qualifier, offset);
     List<Expression> values = fields.stream().map(NamedValue::value).toList();
     if (variable.isScalar()) {
@@ -101,6 +102,10 @@ final class NameResolver {
     context.recordRowFields(row, fields);
     if (!variable.isPadded()) {
       return row;
+    }
+    if (variable.findMarkerField() instanceof Field marker) {
+      return Predicates.createGuarded(
+          Predicates.createIsNotNull(useField(located.level(), marker, offset)), row);
     }
     Set<Column> nonNull = PlanProperties.findNonNullColumns(variable.plan());
     Expression witness =
@@ -178,6 +183,7 @@ final class NameResolver {
             .withPosition(offset + 1);
     scope.getLevels().stream()
         .flatMap(level -> level.source().getAllFields().stream())
+        .filter(field -> !field.name().equals("*"))
         .filter(field -> computeEditDistance(field.name(), name) <= Math.min(3, name.length() / 2))
         .min(Comparator.comparingInt(field -> computeEditDistance(field.name(), name)))
         .ifPresent(

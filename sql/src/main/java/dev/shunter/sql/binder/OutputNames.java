@@ -41,7 +41,8 @@ final class OutputNames {
 
   private static String deriveFallbackName(Term term) {
     return switch (term) {
-      case Term.TypeCast cast -> cast.type().name();
+      case Term.TypeCast cast ->
+          cast.type().name().substring(cast.type().name().lastIndexOf('.') + 1);
       case Term.Conditional _ -> "case";
       case Term.Subscript subscript -> deriveFallbackName(subscript.operand());
       case Term.Slice slice -> deriveFallbackName(slice.operand());

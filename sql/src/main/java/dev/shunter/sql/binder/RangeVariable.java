@@ -1,5 +1,6 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.expression.Column;
 import dev.shunter.core.plan.PlanNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isScalar whether it is a function with one column, whose name stands for that column
  * @param rowTypeNames the field names of an aliased table or view, which column aliases do not
  *     change
+ * @param rowMarker a hidden column that is NULL only where an outer join padded the row
  */
 record RangeVariable(
     @Nullable String schema,
@@ -21,17 +23,27 @@ record RangeVariable(
     PlanNode plan,
     boolean isPadded,
     boolean isScalar,
-    List<String> rowTypeNames) {
+    List<String> rowTypeNames,
+    @Nullable Column rowMarker) {
   RangeVariable markPadded() {
-    return new RangeVariable(schema, name, fields, plan, true, isScalar, rowTypeNames);
+    return new RangeVariable(schema, name, fields, plan, true, isScalar, rowTypeNames, rowMarker);
   }
 
   RangeVariable markScalar() {
     return new RangeVariable(
-        schema, name, fields, plan, isPadded, fields.size() == 1, rowTypeNames);
+        schema, name, fields, plan, isPadded, fields.size() == 1, rowTypeNames, rowMarker);
   }
 
   RangeVariable withRowTypeNames(List<String> names) {
-    return new RangeVariable(schema, name, fields, plan, isPadded, isScalar, names);
+    return new RangeVariable(schema, name, fields, plan, isPadded, isScalar, names, rowMarker);
+  }
+
+  RangeVariable withRowMarker(@Nullable Column marker) {
+    return new RangeVariable(schema, name, fields, plan, isPadded, isScalar, rowTypeNames, marker);
+  }
+
+  /** Returns {@link #rowMarker} under the name of the whole row. */
+  @Nullable Field findMarkerField() {
+    return rowMarker == null ? null : new Field(name, "*", rowMarker);
   }
 }

@@ -14,6 +14,7 @@ import dev.shunter.core.plan.PlanNode.Recursion;
 import dev.shunter.core.plan.PlanNode.Reference;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeDefinition;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
@@ -65,7 +66,7 @@ final class RecursionBinder {
     List<String> names = CommonTableBinder.getColumnNames(table, initial);
     List<Type> types =
         Coercer.getTypes(initial.outputs()).stream()
-            .map(type -> type.equals(Type.UNKNOWN) ? Type.TEXT : type)
+            .map(type -> type.equals(Type.UNKNOWN) ? Type.TEXT : allowMixedFieldNames(type))
             .toList();
     TraversalBinder traversal =
         new TraversalBinder(new TermBinder(context, Scope.createRoot()), table, names, types);
@@ -104,9 +105,25 @@ final class RecursionBinder {
         allNames);
   }
 
+  /** The recursive term, which is bound later, can give its rows other field names. */
+  private static Type allowMixedFieldNames(Type type) {
+    List<Type> components =
+        type.components().stream().map(RecursionBinder::allowMixedFieldNames).toList();
+    return switch (type.kind()) {
+      case ARRAY -> Type.createArray(components.getFirst());
+      case RECORD ->
+          type.definition() instanceof TypeDefinition.RelationRow
+              ? type
+              : Type.createRecord(components, type.fieldNames())
+                  .withMixedFieldNames()
+                  .withoutModifiers();
+      default -> type;
+    };
+  }
+
   private void checkTypes(List<Type> initialTypes, List<Type> overallTypes) {
     for (int index = 0; index < initialTypes.size(); index++) {
-      if (!overallTypes.get(index).equals(initialTypes.get(index))) {
+      if (!allowMixedFieldNames(overallTypes.get(index)).equals(initialTypes.get(index))) {
         throw createError(
                 SqlState.DATATYPE_MISMATCH,
                 table.offset(),

@@ -1,5 +1,6 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.datetime.DateTimes;
 import dev.shunter.core.function.EvaluationContext;
@@ -8,13 +9,14 @@ import dev.shunter.core.function.ScalarFunction;
 import dev.shunter.core.function.Volatility;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts a date for a comparison with a timestamp. A date after the last timestamp becomes a
- * value between that and infinity. No backend evaluates this, so a column gets it only in a lazy
- * template.
+ * Converts a date, or an array of dates, for a comparison with a timestamp. A date after the last
+ * timestamp becomes a value between that and infinity. No backend evaluates this, so a column gets
+ * it only in a lazy template.
  */
 record SaturatingDateCast(Type type) implements ScalarFunction {
   @Override
@@ -29,7 +31,7 @@ record SaturatingDateCast(Type type) implements ScalarFunction {
 
   @Override
   public Volatility getVolatility() {
-    return type.kind() == TypeKind.TIMESTAMPTZ ? Volatility.STABLE : Volatility.IMMUTABLE;
+    return type.containsKind(TypeKind.TIMESTAMPTZ) ? Volatility.STABLE : Volatility.IMMUTABLE;
   }
 
   @Override
@@ -39,9 +41,21 @@ record SaturatingDateCast(Type type) implements ScalarFunction {
 
   @Override
   public @Nullable Object apply(@Nullable Object[] arguments, EvaluationContext context) {
-    long date = (Long) Objects.requireNonNull(arguments[0]);
+    if (arguments[0] instanceof List<?> dates) {
+      WorkMeter.chargeLoop(dates.size());
+      return dates.stream()
+          .map(
+              date ->
+                  date == null ? null : convertDate((Long) date, type.getElementType(), context))
+          .toList();
+    }
+    return convertDate((Long) Objects.requireNonNull(arguments[0]), type, context);
+  }
+
+  private static @Nullable Object convertDate(
+      long date, Type timestampType, EvaluationContext context) {
     return DateTimes.isFinite(date) && date > DateTimes.MAXIMUM_TIMESTAMP_DATE
         ? (Object) (DateTimes.INFINITY - 1)
-        : Casts.cast(date, Type.DATE, type, context);
+        : Casts.cast(date, Type.DATE, timestampType, context);
   }
 }

@@ -31,7 +31,7 @@ record Source(PlanNode plan, List<RangeVariable> variables, List<Field> fields) 
         plan,
         name.isEmpty()
             ? List.of()
-            : List.of(new RangeVariable(schema, name, fields, plan, false, false, List.of())),
+            : List.of(new RangeVariable(schema, name, fields, plan, false, false, List.of(), null)),
         fields);
   }
 
@@ -50,7 +50,12 @@ record Source(PlanNode plan, List<RangeVariable> variables, List<Field> fields) 
   /** Returns the fields that any name can reach, qualified or not. */
   List<Field> getAllFields() {
     List<Field> all = new ArrayList<>(fields);
-    variables.forEach(variable -> all.addAll(variable.fields()));
+    for (RangeVariable variable : variables) {
+      all.addAll(variable.fields());
+      if (variable.findMarkerField() instanceof Field marker) {
+        all.add(marker);
+      }
+    }
     return all;
   }
 }

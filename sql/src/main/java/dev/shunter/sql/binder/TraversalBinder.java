@@ -117,12 +117,14 @@ final class TraversalBinder {
       Expression sequence = previous.isEmpty() ? null : previous.getFirst();
       outputs.add(
           search.isDepthFirst()
-              ? appendToPath(sequence, createRow(keys))
-              : createRow(Nodes.concatenate(List.of(computeDepth(sequence)), keys)));
+              ? appendToPath(sequence, createRow(keys, search.columnNames()))
+              : createRow(
+                  Nodes.concatenate(List.of(computeDepth(sequence)), keys),
+                  Nodes.concatenate(List.of("*DEPTH*"), search.columnNames())));
     }
     CycleClause cycle = table.cycle();
     if (cycle != null) {
-      Expression row = createRow(findKeys(cycle.columnNames(), columns));
+      Expression row = createRow(findKeys(cycle.columnNames(), columns), cycle.columnNames());
       Expression path = previous.isEmpty() ? null : previous.getLast();
       Expression isRepeated =
           path == null
@@ -156,10 +158,10 @@ final class TraversalBinder {
         names.stream().map(name -> columns.get(columnNames.indexOf(name))).toList());
   }
 
-  private Expression createRow(List<Expression> fields) {
+  private Expression createRow(List<Expression> fields, List<String> names) {
     List<Type> types = Coercer.getTypes(fields).stream().map(Type::withoutModifiers).toList();
     types.forEach(type -> Coercer.requireOrderable(type, "equality"));
-    return new Constructor(fields, Type.createRecord(types, List.of()));
+    return new Constructor(fields, Type.createRecord(types, names));
   }
 
   private Expression appendToPath(@Nullable Expression path, Expression row) {

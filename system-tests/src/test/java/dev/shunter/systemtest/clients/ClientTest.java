@@ -91,7 +91,11 @@ class ClientTest {
                 .formatted(markup));
       }
       // The console lists every failed query.
-      assertThatThrownBy(() -> Queries.readRows(connection, "SELECT 1 / 0, 'long_text_marker %s'".formatted("x ".repeat(1500))))
+      assertThatThrownBy(
+              () ->
+                  Queries.readRows(
+                      connection,
+                      "SELECT 1 / 0, 'long_text_marker %s'".formatted("x ".repeat(1500))))
           .hasMessageContaining("division by zero");
       FutureTask<?> sleep =
           new FutureTask<>(() -> Queries.readRows(connection, "SELECT pg_sleep(300) AS to_cancel"));

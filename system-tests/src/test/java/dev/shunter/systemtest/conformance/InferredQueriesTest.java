@@ -216,6 +216,23 @@ final class InferredQueriesTest {
         .isEqualTo(expected);
   }
 
+  /** QRY52. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          (1,,0) | SELECT ROW(n, n::numeric::bigint, grouping(n)) FROM %s GROUP BY GROUPING SETS (n, n::numeric::bigint) ORDER BY n LIMIT 1
+          (,2,1) | SELECT ROW(n, int8(n::numeric) + 1, grouping(n)) FROM %s GROUP BY GROUPING SETS (n, n::numeric::bigint + 1) ORDER BY n DESC LIMIT 1
+          1 | SELECT n::numeric::bigint FROM %s GROUP BY n::numeric
+          30 | SELECT count(*) * 10 FROM %s WHERE price::numeric::bigint < 3
+          """)
+  void distinguishesAWrittenCastThroughNumericFromItsOperand(String expected, String template)
+      throws Exception {
+    assertThat(readValue("push", template.formatted(BACKEND + "." + createPrices(5))))
+        .isEqualTo(expected);
+  }
+
   /** DOC41. */
   @ParameterizedTest
   @CsvSource({"3000, 1", "1, 1400"})

@@ -67,6 +67,7 @@ final class FunctionProbes {
     return REGISTRY.listDeclarations().stream()
         .filter(declaration -> !UNTESTABLE_NAMES.contains(declaration.name()))
         .filter(declaration -> !declaration.parameterTypeNames().contains("anyenum"))
+        .filter(declaration -> !declaration.parameterTypeNames().contains("record"))
         .flatMap(
             declaration ->
                 ELEMENT_TYPES.stream()

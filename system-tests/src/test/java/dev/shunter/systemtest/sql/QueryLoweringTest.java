@@ -657,6 +657,40 @@ class QueryLoweringTest {
         """);
   }
 
+  /** KA35. The view is volatile, so that each of its scans could return other rows. */
+  @Test
+  void comparesAColumnOfAViewUnderANondeterministicCollation() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT name::text, name = 'alpha', name < 'BETA', name IN ('gamma', 'x') FROM sales.brand_tokens
+        SELECT invoice_id, name::text FROM sales.brand_tokens JOIN billing.invoices ON name = 'BETA' OR invoice_id = 1
+        """);
+  }
+
+  @Test
+  @KnownBug(id = "KA35", symptom = "got 0A000")
+  void comparesOneOfSeveralCollatedColumnsAboveASubquery() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        "SELECT n = 'ann' FROM (SELECT name FROM sales.people UNION ALL SELECT nickname FROM sales.people) s(n)");
+  }
+
+  @Test
+  @KnownBug(id = "QRY26", symptom = "the statement that reads the sample")
+  void filtersASampleOfACorrelatedSubqueryInItsBackend() throws SQLException {
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      Sql.executeStatement(connection, "SET shunter.policy = 'bind'");
+      String text =
+          "EXPLAIN SELECT (SELECT count(*) FROM sales.scans s TABLESAMPLE BERNOULLI (50) WHERE s.scan_id = i.order_id) FROM billing.invoices i WHERE invoice_id = 2";
+      assertThat(Queries.readRows(connection, text).toString())
+          .as("the statement that reads the sample")
+          .containsPattern("scans\\S* AS \\w+\\s+WHERE");
+    }
+  }
+
   /** KA37. */
   @Test
   void namesTheRowTypeOfATable() throws SQLException {
@@ -675,11 +709,171 @@ class QueryLoweringTest {
         """);
   }
 
+  /** KA30. */
   @Test
-  @KnownBug(id = "KA30", symptom = "got 22008")
   void comparesAnArrayOfDatesBeyondTheLastTimestamp() throws SQLException {
     assertSameOutcomes(
-        "UTC", 1, "SELECT timestamp '2020-01-01' = ANY (ARRAY[date '300000-01-01'])");
+        "Asia/Tokyo",
+        1,
+        """
+        SELECT timestamp '2020-01-01' = ANY (ARRAY[date '300000-01-01'])
+        SELECT order_id, ordered_at < ALL (ARRAY[date '300000-01-01', 'infinity', NULL]) FROM sales.orders
+        SELECT order_id FROM sales.orders WHERE ordered_at < ALL ('{300000-01-01}'::date[])
+        SELECT order_id FROM sales.orders WHERE date_trunc('day', ordered_at) = ANY ('{2024-03-01}'::date[])
+        SELECT order_id, ordered_at < ANY (ARRAY[ordered_on + quantity * 100000000]) FROM sales.orders
+        SELECT order_id FROM sales.orders WHERE ordered_at < ANY (SELECT date '300000-01-01')
+        SELECT order_id FROM sales.orders, (SELECT ARRAY[date '300000-01-01'] AS dates) s WHERE ordered_at < ANY (dates)
+        """);
+  }
+
+  /** QRY72. */
+  @Test
+  void readsUnusualTimestamps() throws SQLException {
+    String texts =
+        "2024-03-05 pm|2024.065 bc|2024 065|J2460000 bc|2024-03-05- 10:20|2024-03-05-05:00|2024-03-05T"
+            + "|2024-03-05 10:|(2024-03-05 10:20:)|10:20 5.3.2024|2024-03-05 25:00 +16|2024-03-05T10:20";
+    for (String text : texts.split("\\|", -1)) {
+      assertSameOutcomes("UTC", 1, "SELECT '%s'::timestamptz::text".formatted(text));
+    }
+  }
+
+  @Test
+  @KnownBug(id = "KA30", symptom = "expected 22007")
+  void rejectsAMalformedDateWithTheSameState() throws SQLException {
+    assertSameOutcomes("UTC", 1, "SELECT '32 Mar 2024'::date");
+  }
+
+  /** QRY70. */
+  @Test
+  void followsUnusualNumberTemplates() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT n, t, to_char(n, t) FROM unnest(ARRAY[12.34, -12.34, 0.5]) n, unnest(ARRAY['999V9S', '999SV9', '999VS', '999V0', '99V90MI', '9RN', 'RNL', '9BEEEE', '99.9PRMI', 'FM99.9PRSG', 'FM99PRPL']) t
+        SELECT to_char(1e15::float8, '.9S'), to_char(1e15::float8, 'SDG99')
+        SELECT to_char(1, 'TH')
+        SELECT to_char(1, '09RN')
+        SELECT n, t, to_number(n, t)::text FROM unnest(ARRAY['1,234.56', '-12']) n, unnest(ARRAY['FM9,999D99', '999V', '99V0', 'x9999', 'TH9999.9']) t
+        SELECT to_number('-1', 'D00')
+        SELECT to_number('😀12', 'x99'), to_number('€123', 'L999'), to_number('€123', '9999')
+        """);
+  }
+
+  @Test
+  @KnownBug(id = "QRY70", symptom = "policy learned: row")
+  void closesTheBracketOfATemplateWithTwoSigns() throws SQLException {
+    assertSameOutcomes("UTC", 1, "SELECT to_char(100, 'FM990.PRSG')");
+  }
+
+  /** QRY58. */
+  @Test
+  void distinguishesEnumsOfOneName() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT 'open'::sales.stage < 'held'::sales.stage, 'open'::billing.stage < 'held'::billing.stage
+        SELECT s.stage::text FROM sales.stages s, billing.stages b WHERE s.stage = 'shipped'::sales.stage AND b.stage = 'paid'::billing.stage
+        SELECT enumlabel, enumtypid = 'sales.stage'::regtype FROM pg_enum WHERE enumtypid IN ('sales.stage'::regtype, 'billing.stage'::regtype)
+        SELECT nspname, pg_type_is_visible(t.oid), format_type(t.oid, -1), format_type(typarray, NULL), t.oid::regtype::text FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE typname = 'stage'
+        SELECT stage::text FROM (SELECT 'open'::sales.stage) s
+        """);
+  }
+
+  /** QRY53. */
+  @Test
+  void readsTheWholeRowOfAnOuterJoinedFunction() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT order_id_key, sum((item).amount), count(item), json_agg(item ORDER BY (item).amount)::text FROM %1$s LEFT JOIN LATERAL unnest(items) item ON true GROUP BY 1
+        SELECT order_id_key, item::text, item IS NULL FROM %1$s LEFT JOIN LATERAL unnest(items) WITH ORDINALITY item ON true
+        SELECT order_id_key, item::text FROM %1$s LEFT JOIN LATERAL unnest(items || ARRAY[items[9]]) item(a, b) ON order_id_key > 1
+        SELECT item::text FROM %1$s LEFT JOIN LATERAL unnest(items) item(a, b, c, d) ON true GROUP BY a, b, c, d
+        SELECT order_id_key, u::text FROM %1$s FULL JOIN unnest(ARRAY(SELECT i FROM billing.invoices i)) u ON amount = order_id_key
+        """
+            .formatted(
+                "(SELECT order_id, ARRAY(SELECT i FROM billing.invoices i WHERE i.order_id < o.order_id ORDER BY invoice_id) FROM sales.orders o) carts(order_id_key, items)"));
+  }
+
+  /** QRY55. */
+  @Test
+  void keepsTheFieldNamesOfCombinedRows() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT to_json(e)::text FROM (SELECT p AS e FROM (SELECT order_id, quantity FROM sales.orders) p UNION ALL SELECT r FROM (SELECT order_id, amount FROM billing.invoices) r UNION ALL SELECT ROW(1, 2)) s
+        SELECT to_jsonb(CASE WHEN order_id > 2 THEN p ELSE r END)::text, row_to_json(coalesce(r, p))::text, to_json(ARRAY[p, r, ROW(1, 2)])::text, to_json(ARRAY[p] || ARRAY[r])::text FROM (SELECT order_id, quantity FROM sales.orders) p, (SELECT 1 AS a, 2 AS b) r
+        SELECT (SELECT to_json(e)::text FROM sales.orders LIMIT 1) FROM (SELECT p AS e FROM (SELECT 1 AS a) p UNION ALL SELECT r FROM (SELECT 1 AS b) r) s
+        SELECT to_json(max(e))::text, json_agg(e ORDER BY e)::text FROM (SELECT p AS e FROM (SELECT 1 AS a) p UNION SELECT r FROM (SELECT 2 AS b) r) s
+        SELECT to_json(e)::text FROM (SELECT ROW(ARRAY[p]) AS e FROM (SELECT 1 AS a) p UNION ALL SELECT ROW(ARRAY[r]) FROM (SELECT 2 AS b) r) s
+        WITH RECURSIVE t(n, e) AS (SELECT 1, p FROM (SELECT 1 AS a) p UNION ALL SELECT n + 1, r FROM t, (SELECT 2 AS b) r WHERE n < 3) SELECT to_json(e)::text FROM t
+        WITH RECURSIVE t(n, e) AS (SELECT 1, ROW('a'::varchar(3)) UNION ALL SELECT n + 1, e FROM t WHERE n < 3) SELECT e::text FROM t
+        WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n % 3 + 1 FROM t) SEARCH BREADTH FIRST BY n SET position CYCLE n SET is_cycle USING path SELECT to_json(position)::text, to_json(path)::text FROM t
+        """);
+  }
+
+  /** QRY56. */
+  @Test
+  void readsASettingThatTheStatementHasChanged() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT set_config('app.region', '1', false)
+        SELECT set_config('app.first', 'a', true), current_setting('app.first'), set_config('app.first', 'b', true), current_setting('app.first', true)
+        WITH c AS MATERIALIZED (SELECT set_config('app.region', '2', true)) SELECT (SELECT sum(quantity) FROM sales.orders WHERE region = current_setting('app.region')::integer) FROM c
+        WITH c AS MATERIALIZED (SELECT set_config('app.region', '2', true)) SELECT sum(quantity) FROM c, sales.orders WHERE region = current_setting('app.region')::integer
+        SELECT current_setting('app.last') FROM set_config('app.last', 'c', true)
+        """);
+  }
+
+  @Test
+  @KnownBug(id = "QRY56", symptom = "policy learned: row")
+  void readsASettingThatEachRowChanges() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        "SELECT set_config('app.row', n::text, true), current_setting('app.row') FROM generate_series(1, 3) n");
+  }
+
+  /** QRY57. */
+  @Test
+  void acceptsTheRarerFormsOfListedFunctions() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT start, array_position(counts, 2, start), array_position(ARRAY[1, NULL, 1], NULL, start) FROM sales.orders, unnest(ARRAY[-5, 2, 3]) start
+        SELECT array_position(ARRAY[1], 1, NULL)
+        SELECT bit_length('abc'::bytea), bit_length('äb')
+        SELECT to_date('2024-11-03 1', 'YYYY-MM-DD W'), to_number('$1,234+', 'FM$9,999S')
+        """);
+  }
+
+  @Test
+  @KnownBug(id = "QRY57", symptom = "got 42703")
+  void listsTheOffsetsOfTimeZones() throws SQLException {
+    assertSameOutcomes(
+        "UTC", 1, "SELECT utc_offset::text FROM pg_timezone_names WHERE name = 'Asia/Tokyo'");
+  }
+
+  /** QRY71. */
+  @Test
+  void findsTheExtremaOfRows() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT max(i)::text, to_json(min(i))::text, pg_typeof(max(i))::text FROM billing.invoices i
+        SELECT region, max((quantity, NULL::text))::text FROM sales.orders GROUP BY ROLLUP (region)
+        SELECT region, min(i)::text FROM sales.orders o LEFT JOIN billing.invoices i ON i.amount = o.quantity GROUP BY region
+        SELECT (SELECT max(i)::text FROM billing.invoices i WHERE i.amount <= o.quantity) FROM sales.orders o
+        SELECT max(ROW(order_id, '{}'::json))::text FROM sales.orders
+        """);
   }
 
   @Test

@@ -25,6 +25,7 @@ public final class BasicAggregates {
           "citext",
           "inet",
           "money",
+          "record",
           "anyenum",
           "anyarray");
 

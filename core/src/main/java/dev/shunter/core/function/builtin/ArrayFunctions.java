@@ -6,6 +6,7 @@ import static dev.shunter.core.error.SqlState.UNDEFINED_FUNCTION;
 import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.function.Volatility;
@@ -194,6 +195,21 @@ final class ArrayFunctions {
         "array_position(anycompatiblearray, anycompatible) int4",
         (array, matches, _) ->
             matches.isEmpty() ? null : matches.nextSetBit(0) + ZeroBasedList.getLowerBound(array));
+    defineSearch(
+        nullable.withFailureMode(FailureMode.DOMAIN),
+        "array_position(anycompatiblearray, anycompatible, int4) int4",
+        (array, matches, values) -> {
+          if (array.isEmpty() || (values[1] == null && matches.isEmpty())) {
+            return null;
+          }
+          if (!(values[2] instanceof Long start)) {
+            throw new SqlException(
+                SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
+          }
+          long lowerBound = ZeroBasedList.getLowerBound(array);
+          int index = matches.nextSetBit((int) Math.max(0, start - lowerBound));
+          return index < 0 ? null : index + lowerBound;
+        });
     defineSearch(
         nullable,
         "array_positions(anycompatiblearray, anycompatible) int4[]",

@@ -4,6 +4,7 @@ import static dev.shunter.core.error.SqlState.ARRAY_SUBSCRIPT_ERROR;
 import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.conversion.Bytes;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.FailureMode;
@@ -23,6 +24,8 @@ import java.util.UUID;
 /** Hashes, encodings and the functions over bytea. */
 final class BinaryFunctions {
   private static final int BASE64_LINE_LENGTH = 76;
+
+  private static final int DIGEST_CHUNK_BYTE_COUNT = 64 << 10;
 
   private BinaryFunctions() {}
 
@@ -50,6 +53,7 @@ final class BinaryFunctions {
         .withVolatility(Volatility.VOLATILE)
         .defineBody("gen_random_uuid uuidv4() uuid", (_, _) -> UUID.randomUUID());
     total.define("length octet_length(bytea) int4", (byte[] bytes) -> bytes.length);
+    total.define("bit_length(bytea) int4", (byte[] bytes) -> Byte.SIZE * bytes.length);
     total.define(
         "||(bytea, bytea) bytea",
         (byte[] left, byte[] right) -> Bytes.concatenate(List.of(left, right)));
@@ -88,7 +92,13 @@ final class BinaryFunctions {
 
   private static byte[] computeDigest(String algorithm, byte[] bytes) {
     try {
-      return MessageDigest.getInstance(algorithm).digest(bytes);
+      MessageDigest digest = MessageDigest.getInstance(algorithm);
+      for (int offset = 0; offset < bytes.length; offset += DIGEST_CHUNK_BYTE_COUNT) {
+        int length = Math.min(DIGEST_CHUNK_BYTE_COUNT, bytes.length - offset);
+        WorkMeter.chargeLoop(length / 4);
+        digest.update(bytes, offset, length);
+      }
+      return digest.digest();
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("the JDK has no " + algorithm + " digest", e);
     }

@@ -233,10 +233,14 @@ final class MathFunctions {
   private static void defineDivisors(FunctionDefinitions overflowing) {
     Map.<String, BinaryOperator<BigInteger>>of(
             "gcd",
-            BigInteger::gcd,
+            NumericMath::computeGreatestCommonDivisor,
             "lcm",
             (left, right) ->
-                left.signum() == 0 ? left : left.divide(left.gcd(right)).multiply(right).abs())
+                left.signum() == 0
+                    ? left
+                    : left.divide(NumericMath.computeGreatestCommonDivisor(left, right))
+                        .multiply(right)
+                        .abs())
         .forEach(
             (name, operation) -> {
               overflowing.define(

@@ -25,6 +25,7 @@
     <merge_join><join_algorithm>full_sorting_merge</join_algorithm></merge_join>
     <read_only_merge_join><profile>merge_join</profile><readonly>1</readonly></read_only_merge_join>
     <read_only_direct_join><join_algorithm>direct</join_algorithm><readonly>1</readonly></read_only_direct_join>
+    <short_queries><max_query_size>10000</max_query_size><readonly>1</readonly></short_queries>
   </profiles>
   <users>
     <default><password/><profile>default</profile></default>
@@ -93,6 +94,7 @@
       <grants><query>GRANT SELECT ON guarded.*</query></grants>
       <databases><guarded><merged><filter>k = 2</filter></merged></guarded></databases>
     </unlisted_merge_policy>
+    <short_queries><password/><profile>short_queries</profile></short_queries>
     <view_policy>
       <password/>
       <profile>read_only</profile>

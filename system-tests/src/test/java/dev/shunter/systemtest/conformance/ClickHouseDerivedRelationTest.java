@@ -563,6 +563,33 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     }
   }
 
+  /**
+   * REL51: the limit of 10,000 bytes is too low to repeat a replica's name for each of 400 parts.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"d", "viewed"})
+  void pinsManyPartsOfShardsWithinTheQuerySizeOfAReadOnlyUser(String relation) throws Exception {
+    countRowsOfManyParts(relation, "k");
+  }
+
+  /** The id of a partition by a string has 32 characters. */
+  @Test
+  @KnownBug(id = "REL51", symptom = "Max query size exceeded")
+  void pinsMorePartsThanFitTheQuerySizeOfAReadOnlyUser() throws Exception {
+    countRowsOfManyParts("d", "toString(k)");
+  }
+
+  private void countRowsOfManyParts(String relation, String partitionKey) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32) PARTITION BY " + partitionKey + " ORDER BY k",
+        "INSERT INTO @.t SELECT number FROM numbers(200) SETTINGS max_partitions_per_insert_block = 0",
+        "CREATE TABLE @.d AS @.t ENGINE = Distributed(local_shards, @, t)",
+        "CREATE VIEW @.viewed AS SELECT k FROM @.d");
+    try (ConnectorHarness own = createHarness(Map.of("user", "short_queries"))) {
+      assertThat(own.readRows("SELECT count(k) FROM " + relation)).containsExactly("400");
+    }
+  }
+
   /** USER20. */
   @Test
   void findsARelationThatIsNewerThanTheDiscovery() throws Exception {

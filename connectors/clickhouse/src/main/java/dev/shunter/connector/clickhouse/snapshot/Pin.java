@@ -4,11 +4,13 @@ import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
 
 import dev.shunter.connector.clickhouse.http.PartReplacedException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,7 +41,9 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
           .formatted(part, names, PartReplacedException.MESSAGE);
     }
     if (source.isOnShards()) {
-      return formatReplicaCheck() + " AND " + part + " IN (" + names + ")";
+      return formatReplicaCheck()
+          + " AND "
+          + formatShardParts(Source.ScannedParts.REPLICA, Source.ScannedParts.SHARD_PART);
     }
     if (check == Check.NONE) {
       return part + " IN (" + names + ")";
@@ -85,15 +89,46 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
     if (check == Check.NONE) {
       return "TRUE";
     }
-    String names = quoteTexts(Stream.concat(Stream.of(""), token.parts().stream().map(Part::name)));
+    String isUnpinned =
+        source.isOnShards()
+            ? "_part <> '' AND NOT "
+                + formatShardParts("extract(_part, '^.*/')", "extract(_part, '[^/]*$')")
+            : "_part NOT IN ("
+                + quoteTexts(Stream.concat(Stream.of(""), token.parts().stream().map(Part::name)))
+                + ")";
     // The condition is false for every part, so the subquery reads no rows.
     String parts =
         source.isAtomic()
             ? source.name().formatSql()
             : "(SELECT arrayJoin(groupArray(name)) AS _part FROM (SELECT %s AS name FROM %s GROUP BY name SETTINGS final = 0))"
                 .formatted(getPartExpression(), source.name().formatSql());
-    return "(SELECT count() FROM %s WHERE throwIf(_part NOT IN (%s), '%s')) = 0"
-        .formatted(parts, names, PartReplacedException.MESSAGE);
+    return "(SELECT count() FROM %s WHERE throwIf(%s, '%s')) = 0"
+        .formatted(parts, isUnpinned, PartReplacedException.MESSAGE);
+  }
+
+  /**
+   * Formats a test for the pinned parts of shards. It names each replica once, since a read-only
+   * user cannot raise {@code max_query_size}.
+   */
+  private String formatShardParts(String replicaExpression, String partExpression) {
+    Map<String, List<String>> namesByReplica = new LinkedHashMap<>();
+    for (Part part : token.parts()) {
+      String replica = getReplica(part.name());
+      namesByReplica
+          .computeIfAbsent(replica, _ -> new ArrayList<>())
+          .add(part.name().substring(replica.length()));
+    }
+    StringJoiner test = new StringJoiner(" OR ", "(", ")").setEmptyValue("FALSE");
+    namesByReplica.forEach(
+        (replica, names) ->
+            test.add(
+                "(%s = %s AND %s IN (%s))"
+                    .formatted(
+                        replicaExpression,
+                        quoteText(replica),
+                        partExpression,
+                        quoteTexts(names.stream()))));
+    return test.toString();
   }
 
   private String formatVersionCondition(Source.Versioned versioned) {

@@ -110,7 +110,9 @@ public sealed interface Source {
     public static final String MERGE = "concat(_database, '.', _table, '/', _part)";
 
     /** Without the cast, a shard's result has another type than the configured server expects. */
-    public static final String DISTRIBUTED = "concat(" + REPLICA + ", CAST(_part, 'String'))";
+    static final String SHARD_PART = "CAST(_part, 'String')";
+
+    public static final String DISTRIBUTED = "concat(" + REPLICA + ", " + SHARD_PART + ")";
 
     @Override
     public boolean isOnShards() {

@@ -1,4 +1,4 @@
-# ADM48: a spill to a hung file system ignored the timeout (partly open)
+# ADM48: a spill to a hung file system ignored the timeout
 
 **Found by** independent testing of the operator's tools, with a stopped FUSE mount.
 
@@ -12,6 +12,6 @@ because truncating a large file can be slow on a healthy disk. A first version w
 
 **Cost.** On a busy machine, that query took 6.5 to 11.5 s, against 6.2 to 12.3 s without the fix. A stream that is being read reserves 128 KB if it can.
 
-**Open.** If the disk hangs only while a spilled result is sent, the client waits. The planner stays `READY` unless it leads.
+The reads that send a spilled result can be cancelled too. The planner stays `READY` unless it leads.
 
-**Tests.** `LargeInputTest.cancelsAQueryWhoseSpillHangs` and `NodeResourcesTest`.
+**Tests.** `LargeInputTest.cancelsAQueryWhoseSpillHangs`, `ResultWriterTest` and `NodeResourcesTest`.

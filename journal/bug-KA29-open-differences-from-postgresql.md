@@ -8,7 +8,7 @@
 | KA30 | Comparisons of a date after 294246 with a timestamp failed; conflicting `COLLATE` clauses, and an aggregate in a window call's `FILTER`, passed | The date was cast first | The cast saturates, also for an array: for a column, in a second run. The clauses get 42P21, and the aggregate 42803 | `comparesADateBeyondTheLastTimestamp`, `comparesAnArrayOfDatesBeyondTheLastTimestamp`, `rejectsConflictingExplicitCollations`, `rejectsAnAggregateInTheFilterOfAWindowCall` |
 | KA33 | `avg` succeeded where PostgreSQL overflows | It kept no sum of squares | It checks each squared deviation | `overflowsInTheAverageOfHugeFloats` |
 | KA35 | 0A000 under a nondeterministic collation depended on the plan | Only a filter is always pushed | A second run searches the value among those that pass such filters (`CollatedLookup`), also in a view, since a value that is found decides the result | `comparesUnderANondeterministicCollationInASelectList`, `comparesAColumnOfAViewUnderANondeterministicCollation` |
-| KA37 | `pg_typeof` gave `record` for a table's row | Record types had no name | A relation's row type has its name and OID | `namesTheRowTypeOfATable` |
+| KA37 | `pg_typeof` gave `record` for a table's row | Record types had no name | A relation's row type has its name and OID | `namesTheRowTypeOfATable`, `namesTheTypeOfAnArrayOfRows` |
 | KA39 | Huge disjunctions plan for seconds; a spilled `NOT IN` with several keys and many NULLs is quadratic | See [planning-limits](planning-limits.md) and [plan-space](plan-space.md) | None | `plansAHugeDisjunctionWithinASecond`, an expected failure |
 
 PostgreSQL's own error on an unneeded row depends on its plan, so no rule can match it (KA33): on 18.6, `WHERE 100 / (id - 300) <= 0 ORDER BY id LIMIT 1`
@@ -17,6 +17,6 @@ exact fix needs a guard on the magnitude in each engine and in the split plan. N
 
 **Open.** KA30: unusual date input can get another SQLSTATE, or be valid in only one of the two. KA33: a query can succeed where PostgreSQL fails on a row that the
 result does not need, or in an `avg` that a plan splits or that another engine computes. KA35: one of several such columns that
-passed through a subquery. KA37: a row is `record` on the wire and has no row in `pg_type`; arrays of rows and a backend's composite types have no name;
+passed through a subquery. KA37: a row is `record` on the wire and has no row in `pg_type`; a backend's composite types have no name;
 type modifiers, comments, defaults and foreign keys are missing. The expected failures are `rejectsAMalformedDateWithTheSameState`, `comparesOneOfSeveralCollatedColumnsAboveASubquery`,
-`failsOnAnOutputThatTheResultDoesNotNeed` and `namesTheTypeOfAnArrayOfRows`.
+`failsOnAnOutputThatTheResultDoesNotNeed` and `listsTheRowTypeOfATable`.

@@ -11,4 +11,4 @@ The catalogs list an enum whose name is ambiguous in its backend's schema, and q
 
 **Open.** An enum that has the name of a built-in type is reflected as that type. Two enums with one name and one first label share an OID.
 
-**Test.** `QueryLoweringTest.distinguishesEnumsOfOneName`.
+**Test.** `QueryLoweringTest.distinguishesEnumsOfOneName`; `distinguishesEnumsOfOneNameAndFirstLabel` is expected to fail.

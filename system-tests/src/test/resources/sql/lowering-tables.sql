@@ -34,4 +34,8 @@ CREATE TYPE sales.stage AS ENUM ('open', 'held', 'shipped');
 CREATE TYPE billing.stage AS ENUM ('held', 'open', 'paid');
 CREATE TABLE sales.stages AS SELECT 'shipped'::sales.stage AS stage;
 CREATE TABLE billing.stages AS SELECT 'paid'::billing.stage AS stage;
+CREATE TYPE sales.phase AS ENUM ('new', 'shipped');
+CREATE TYPE billing.phase AS ENUM ('new', 'paid');
+CREATE TABLE sales.phases (phase sales.phase);
+CREATE TABLE billing.phases (phase billing.phase);
 ANALYZE;

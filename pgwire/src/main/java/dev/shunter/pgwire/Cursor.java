@@ -110,8 +110,12 @@ public final class Cursor {
       if (!batches.hasNext()) {
         return false;
       }
+      // After a failed read, the next seek starts a new pass.
+      Iterator<Batch> current = batches;
+      batches = null;
       batchStart += batch.rowCount();
-      batch = batches.next();
+      batch = current.next();
+      batches = current;
     }
     return true;
   }

@@ -1,6 +1,7 @@
 package dev.shunter.pgwire;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the messages that carry a statement's result. */
@@ -18,6 +20,25 @@ final class ResultWriter {
   @FunctionalInterface
   private interface RowWriter {
     void writeRow(Batch batch, int row);
+  }
+
+  /** Lets a read that waits for a disk notice the statement's cancellation or timeout. */
+  private final class ReadMeter extends WorkMeter {
+    private final CancellationToken cancellation;
+
+    ReadMeter(CancellationToken cancellation) {
+      this.cancellation = cancellation;
+    }
+
+    <T> T runRead(Supplier<T> read) {
+      return runAsCurrent(read);
+    }
+
+    @Override
+    public void throwIfCancelled() {
+      cancellation.throwIfCancelled();
+      checkTimeout();
+    }
   }
 
   private final MessageWriter writer;
@@ -105,12 +126,12 @@ final class ResultWriter {
       Iterator<Batch> batches, RowWriter rowWriter, CancellationToken cancellation)
       throws IOException {
     long rowCount = 0;
-    while (batches.hasNext()) {
+    while (new ReadMeter(cancellation).runRead(batches::hasNext)) {
       cancellation.throwIfCancelled();
       if (rowCount > 0) {
         checkTimeout();
       }
-      Batch batch = batches.next();
+      Batch batch = new ReadMeter(cancellation).runRead(batches::next);
       for (int row = 0; row < batch.rowCount(); row++) {
         rowWriter.writeRow(batch, row);
         writer.flushIfFull();

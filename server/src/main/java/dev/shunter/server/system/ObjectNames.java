@@ -24,6 +24,9 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
   private static final Pattern QUALIFIED_NAME =
       Pattern.compile("(?U)(?:[\\w$]++|(?:\"[^\"]*+\")++)(?:\\.(?:[\\w$]++|(?:\"[^\"]*+\")++))?");
 
+  /** Follows the OIDs of a relation, of its key's index and of its key's constraint. */
+  private static final int ROW_ARRAY_OID_OFFSET = 3;
+
   static ObjectNames createFor(SessionContext session) {
     return new ObjectNames(session.getCatalog(), session.getSearchPath());
   }
@@ -86,7 +89,11 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
                   .or(
                       () ->
                           Optional.ofNullable(catalog.findOwningRelation(oid))
-                              .map(relation -> formatRelationName(relation, oid)));
+                              .map(
+                                  relation ->
+                                      oid == relation.oid() + ROW_ARRAY_OID_OFFSET
+                                          ? formatRelationName(relation, relation.oid()) + "[]"
+                                          : formatRelationName(relation, oid)));
         };
     return name.orElse(oid == 0 ? "-" : Long.toString(oid));
   }
@@ -135,7 +142,13 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
   }
 
   private @Nullable Long findRowTypeOid(String name) {
-    return QUALIFIED_NAME.matcher(name).matches() ? findOid(TypeKind.REGCLASS, name) : null;
+    String relationName = name.replaceFirst("\\[]$", "");
+    Relation relation =
+        QUALIFIED_NAME.matcher(relationName).matches() ? findRelation(relationName) : null;
+    if (relation == null) {
+      return null;
+    }
+    return name.equals(relationName) ? relation.oid() : relation.oid() + ROW_ARRAY_OID_OFFSET;
   }
 
   private @Nullable Long findTypeOid(String name) {

@@ -156,8 +156,11 @@ final class CallBinder {
     }
     if (name.equals("pg_typeof") && arguments.size() == 1) {
       Type type = arguments.getFirst().type();
-      return type.definition() instanceof TypeDefinition.RelationRow(var relation)
-          ? Constants.createFromText(relation, Type.of(TypeKind.REGTYPE))
+      boolean isArray = type.kind() == TypeKind.ARRAY;
+      return (isArray ? type.getElementType() : type).definition()
+              instanceof TypeDefinition.RelationRow(var relation)
+          ? Constants.createFromText(
+              isArray ? relation + "[]" : relation, Type.of(TypeKind.REGTYPE))
           : new Literal((long) type.getCatalogOid(), Type.of(TypeKind.REGTYPE));
     }
     Type castType =

@@ -885,10 +885,29 @@ class QueryLoweringTest {
         "WITH r AS MATERIALIZED (SELECT 1 / quantity FROM sales.orders) SELECT count(*) FROM r");
   }
 
+  /** KA37. */
   @Test
-  @KnownBug(id = "KA37", symptom = "record")
   void namesTheTypeOfAnArrayOfRows() throws SQLException {
-    assertSameOutcomes("UTC", 1, "SELECT pg_typeof(ARRAY[o])::text FROM sales.orders o");
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT pg_typeof(ARRAY[o])::text FROM sales.orders o
+        SELECT format_type(pg_typeof(array_agg(o)), NULL), pg_typeof(array_agg(o)) = 'sales.orders[]'::regtype FROM sales.orders o
+        """);
+  }
+
+  @Test
+  @KnownBug(id = "KA37", symptom = "policy learned: ")
+  void listsTheRowTypeOfATable() throws SQLException {
+    assertSameOutcomes(
+        "UTC", 1, "SELECT count(*) FROM pg_type WHERE oid = 'sales.orders'::regtype");
+  }
+
+  @Test
+  @KnownBug(id = "QRY58", symptom = "policy learned: ")
+  void distinguishesEnumsOfOneNameAndFirstLabel() throws SQLException {
+    assertSameOutcomes("UTC", 1, "SELECT 'sales.phase'::regtype = 'billing.phase'::regtype");
   }
 
   /** QRY40. */

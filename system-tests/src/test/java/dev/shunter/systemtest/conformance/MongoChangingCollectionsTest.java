@@ -319,6 +319,34 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
         .isEqualTo(harness.runUnpushed(query, ZoneOffset.UTC));
   }
 
+  /** KA15. These pipelines return whole documents. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT *, n + 1, price * 2, substr(name, 2), ratio / 2, n IS NULL FROM items ORDER BY _id",
+        "SELECT n + 1, *, n, \"a.b\" + place_n, 'x' FROM items ORDER BY n DESC, _id LIMIT 2",
+        "SELECT * FROM items ORDER BY ratio, \"a.b\" DESC, _id OFFSET 1",
+        "SELECT * FROM (SELECT * FROM items ORDER BY name, _id LIMIT 3) i WHERE n > 0 ORDER BY price",
+        "SELECT *, coalesce(name, owner), n::numeric FROM items WHERE n + 1 > 0 ORDER BY owner"
+      })
+  void decodesWholeDocumentsBesideComputedColumns(String query) {
+    server.insertDocuments(
+        "items",
+        """
+        {_id: 1, n: 5, price: NumberDecimal('1.50'), name: 'one', ratio: 0.5, 'a.b': 1,
+         place: {n: 2}, tags: ['x'], owner: ObjectId('65a000000000000000000001')}
+        """,
+        "{_id: 2, n: 7, ratio: NaN, 'a.b': 3, place: {}, tags: []}",
+        "{_id: 3, n: null, name: 'three', place: null}",
+        "{_id: 4}");
+
+    var pushed = harness.discoverTables().runPushed(query, ZoneOffset.UTC);
+
+    assertThat(pushed.outcome().rows()).isNotEmpty();
+    assertThat(pushed.outcome()).isEqualTo(harness.runUnpushed(query, ZoneOffset.UTC));
+    assertThat(getSchema().getColumnSearch().isOutdated(harness.getTable("items"))).isFalse();
+  }
+
   @Test
   @KnownBug(id = "KA15", symptom = "could not find.*\\s+\\[\"rare\"]")
   void findsARareFieldThroughAJoin() {

@@ -59,6 +59,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
       "SELECT count(*), sum(a.balance) FROM account a JOIN account b ON a.id + b.id > 0"
           + " WHERE b.id <= 200";
 
+  private static final Duration WAIT_DURATION = Duration.ofSeconds(12);
   private static final String MARKED_QUERY =
       "SELECT balance FROM account WHERE id = 1 AND element_id <> 'marker'";
 
@@ -128,7 +129,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   /** KC3. */
   @Test
   void repeatsAShortReadThirtyTimesBeyondTheTimeBudget() throws Exception {
-    assertThirtyRepeats(createBudget(Duration.ofSeconds(5)), 0);
+    assertThirtyRepeats(createBudget(Duration.ofSeconds(5)), 0, 0);
   }
 
   /** KC3. The second connector stands for the first one after its server's warm-up. */
@@ -137,7 +138,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     Map<String, Object> configuration = copyConfiguration();
     int port = PortAllocator.allocateRange(1);
     int serverPort = (Integer) configuration.put("port", port);
-    RepeatTimeBudget budget = createBudget(Duration.ofSeconds(12));
+    RepeatTimeBudget budget = createBudget(WAIT_DURATION);
     try (ConnectorHarness restarted = new ConnectorHarness("store", configuration)) {
       assertThatThrownBy(restarted.getConnector()::checkHealth)
           .isInstanceOf(BackendUnavailableException.class);
@@ -151,13 +152,13 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
       }
     }
 
-    assertThirtyRepeats(budget, 1);
+    assertThirtyRepeats(budget, 1, budget.getSpentNanos() - WAIT_DURATION.toNanos());
   }
 
   /** KC3. */
   @Test
   void repeatsAShortReadThirtyTimesAfterAWaitWithoutWriters() throws Exception {
-    RepeatTimeBudget budget = createBudget(Duration.ofSeconds(12));
+    RepeatTimeBudget budget = createBudget(WAIT_DURATION);
     try (BackendSession session = openSession(harness, true, budget)) {
       readBalance(session, 1);
       runCypher("CREATE (:other)");
@@ -168,7 +169,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
       session.verifySnapshot();
     }
 
-    assertThirtyRepeats(budget, 1);
+    assertThirtyRepeats(budget, 1, budget.getSpentNanos() - WAIT_DURATION.toNanos());
   }
 
   /** KC3. The first run is long only because it is delayed, as by a compilation. */
@@ -179,7 +180,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
       configuration.put("port", proxy.getPort());
       try (ConnectorHarness proxied = new ConnectorHarness("store", configuration);
           BackendSession session =
-              openSession(proxied.discoverTables(), false, createBudget(Duration.ofSeconds(12)))) {
+              openSession(proxied.discoverTables(), false, createBudget(WAIT_DURATION))) {
         AtomicInteger runCount = new AtomicInteger();
         var _ =
             proxy.delayRequests(
@@ -294,9 +295,9 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
 
   /**
    * The proxy commits before each statement, so that only the last of the query's 30 repeats is
-   * proven. {@code earlierCount} of them are already charged to {@code budget}.
+   * proven. {@code earlierCount} of them are already charged to {@code budget}, with {@code earlierNanos}.
    */
-  private void assertThirtyRepeats(RepeatTimeBudget budget, int earlierCount) throws Exception {
+  private void assertThirtyRepeats(RepeatTimeBudget budget, int earlierCount, long earlierNanos) throws Exception {
     Map<String, Object> configuration = copyConfiguration();
     try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
       configuration.put("port", proxy.getPort());
@@ -316,7 +317,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
                     runCypher("CREATE (:other)");
                   }
                 });
-        long startNanos = System.nanoTime();
+        long startNanos = System.nanoTime() - earlierNanos;
         Throwable failure;
         try (BackendSession session = openSession(proxied, false, budget)) {
           failure = catchThrowable(() -> query.readRows(session));

@@ -6,6 +6,7 @@
 documents, and the decoder reports those with an unknown field, which becomes a column. So does a pipeline that only filters, sorts,
 limits and adds computed columns. Open: a pushed join, union or grouping returns no whole documents, nor does Neo4j. Cost: such a
 command is never covered by an index; not measured. Tests: `findsAFieldThatOneOldDocumentHasGained` and `findsARareFieldThroughAnAggregation`.
+The repeat for a new field gave 0A000 to a client that had described the statement; it keeps the first result (`InferredQueriesTest.answersADescribedQueryThatMeetsARareField`).
 
 **KA17 (open, no fix was built).** A mistyped value in an excluded row raises HV004 only if the plan reads that row. No plan
 returns a wrong row. Raising it under every plan needs a scan for each look-up; never raising it needs an error value that

@@ -295,9 +295,11 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
 
   /**
    * The proxy commits before each statement, so that only the last of the query's 30 repeats is
-   * proven. {@code earlierCount} of them are already charged to {@code budget}, with {@code earlierNanos}.
+   * proven. {@code earlierCount} of them are already charged to {@code budget}, with {@code
+   * earlierNanos}.
    */
-  private void assertThirtyRepeats(RepeatTimeBudget budget, int earlierCount, long earlierNanos) throws Exception {
+  private void assertThirtyRepeats(RepeatTimeBudget budget, int earlierCount, long earlierNanos)
+      throws Exception {
     Map<String, Object> configuration = copyConfiguration();
     try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
       configuration.put("port", proxy.getPort());

@@ -12,7 +12,7 @@ included, up to 13 queries got no response within 60 s.
 - The last long slot is kept for a user who has none, and slots beyond the lease counted as the user's. So a plan whose statements kept proving short,
   or a series of Neo4j repeats, kept that user's other long statements waiting until the load ended, while their planner's lease was idle.
 
-**Fix.** A backlog restarts the count of a recovery that is in progress. Only slots within the lease count as a client's.
+**Fix.** A backlog restarts the count of a recovery that is in progress ([for a minute](bug-HIST41-endless-recovery.md)). Only slots within the lease count as a client's.
 One run afterwards, with such a backlog, had no 53000, and its slowest query took 22 s.
 
 **Cost.** A planner that is overloaded from its start refuses a query only after a wait of 10 s, or a backlog of 60 s.

@@ -57,7 +57,7 @@ final class BackendLeases {
    * Fails with 53000 if a backend is overloaded that has not admitted the query yet. Only the first
    * run can be refused.
    */
-  private void admitExecution(List<BackendWork> work, List<FragmentRun> fragments) {
+  void admitExecution(List<BackendWork> work, List<FragmentRun> fragments) {
     for (BackendWork backendWork : work) {
       Backend backend = request.backends().apply(backendWork.backendName());
       backend.requireAvailable();

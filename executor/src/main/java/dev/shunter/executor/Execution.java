@@ -60,6 +60,15 @@ public final class Execution implements AutoCloseable {
     }
   }
 
+  /**
+   * Asks the backends of a plan for admission, without running it.
+   *
+   * @throws SqlException 53000 or HV00N, as {@link #run} would before its first statement
+   */
+  public void admitPlan(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
+    createRun(plan, controls, Set.of()).admitRun();
+  }
+
   /** Returns the measurements of the latest run, also while it runs. Callable from any thread. */
   public ExecutionStatistics getStatistics() {
     PlanRun run = latestRun;
@@ -82,16 +91,20 @@ public final class Execution implements AutoCloseable {
     leases.closeAll();
   }
 
+  private PlanRun createRun(
+      ExecutablePlan plan, IntFunction<FragmentControl> controls, Set<Integer> longFragmentIds) {
+    return new PlanRun(
+        request,
+        longFragmentIds,
+        plan,
+        controls,
+        leases,
+        new WorkAccount(cpu, request.user(), resources, failure, request.deadlineNanos()));
+  }
+
   private BatchSource runPlan(
       ExecutablePlan plan, IntFunction<FragmentControl> controls, Set<Integer> longFragmentIds) {
-    PlanRun run =
-        new PlanRun(
-            request,
-            longFragmentIds,
-            plan,
-            controls,
-            leases,
-            new WorkAccount(cpu, request.user(), resources, failure, request.deadlineNanos()));
+    PlanRun run = createRun(plan, controls, longFragmentIds);
     latestRun = run;
     BatchBuffer result =
         new BatchBuffer(

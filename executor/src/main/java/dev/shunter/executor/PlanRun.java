@@ -81,6 +81,10 @@ final class PlanRun implements FragmentRunner {
     context = new RunContext(account, this, plan.getPrerequisiteMasks(), nodeCounters);
   }
 
+  void admitRun() {
+    leases.admitExecution(plan.getBackendWork(), fragments);
+  }
+
   /**
    * Passes all rows to {@code sink}, and then verifies the snapshots and closes the sessions.
    *

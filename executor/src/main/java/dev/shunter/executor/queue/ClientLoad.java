@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the queues of one node know about its clients: each user's share and connections, and
@@ -47,6 +49,7 @@ public final class ClientLoad {
   private final Map<String, Pool> pools = new ConcurrentHashMap<>();
   private final Pool emptyPool = new Pool();
   private final AtomicInteger remainingRecoveryCount = new AtomicInteger(RECOVERY_QUERY_COUNT);
+  private final AtomicReference<@Nullable Long> firstBacklogNanos = new AtomicReference<>();
   private volatile boolean hasReceivedQuery;
 
   public boolean hasReceivedQuery() {
@@ -86,12 +89,21 @@ public final class ClientLoad {
 
   /** Records that a backend may be cold, or that clients have a backlog from an outage. */
   public void startRecovery() {
+    firstBacklogNanos.set(null);
     remainingRecoveryCount.set(RECOVERY_QUERY_COUNT);
   }
 
-  /** Records a backlog, which shows that a recovery in progress is not complete. */
-  void extendRecovery() {
-    remainingRecoveryCount.updateAndGet(count -> count > 0 ? RECOVERY_QUERY_COUNT : count);
+  /**
+   * Records a backlog. Until {@link #RECOVERY_PERSISTENCE} after its first one, a recovery in
+   * progress counts its queries anew.
+   */
+  void extendRecovery(long nowNanos) {
+    if (isRecovering()) {
+      Long firstNanos = firstBacklogNanos.compareAndExchange(null, nowNanos);
+      if (firstNanos == null || nowNanos - firstNanos < RECOVERY_PERSISTENCE.toNanos()) {
+        remainingRecoveryCount.set(RECOVERY_QUERY_COUNT);
+      }
+    }
   }
 
   boolean isRecovering() {

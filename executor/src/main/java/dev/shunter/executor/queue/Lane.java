@@ -94,6 +94,16 @@ final class Lane {
     return group == null ? 0 : group.waitingCount;
   }
 
+  /** Counts the held and the other waiters with the user and flow of {@code request}. */
+  int countFlowWaiters(SlotRequest request) {
+    return root.children.get(request.user()) instanceof Group user
+        ? user.children.values().stream()
+            .filter(flow -> ((SlotRequest) flow.key).flow() == request.flow())
+            .mapToInt(flow -> flow.waitingCount)
+            .sum()
+        : 0;
+  }
+
   @Nullable Slot findOldestWaiter() {
     return waiters.isEmpty() ? null : waiters.getFirst();
   }

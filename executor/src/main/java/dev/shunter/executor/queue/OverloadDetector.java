@@ -33,7 +33,7 @@ final class OverloadDetector {
     boolean isDraining = 2 * queueLength < peakQueueLength;
     hasBacklog = longestWaitNanos > BACKLOG_WAIT_NANOS;
     if (hasBacklog) {
-      clients.extendRecovery();
+      clients.extendRecovery(nowNanos);
     }
     if (hasBacklog
         && !isDraining

@@ -140,8 +140,9 @@ public final class SiteQueue {
     if (request.isHedge()) {
       return;
     }
-    if (request.isLong()
-        && longLane.getWaitingCount(request.user()) >= MAXIMUM_LONG_WAITER_COUNT
+    // A request that is expected to be short follows its flow's requeued statements.
+    if (longLane.getWaitingCount(request.user()) >= MAXIMUM_LONG_WAITER_COUNT
+        && (request.isLong() || longLane.countFlowWaiters(request) >= MAXIMUM_LONG_WAITER_COUNT)
         && clients.hasPersisted(
             Duration.ofNanos(longLane.getLongestWaitNanos(clock.getAsLong())),
             Duration.ofNanos(LONGEST_QUANTUM_NANOS))) {

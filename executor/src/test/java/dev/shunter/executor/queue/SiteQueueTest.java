@@ -145,6 +145,35 @@ class SiteQueueTest {
     assertThat(site.queries).anyMatch(query -> query.isRefused);
   }
 
+  /** HIST41: the limit of 10 s drains each backlog before it is a minute old. */
+  @Test
+  void repeatedBacklogsDoNotExtendARecoveryForever() {
+    site.clients.startRecovery();
+    for (int cycle = 0; cycle < 6; cycle++) {
+      site.runSeconds(10, () -> site.addArrivals("pool", 0, 150, 80));
+      site.runSeconds(15, () -> site.addArrivals("pool", 0, 50, 80));
+    }
+    assertThat(site.clients.isRecovering()).isFalse();
+  }
+
+  /** HIST43: the statements are expected to be short, and move to the long lane. */
+  @Test
+  void planThatKeepsProvingLongIsRefused() {
+    runBesideLookups(30, 1500);
+    assertThat(site.queries.stream().filter(query -> !isLookup(query) && query.isRefused))
+        .hasSizeGreaterThan(300);
+    assertThat(site.queries).noneMatch(query -> isLookup(query) && query.isRefused);
+  }
+
+  @Test
+  @KnownBug(id = "HIST43", symptom = "restarted statements")
+  void planThatKeepsProvingLongStartsInTheLongLane() {
+    runBesideLookups(30, 1500);
+    assertThat(site.queries.stream().filter(query -> query.requeueCount > 0).count())
+        .as("restarted statements")
+        .isLessThan(20);
+  }
+
   @Test
   void recoveryToleratesASteadyBacklogOnlyForAWhile() {
     site.clients.startRecovery();

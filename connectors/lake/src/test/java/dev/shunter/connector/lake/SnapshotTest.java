@@ -271,6 +271,18 @@ final class SnapshotTest extends MockS3Suite {
     assertThat(readRows(connector, scan)).hasSize(4);
   }
 
+  /** HIST33. */
+  @Test
+  void discoversATableWhoseOnlyFileIsReplacedAfterTheListing() throws Exception {
+    MockS3Server.Pause listing = server.pauseNextResponse(false);
+    var scan =
+        CompletableFuture.supplyAsync(() -> createScan(connector, "u"), Thread::startVirtualThread);
+    listing.reached().join();
+    writeQuery(directory.resolve("u/1.parquet"), "SELECT 2 AS v UNION ALL SELECT 3");
+    listing.released().complete(null);
+    assertThat(readRows(connector, scan.join())).containsExactlyInAnyOrder("2", "3");
+  }
+
   /** KA13. */
   @Test
   @KnownBug(id = "KA13", symptom = "files kept changing")

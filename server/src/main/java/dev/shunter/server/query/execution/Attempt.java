@@ -161,6 +161,7 @@ public final class Attempt {
 
   public BatchSource run() {
     if (isStaged()) {
+      admitPlan();
       Start start = createStages().countInputs(new Start(plan, measured), restrictions);
       plan = start.plan();
       measured = start.measured();
@@ -191,6 +192,14 @@ public final class Attempt {
         restrictions = restrictions.withoutReductions();
         replan();
       }
+    }
+  }
+
+  /** A refusal must precede the counts of the inputs, and depend on the plan's own statements. */
+  private void admitPlan() {
+    PlanRunner.CompiledPlan compiled = runner.compilePlan(plan);
+    try (Execution execution = runner.createExecution(context, limits, Map.of(), _ -> false)) {
+      execution.admitPlan(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
     }
   }
 

@@ -17,6 +17,7 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Texts;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of discovery: derives the tables from a listing of the whole store. */
 public final class TableDiscovery {
+  private static final int MAXIMUM_RELISTING_COUNT = 8;
+
   private final LakeLayout layout;
   private final TableFiles tableFiles;
   private final TableSchemas schemas;
@@ -284,6 +287,11 @@ public final class TableDiscovery {
   }
 
   private void addParquetTable(String name, String prefix) {
+    addParquetTable(name, prefix, MAXIMUM_RELISTING_COUNT);
+  }
+
+  /** Lists the table again if its columns are unknown because its files have been replaced. */
+  private void addParquetTable(String name, String prefix, int relistingCount) {
     List<StoredObject> listed = listCoveredObjects(prefix);
     List<StoredObject> covered = DataPaths.removePendingReplacements(listed);
     Set<StoredObject> unusedObjects =
@@ -299,6 +307,17 @@ public final class TableDiscovery {
                 && !layout.isDeclared(prefix)
             ? Map.of()
             : selectFiles(prefix);
+    if (relistingCount > 0
+        && files.values().stream().allMatch(summary -> summary.columns().isEmpty())
+        && files.values().stream()
+            .anyMatch(summary -> summary.hasFailed(SqlState.SERIALIZATION_FAILURE))) {
+      listed.forEach(object -> objects.remove(object.path()));
+      store.listObjects(prefix, true).stream()
+          .filter(object -> DataPaths.isCovered(object.path(), prefix))
+          .forEach(object -> objects.put(object.path(), object));
+      addParquetTable(name, prefix, relistingCount - 1);
+      return;
+    }
     if (files.isEmpty()) {
       prefixesByName.remove(name, prefix);
       if (!layout.isDeclared(prefix)) {

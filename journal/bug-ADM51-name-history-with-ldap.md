@@ -12,8 +12,8 @@ change, and preferred that to its peers' records.
 time that is only the planner's start yields to a peer's earlier record of the same change. Cost: none.
 
 If only one planner loaded a file without a hand-written name, its views failed there, and on the planners that started later. When the name
-returns with its verifier, `AccountRegistry` asks the peers, and reverts the removal if one of them has had the name all the time. The verifier alone
-was rejected as proof, since operators copy one between accounts. The removal stays if the planner restarts before the name returns, or no peer answers.
+returns, `AccountRegistry` reverts the removal if a peer has had it with that verifier all the time; also if the removal was found at a start (ADM60). The verifier alone
+was rejected as proof, since operators copy one between accounts. The removal stays if the planner restarts again before the name returns, or no such peer is reachable.
 
 **Test.** `LdapTest.keepsTheViewsOfAnLdapUserAfterTemporaryEntriesInTheUsersFile`, `NameHistoryTest.adoptsTheEarlierTimeOfAReuse` and
-`AccountIdentityTest.keepsTheViewsOfANameThatOnlyOnePlannerRemoved`.
+`AccountIdentityTest.keepsTheViewsOfANameThatOnlyOnePlannerRemoved` and `keepsTheViewsOfANameThatOnePlannerLackedAtItsStart`.

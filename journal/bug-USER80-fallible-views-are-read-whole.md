@@ -3,7 +3,7 @@
 **Found by.** Independent testing of the fix of [USER22](bug-USER22-error-in-hidden-row.md), whose cost it is.
 
 **Symptom.** For a reader without table grants, a look-up in a filtered view took 4,167 ms instead of 12 ms on MongoDB (600,000 rows), 679 instead of 8 on Neo4j,
-222 instead of 15 on ClickHouse, and 111 instead of 24 on Parquet, on a busy machine. Beside writes, two of four on Neo4j got 40001.
+222 instead of 15 on ClickHouse, and 111 instead of 24 on Parquet, on a busy machine. Beside writes, two of four on Neo4j got 40001. One mistyped value in a column of the view's conditions fails every look-up (USER85).
 
 **Cause.** A view that can fail on a hidden row admits no filter.
 

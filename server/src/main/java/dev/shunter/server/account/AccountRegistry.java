@@ -1,5 +1,8 @@
 package dev.shunter.server.account;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.storage.DurableFiles;
 import dev.shunter.core.catalog.View;
@@ -44,20 +47,19 @@ public final class AccountRegistry implements AutoCloseable {
    */
   private static final int PEER_CALL_FORMAT = 4;
 
-  /** A planner returns this request if its users file has had {@code name} ever {@code since}. */
-  record ContinuityRequest(String name, Instant since) {}
+  /** The digest of a hand-written account's verifier, which a users file has ever {@code since}. */
+  record Credential(String name, String digest, Instant since) {}
 
   /** A hand-written account that left the users file, with its name's removal before that. */
-  private record RemovedAccount(
-      String verifier, Instant removedAt, NameHistory.@Nullable Removal earlierRemoval) {}
+  private record RemovedAccount(Instant removedAt, NameHistory.@Nullable Removal earlierRemoval) {}
 
   private final Path file;
   private final Supplier<UserDirectory> users;
   private final ClusterNode<?> cluster;
   private final ClusterCall<String, NameHistory> peerCall;
-  private final ClusterCall<ContinuityRequest, ContinuityRequest> continuityCall;
+  private final ClusterCall<Credential, Credential> continuityCall;
   private final Map<String, RemovedAccount> removedAccounts = new ConcurrentHashMap<>();
-  private Map<String, String> verifiersByName;
+  private volatile Map<String, Credential> credentialsByName = Map.of();
   private final Instant startTime = Instant.now();
   private final PeriodicTask task = new PeriodicTask("user-names");
   private volatile NameHistory history = NameHistory.EMPTY;
@@ -77,7 +79,8 @@ public final class AccountRegistry implements AutoCloseable {
     } catch (IOException | UncheckedIOException exception) {
       LOGGER.warn("Cannot read {}: {}", file, exception.getMessage());
     }
-    setHistory(storedHistory.applyUsers(users.get(), startTime));
+    history = storedHistory;
+    applyUsers(startTime);
     peerCall =
         new ClusterCall<>(
             cluster,
@@ -91,14 +94,14 @@ public final class AccountRegistry implements AutoCloseable {
             cluster,
             nodeName,
             "users.continuity.1",
-            ContinuityRequest.class,
-            ContinuityRequest[].class,
+            Credential.class,
+            Credential[].class,
             request ->
-                startTime.isBefore(request.since())
-                        && history.hasAccountSince(request.name(), request.since())
-                    ? List.of(request)
+                credentialsByName.get(request.name()) instanceof Credential own
+                        && own.digest().equals(request.digest())
+                        && own.since().isBefore(request.since())
+                    ? List.of(own)
                     : List.of());
-    verifiersByName = collectVerifiers(users.get());
     task.start(
         Duration.ofSeconds(1),
         () -> {
@@ -109,51 +112,54 @@ public final class AccountRegistry implements AutoCloseable {
 
   /** Records the accounts that a reload of the users has removed or added. */
   public synchronized void applyUsers() {
-    UserDirectory directory = users.get();
-    Instant now = Instant.now();
-    Map<String, String> nextVerifiers = collectVerifiers(directory);
-    verifiersByName.forEach(
-        (name, verifier) -> {
-          if (!nextVerifiers.containsKey(name)) {
-            removedAccounts.put(
-                name, new RemovedAccount(verifier, now, history.removals().get(name)));
-          }
-        });
-    verifiersByName = nextVerifiers;
-    setHistory(history.applyUsers(directory, now));
+    applyUsers(Instant.now());
   }
 
-  /** Returns the password verifier of each hand-written account. */
-  private static Map<String, String> collectVerifiers(UserDirectory directory) {
-    Map<String, String> verifiers = new HashMap<>();
+  private synchronized void applyUsers(Instant now) {
+    UserDirectory directory = users.get();
+    Map<String, Credential> credentials = new HashMap<>();
     for (User user : directory.getUsers()) {
       if (user.createdAt() == null && user.verifier() instanceof ScramVerifier verifier) {
-        verifiers.put(user.name(), verifier.format());
+        String digest = Hashing.sha256().hashString(verifier.format(), UTF_8).toString();
+        credentials.put(
+            user.name(),
+            credentialsByName.get(user.name()) instanceof Credential previous
+                    && previous.digest().equals(digest)
+                ? previous
+                : new Credential(user.name(), digest, now));
       }
     }
-    return verifiers;
+    NameHistory previous = history;
+    setHistory(previous.applyUsers(directory, now));
+    credentialsByName = credentials;
+    previous
+        .accountIds()
+        .forEach(
+            (name, accountId) -> {
+              if (name.equals(accountId) && !history.accountIds().containsKey(name)) {
+                removedAccounts.put(name, new RemovedAccount(now, previous.removals().get(name)));
+              }
+            });
   }
 
   /**
-   * Reverts the removal of each account that has returned with its verifier, if a peer has accepted
-   * that name all the time: the account then never ended in the cluster.
+   * Reverts the removal of each account that has returned with a verifier which a peer has accepted
+   * all the time: the account then never ended in the cluster.
    */
   private void restoreAccounts() {
     removedAccounts.forEach(
         (name, account) -> {
-          if (findVerifier(name) instanceof String verifier
-              && removedAccounts.remove(name, account)
-              && verifier.equals(account.verifier())
-              && !continuityCall
-                  .gatherRows(new ContinuityRequest(name, account.removedAt()), LOGGER::debug)
-                  .isEmpty()) {
-            revertRemoval(name, account);
+          if (credentialsByName.get(name) instanceof Credential credential) {
+            List<String> warnings = new ArrayList<>();
+            var request = new Credential(name, credential.digest(), account.removedAt());
+            if (!continuityCall.gatherRows(request, warnings::add).isEmpty()) {
+              revertRemoval(name, account);
+            } else if (!warnings.isEmpty()) {
+              return;
+            }
+            removedAccounts.remove(name, account);
           }
         });
-  }
-
-  private synchronized @Nullable String findVerifier(String name) {
-    return verifiersByName.get(name);
   }
 
   private synchronized void revertRemoval(String name, RemovedAccount account) {

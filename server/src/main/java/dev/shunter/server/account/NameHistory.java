@@ -167,15 +167,6 @@ record NameHistory(
         && reusedAt.isBefore(startTime);
   }
 
-  /**
-   * Tests whether {@code name} is a hand-written account that has not changed since {@code time}.
-   */
-  boolean hasAccountSince(String name, Instant time) {
-    return name.equals(accountIds.get(name))
-        && (!(removals.get(name) instanceof Removal removal)
-            || (removal.reusedAt() instanceof Instant reusedAt && reusedAt.isBefore(time)));
-  }
-
   /** Replaces the removal of {@code name} at {@code removedAt}, unless a later one has followed. */
   NameHistory revertRemoval(String name, Instant removedAt, @Nullable Removal earlierRemoval) {
     Map<String, Removal> nextRemovals = new HashMap<>(removals);

@@ -79,7 +79,9 @@ final class CatalogCompleteness {
       }
     }
     if (listsColumns) {
+      Collection<?> names = CatalogConditions.findRelationNames(plan, table.name(), parameters);
       RelationTables.listRelations(session)
+          .filter(relation -> !isRestricted || names == null || names.contains(relation.name()))
           .filter(
               relation ->
                   !isRestricted

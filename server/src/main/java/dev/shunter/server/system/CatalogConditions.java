@@ -1,9 +1,14 @@
 package dev.shunter.server.system;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
+import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.Call;
+import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.Expression.Parameter;
@@ -12,6 +17,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.sql.algebra.PlanExpressions;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -55,6 +61,48 @@ final class CatalogConditions {
                       }
                     }));
     return values;
+  }
+
+  /**
+   * Returns the names of the only relations whose columns {@code plan} lists from {@code
+   * tableName}, or null if it has no such restriction.
+   */
+  static @Nullable Collection<?> findRelationNames(
+      PlanNode plan, String tableName, List<@Nullable Object> parameters) {
+    String namingTable = tableName.equals("pg_attribute") ? "pg_class" : tableName;
+    Multiset<String> scannedTables = HashMultiset.create();
+    List<Expression> conjuncts = new ArrayList<>();
+    Plans.visitAll(
+        plan,
+        node -> {
+          if (node instanceof PlanNode.Scan scan) {
+            scannedTables.add(scan.table().name());
+          } else if (node instanceof PlanNode.Filter(PlanNode.Scan scan, var predicate)
+              && scan.table().name().equals(namingTable)) {
+            conjuncts.addAll(Expressions.splitConjuncts(predicate));
+          }
+        });
+    if (scannedTables.count(tableName) != 1 || scannedTables.count(namingTable) != 1) {
+      return null;
+    }
+    for (Expression conjunct : conjuncts) {
+      boolean isEquality =
+          (conjunct instanceof Comparison comparison
+                  && comparison.operator() == ComparisonOperator.EQUAL)
+              || (conjunct instanceof ArrayComparison test
+                  && test.operator() == ComparisonOperator.EQUAL
+                  && !test.isAll());
+      List<Expression> operands = Expressions.getChildren(conjunct);
+      if (isEquality
+          && CatalogScope.getTerm(operands.getFirst()) instanceof Column column
+          && Set.of("relname", "table_name").contains(column.name())
+          && operands.getLast() instanceof Parameter(int index, _)
+          && index < parameters.size()
+          && parameters.get(index) instanceof Object value) {
+        return value instanceof Collection<?> names ? names : List.of(value);
+      }
+    }
+    return null;
   }
 
   private static Stream<Expression> splitCondition(Expression condition) {

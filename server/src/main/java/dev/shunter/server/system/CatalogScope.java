@@ -293,7 +293,7 @@ final class CatalogScope {
   }
 
   /** Returns the column or the parameter index of {@code expression}, or else the expression. */
-  private static Object getTerm(Expression expression) {
+  static Object getTerm(Expression expression) {
     return switch (expression) {
       case Cast cast -> getTerm(cast.operand());
       case ColumnReference(Column column) -> column;

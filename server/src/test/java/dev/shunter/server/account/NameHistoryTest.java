@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.account.NameHistory.Period;
 import dev.shunter.server.account.NameHistory.Removal;
+import dev.shunter.testing.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,19 @@ class NameHistoryTest {
   @Test
   void disownsAViewBetweenARemovalAndAReuse() {
     assertThat(PEER_HISTORY.resolveOwner("ana", Instant.ofEpochSecond(25))).isNotEqualTo("ana");
+  }
+
+  /** The planner served the earlier account until 45, long after its peer had replaced it. */
+  @Test
+  @KnownBug(id = "ADM61", symptom = "the earlier account's query")
+  void hidesTheQueriesOfAnAccountThatARollingRestartReplaces() {
+    Instant startTime = Instant.ofEpochSecond(50);
+    NameHistory merged =
+        createHistory(Map.of("ana", new Removal(startTime, startTime)))
+            .mergeHistory(PEER_HISTORY, startTime, false);
+    assertThat(merged.precedesReuse("ana", Instant.ofEpochSecond(45)))
+        .as("the earlier account's query")
+        .isTrue();
   }
 
   /** ADM52. The planner has a new disk, or was down during a reuse and the second removal. */

@@ -111,6 +111,38 @@ class AccountIdentityTest {
     }
   }
 
+  /** ADM60. A test node starts with a users file that lacks {@code eve}. */
+  @Test
+  void keepsTheViewsOfANameThatOnePlannerLackedAtItsStart() throws Exception {
+    String users = TestNode.BASE_USERS.replace("admin:", "admin: &admin") + "  eve: *admin\n";
+    List<TestNode> nodes =
+        TestCluster.startNodes(directory, TestNode.BASE_CONFIGURATION, "first", "second");
+    try (TestNode _ = nodes.getLast()) {
+      try (TestNode first = nodes.getFirst()) {
+        for (TestNode member : nodes) {
+          loadUsers(member, users);
+        }
+        try (Connection owner = first.connect("eve")) {
+          runSql(owner, "CREATE VIEW team.sums AS TABLE sales.orders");
+        }
+      }
+      String configuration = Files.readString(directory.resolve("first/shunter.yaml"));
+      try (TestNode first =
+              new TestNode(directory.resolve("first"), configuration, new MemoryBackend());
+          Connection session = first.connect("admin")) {
+        loadUsers(first, users);
+        waitUntil(() -> assertThat(catchState(session, "TABLE team.sums")).isNull());
+      }
+    }
+  }
+
+  private static void loadUsers(TestNode member, String users) throws Exception {
+    member.writeUsers(users);
+    try (Connection session = member.connect("admin")) {
+      runSql(session, "SELECT pg_reload_conf()");
+    }
+  }
+
   /** ADM51. Only the first planner loads a file without the name. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,26 @@ class PartialCatalogTest {
         .hasSize(3);
     try (Connection analyst = node.connect("ana")) {
       assertThat(runSql(analyst, "SELECT tablename FROM pg_tables")).contains("orders");
+    }
+  }
+
+  /** USER84. The schema also has the view {@code items} of the undiscovered backend. */
+  @Test
+  void describesAViewBesideOneOfTheMissingBackend() throws SQLException {
+    runSql(connection, "CREATE VIEW team.numbers AS SELECT 1 AS n");
+    String text =
+        "SELECT column_name FROM information_schema.columns WHERE table_schema = 'team' AND ";
+    try {
+      assertThat(runSql(connection, text + "table_name = 'numbers'")).containsExactly("n");
+      for (String condition :
+          List.of(
+              "table_name IN ('numbers', 'items')",
+              "table_name <> 'numbers'",
+              "(table_name = 'numbers' OR column_name = 'id')")) {
+        assertThat(catchState(connection, text + condition)).as(condition).isEqualTo("HV00N");
+      }
+    } finally {
+      runSql(connection, "DROP VIEW team.numbers");
     }
   }
 

@@ -9,13 +9,15 @@ the view's own expression on it, failed before the join that hides it.
 
 **Fix.** After a decoding error, the query runs again with `LateColumnReads`: the view reads only the columns that it uses itself,
 and the others are looked up for the visible rows. A query with side effects must not run twice, so its comparisons stay outside the view.
+A view with a division, a cast from text or the like in or below its conditions admits no comparison, so its error is the same for all queries.
 Repeating the query without the comparisons does not help, because that run fails too, and only follows a match.
-So a barrier admits no comparison if even the second run could fail on a hidden row (`HiddenRowErrors`): an expression, aggregate or
-generator in or below the view's conditions can fail, or it still reads a column that may not decode, an inferred table or a backend's view.
-Such a view's error is the same for all of the reader's conditions. PostgreSQL's `security_barrier` views promise less: they
-push leakproof comparisons beside the view's own conditions, whose errors then depend on them.
 
-**Cost.** In the second run, one statement per visible row of a table with a primary key. Readers without table grants read a view of the second kind whole,
-which includes every filtered view of MongoDB, Neo4j or Parquet, and one bad value in its conditions fails all their queries. [USER80](bug-USER80-fallible-views-are-read-whole.md) has the times.
+**Open.** The error remains if the value is in a column that the view's own conditions use, or a numeric, a time or an aggregate overflows there, so that the row's
+visibility is undefined; below a `UNION` or a common table; and in a backend's view, or a keyless table below a window, a limit or an inexact join key.
 
-**Test.** `HiddenValuesTest`, above all `revealsNoHiddenRowThroughAnErrorThatNoSecondRunAvoids`, and `HiddenRowsTest.revealsNoHiddenRowThroughAnErrorBelowTheBarrier`.
+It also remains below a second view, and as USER73 and USER82 describe. PostgreSQL's `security_barrier` views have this limit too. Closing the barrier of every
+view that can fail stopped these leaks, but made look-ups scans, and was undone ([USER80](bug-USER80-fallible-views-are-read-whole.md)).
+
+**Cost.** In the second run, one statement per visible row of a table with a primary key. A view with such an expression is read whole by readers without table grants. Not measured.
+
+**Test.** `HiddenValuesTest`, whose `revealsNoHiddenRowThroughAnErrorThatNoSecondRunAvoids` is an expected failure, and `HiddenRowsTest.revealsNoHiddenRowThroughAnErrorBelowTheBarrier`.

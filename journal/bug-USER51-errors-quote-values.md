@@ -7,8 +7,9 @@ with two rows, in a view's condition occurred only if the reader's filter matche
 
 **Cause.** Only data exceptions and the backends' errors were redacted. Only domain errors closed a barrier to filters.
 
-**Fix.** The errors of name lookups and 0A000 are redacted too. Every overflow, and each scalar subquery
-that can have two rows, closes the barrier.
+**Fix.** The errors of name lookups and 0A000 are redacted too. Overflows of integers, floats and bounded numerics, and
+scalar subqueries that can have two rows, close the barrier. Overflows of numerics, times and aggregates do not, since nearly
+every report has such arithmetic; that part of USER22 is open.
 
 **Cost.** Readers without table grants read such a view whole, and get no detail of a running query's 0A000 (but see [USER71](bug-USER71-refusal-without-cause.md)). Not measured.
 

@@ -1,4 +1,4 @@
-# USER72, USER73: further views whose second run decoded hidden rows
+# USER72, USER73 (open): further views whose second run decoded hidden rows
 
 **Found by.** Independent testing of the fix of [USER22](bug-USER22-error-in-hidden-row.md).
 
@@ -7,6 +7,7 @@ and below `DISTINCT`, `GROUP BY` or an inexact join key (USER73).
 
 **Cause.** The look-up of a table without a primary key also searched for the NULL keys of padded rows. Below the other operators, no read is deferred.
 
-**Fix.** The look-up omits padded rows. A view whose reads cannot be deferred admits no filter, as USER22 describes, with the same cost.
+**Fix.** The look-up omits padded rows, at no cost. For USER73, closing the barrier worked, but was undone ([USER80](bug-USER80-fallible-views-are-read-whole.md)).
+Closing it only in the second run does not help: that run fails too, and only follows a match.
 
-**Test.** `HiddenValuesTest.looksUpNoKeyOfAPaddedRow` and `revealsNoHiddenRowThroughAnErrorThatNoSecondRunAvoids`.
+**Test.** `HiddenValuesTest.looksUpNoKeyOfAPaddedRow`. `revealsNoHiddenRowBelowADistinctOrAnInexactKey` is an expected failure.

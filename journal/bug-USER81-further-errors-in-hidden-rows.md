@@ -5,12 +5,13 @@
 | Id | Cause | Fix |
 |---|---|---|
 | USER81 | A deferred constant of the second run counted as a side effect, which turned off its late reads | That run never has side effects |
-| USER82 | The errors of deep JSON, late timestamps and virtual columns started no second run | The first two do. JSON in a condition, and a generated column, close the barrier |
-| USER83 | A set-returning function in the select list did not count as rejecting rows | It does |
+| USER82 | The errors of deep JSON, late timestamps and virtual columns started no second run | The first two do |
+| USER83 | No read was deferred below a set-returning function in the select list | They are |
 
-**Cost.** Those views are read whole ([USER80](bug-USER80-fallible-views-are-read-whole.md)), and a reader's own 22008 is followed by a second run. Not measured.
+**Cost.** A reader's own 22008 is followed by a second run. Not measured.
 
-**Open.** A timestamp after the year 294,246 whose read cannot be deferred: closing the barrier would make nearly every PostgreSQL view a scan. By reading, ClickHouse's `ALIAS` columns too.
+**Open.** A virtual column, and by reading ClickHouse's `ALIAS`, can raise any error. A second run after each would follow every division by zero of a reader
+with one statement per row. Closing the barrier was undone ([USER80](bug-USER80-fallible-views-are-read-whole.md)).
 
-**Test.** `HiddenValuesTest.revealsNoHiddenRowToAComparisonWithAMergedConstant` and `revealsNoHiddenRowThroughAnErrorThatNoSecondRunAvoids`.
-`revealsNoHiddenRowThroughALateTimestampInACondition` is an expected failure.
+**Test.** `HiddenValuesTest.revealsNoHiddenRowToAComparisonWithAMergedConstant` and `revealsNoHiddenRowThroughAnyOutputColumn`.
+`revealsNoHiddenRowThroughAVirtualColumn` is an expected failure.

@@ -53,15 +53,6 @@ public record Table(
      * since it can call a volatile function.
      */
     boolean isStored();
-
-    /** Tests whether a column of {@code type} can hold a value that a scan fails to decode. */
-    default boolean canDecodingFail(Type type) {
-      return switch (type.kind()) {
-        case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> false;
-        case DATE, TIMESTAMP, TIMESTAMPTZ, UUID -> false;
-        default -> true;
-      };
-    }
   }
 
   /** A handle of an engine in which a column can have a collation other than the default. */

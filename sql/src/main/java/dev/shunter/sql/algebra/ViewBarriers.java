@@ -6,11 +6,17 @@ import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.FailureMode;
+import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
+import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
+import dev.shunter.core.plan.PlanNode.Apply;
 import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
@@ -19,6 +25,7 @@ import dev.shunter.core.plan.PlanNode.Union;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.parameter.Constants;
 import java.util.HashSet;
@@ -53,11 +60,9 @@ public final class ViewBarriers {
   /** Returns {@code plan} with barriers that admit no filter and are never removed. */
   public static PlanNode closeBarriers(PlanNode plan) {
     PlanNode node = Plans.mapChildren(plan, ViewBarriers::closeBarriers);
-    return isBarrier(node) ? closeBarrier(node) : node;
-  }
-
-  public static PlanNode closeBarrier(PlanNode barrier) {
-    return new Limit(((Limit) barrier).input(), Limit.BARRIER_COUNT, CLOSED_OFFSET, List.of());
+    return node instanceof Limit limit && isBarrier(limit)
+        ? new Limit(limit.input(), limit.count(), CLOSED_OFFSET, List.of())
+        : node;
   }
 
   public static boolean containsBarrier(PlanNode plan) {
@@ -100,7 +105,7 @@ public final class ViewBarriers {
           case Limit limit ->
               !Constants.hasColumns(limit.count()) && !Constants.hasColumns(limit.offset());
           case Aggregate aggregate ->
-              aggregate.calls().stream().noneMatch(HiddenRowErrors::canAggregateFail);
+              aggregate.calls().stream().noneMatch(ViewBarriers::canAggregateFail);
           default -> false;
         };
     if (!isInfallibleOperator
@@ -117,11 +122,60 @@ public final class ViewBarriers {
    * would decide whether that error occurs.
    */
   private static boolean isPermeableBarrier(PlanNode node) {
-    return isOpenBarrier(node) && !HiddenRowErrors.canEvaluationFail(node);
+    return node instanceof Limit limit
+        && isBarrier(limit)
+        && Constants.isNullLiteral(limit.offset())
+        && !canFailOnHiddenRow(limit.input(), false);
   }
 
-  static boolean isOpenBarrier(PlanNode node) {
-    return node instanceof Limit limit && isBarrier(limit) && !limit.offset().equals(CLOSED_OFFSET);
+  private static boolean canFailOnHiddenRow(PlanNode node, boolean isBelowCondition) {
+    boolean isScalarSubquery =
+        (node instanceof Join join
+                && join.kind() == JoinKind.SINGLE
+                && !PlanProperties.matchesAtMostOnce(join.right(), join.condition()))
+            || (node instanceof Apply apply && apply.kind() == JoinKind.SINGLE);
+    boolean seesHiddenRows =
+        isBelowCondition
+            || node instanceof Filter
+            || (node instanceof Join join
+                && join.kind() != JoinKind.SINGLE
+                && join.kind() != JoinKind.MARK);
+    return (isBelowCondition && isScalarSubquery)
+        || (seesHiddenRows
+            && PlanExpressions.getOwn(node).stream().anyMatch(ViewBarriers::canExpressionFail))
+        || Plans.getChildren(node).stream()
+            .anyMatch(child -> canFailOnHiddenRow(child, seesHiddenRows));
+  }
+
+  /** Ignores the overflows of arithmetic on numerics and times, whose ranges no real data nears. */
+  private static boolean canExpressionFail(Expression expression) {
+    FailureMode mode = ExpressionProperties.getFailureMode(expression);
+    return mode == FailureMode.DOMAIN
+        || (mode == FailureMode.OVERFLOW
+            && Expressions.containsMatch(expression, ViewBarriers::canNumberOverflow));
+  }
+
+  private static boolean canNumberOverflow(Expression node) {
+    boolean isBoundedNumber =
+        Types.isInteger(node.type())
+            || Types.isFloat(node.type())
+            || (node.type().kind() == TypeKind.NUMERIC
+                && node.type().precision() != Type.UNCONSTRAINED);
+    return isBoundedNumber
+        && (node instanceof Call || node instanceof Cast)
+        && ExpressionProperties.getFailureMode(node) == FailureMode.OVERFLOW;
+  }
+
+  private static boolean canAggregateFail(AggregateCall call) {
+    return switch (call.function().getName()) {
+      case "count", "min", "max", "bool_and", "bool_or", "every" -> false;
+      case "sum", "avg" -> {
+        Type type = call.arguments().getFirst().type();
+        yield !Types.isInteger(type)
+            && !(type.kind() == TypeKind.NUMERIC && type.precision() != Type.UNCONSTRAINED);
+      }
+      default -> true;
+    };
   }
 
   private static boolean hidesRows(PlanNode view) {

@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.Column;
@@ -33,7 +34,6 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.algebra.ColumnMapper;
 import dev.shunter.sql.algebra.CommonTables;
-import dev.shunter.sql.algebra.HiddenRowErrors;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanCopier;
 import dev.shunter.sql.algebra.PlanExpressions;
@@ -83,22 +83,7 @@ final class LateColumnReads {
     return ViewBarriers.isBarrier(node) ? new LateColumnReads(factory).rewriteView(node) : node;
   }
 
-  /**
-   * Closes the barrier of each view whose scans can fail on a hidden row even with deferred reads,
-   * so that no filter of the reader decides whether they do.
-   */
-  static PlanNode closeFallibleViews(PlanNode plan, PlanFactory factory) {
-    PlanNode node = Plans.mapChildren(plan, child -> closeFallibleViews(child, factory));
-    if (!ViewBarriers.isBarrier(node)) {
-      return node;
-    }
-    PlanNode view = Plans.mapChildren(node, child -> deferReads(child, factory));
-    return HiddenRowErrors.canScanFail(new LateColumnReads(factory).narrowView(view))
-        ? ViewBarriers.closeBarrier(node)
-        : node;
-  }
-
-  private PlanNode narrowView(PlanNode barrier) {
+  private PlanNode rewriteView(PlanNode barrier) {
     Plans.visitAll(
         barrier,
         node -> {
@@ -109,11 +94,7 @@ final class LateColumnReads {
           usedColumns.addAll(PlanExpressions.collectColumns(expressions));
           usedColumns.addAll(ColumnMapper.getInputColumns(node));
         });
-    return narrowScans(barrier, false, PlanProperties.isVolatile(barrier));
-  }
-
-  private PlanNode rewriteView(PlanNode barrier) {
-    PlanNode plan = narrowView(barrier);
+    PlanNode plan = narrowScans(barrier, false, PlanProperties.isVolatile(barrier));
     if (lookups.isEmpty()) {
       return barrier;
     }
@@ -143,10 +124,9 @@ final class LateColumnReads {
    */
   private PlanNode narrowScans(PlanNode node, boolean isPadded, boolean countsRows) {
     return switch (node) {
-      case Scan scan
-          when PlanProperties.isRepeatable(scan) && !HiddenRowErrors.readsGeneratedColumn(scan) ->
+      case Scan scan when PlanProperties.isRepeatable(scan) ->
           narrowScan(scan, isPadded, countsRows);
-      case Filter _, Sort _, Limit _, Window _ -> {
+      case Filter _, Sort _, Limit _, Window _, Expand _ -> {
         boolean isCounting =
             node instanceof Window || (node instanceof Limit && !ViewBarriers.isBarrier(node));
         yield Plans.mapChildren(

@@ -52,15 +52,11 @@ public final class PlanNormalizer {
     checkDepth(plan, 1);
     if (ViewBarriers.containsBarrier(plan)) {
       // A second run has no side effects, although its deferred constants count as volatile.
-      boolean isSecondRun = factory.getLaziness() == Laziness.HIDDEN_ROWS;
-      if (!isSecondRun && PlanProperties.hasSideEffects(plan)) {
+      if (factory.getLaziness() == Laziness.HIDDEN_ROWS) {
+        plan = LateColumnReads.deferReads(plan, factory);
+      } else if (PlanProperties.hasSideEffects(plan)) {
         // Such a query gets no second run, so its filters must not decide which rows are decoded.
         plan = ViewBarriers.closeBarriers(plan);
-      } else {
-        plan = LateColumnReads.closeFallibleViews(plan, factory);
-        if (isSecondRun) {
-          plan = LateColumnReads.deferReads(plan, factory);
-        }
       }
       plan = liftExpressions(ViewBarriers.removeUnneededBarriers(plan), factory);
     }

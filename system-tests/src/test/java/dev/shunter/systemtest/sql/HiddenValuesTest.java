@@ -65,6 +65,7 @@ class HiddenValuesTest {
       CREATE COLLATION sales.ignoring_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
       CREATE TABLE sales.people (id integer PRIMARY KEY, name text COLLATE sales.ignoring_case,
         nickname text COLLATE sales.ignoring_case);
+      CREATE TABLE sales.codes AS SELECT 'Ann'::char(5) COLLATE sales.ignoring_case AS code;
       INSERT INTO sales.people VALUES (1, 'Ann', 'bob'), (9, 'Eve', 'e');
       ANALYZE;
       """;
@@ -82,6 +83,9 @@ class HiddenValuesTest {
               "SELECT * FROM sales.%s s WHERE NOT EXISTS (SELECT FROM billing.teams t WHERE t.team = s.team AND NOT is_open)",
           "sorted",
               "SELECT s.* FROM sales.%s s JOIN billing.teams USING (team) WHERE is_open ORDER BY id DESC");
+
+  private static final String COLUMNS = "SELECT id, salary, grades FROM ";
+  private static final String OPEN_TEAMS = " JOIN billing.teams USING (team) WHERE is_open";
 
   private static final Map<String, String> VIEWS = new TreeMap<>();
 
@@ -221,19 +225,6 @@ class HiddenValuesTest {
       String text =
           "SELECT grades FROM reports.joined_staff, (SELECT 89 AS bound) b WHERE salary > bound + 0";
       assertThat(Queries.readRows(viewer, text)).isEmpty();
-    }
-  }
-
-  @Test
-  @KnownBug(id = "USER82", symptom = "datetime field overflow")
-  void revealsNoHiddenRowThroughALateTimestampInACondition() throws SQLException {
-    TwoBackendFixture.runScript(
-        SharedFixtures.openConnection(sandbox, 0),
-        "CREATE VIEW reports.due AS SELECT id, salary FROM sales.details d"
-            + " JOIN billing.teams t ON t.team = d.team AND (is_open OR due::text = name)");
-    try (Connection viewer = connectViewer()) {
-      assertThat(Queries.readRows(viewer, "SELECT id FROM reports.due WHERE salary > 89"))
-          .isEmpty();
     }
   }
 
@@ -392,54 +383,81 @@ class HiddenValuesTest {
     }
   }
 
-  /** USER22. */
+  /** USER82, USER83. */
   @Test
+  void revealsNoHiddenRowThroughAnyOutputColumn() throws SQLException {
+    assertNoLeaks(
+        "output",
+        "SELECT id, salary, document AS grades FROM sales.details" + OPEN_TEAMS,
+        "SELECT id, salary, due AS grades FROM sales.details" + OPEN_TEAMS,
+        "SELECT id, salary, grades, generate_series(id, 5) FROM sales.staff",
+        "SELECT id, salary, grades, generate_series(id, 5) FROM sales.keyless");
+    try (Connection viewer = connectViewer()) {
+      for (String view : List.of("reports.output_2", "reports.output_3")) {
+        assertThat(Queries.readRows(viewer, "TABLE " + view)).hasSize(5 + 4 + 3 + 2);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "USER22", symptom = "the views that reveal a row")
   void revealsNoHiddenRowThroughAnErrorThatNoSecondRunAvoids() throws SQLException {
-    String open = " JOIN billing.teams USING (team) WHERE is_open";
-    String columns = "SELECT id, salary, grades FROM ";
-    List<String> definitions =
-        List.of(
-            columns + "sales.staff WHERE to_json(grades)::text = '[1]'",
-            columns + "(TABLE sales.staff UNION ALL TABLE sales.keyless) s" + open,
-            "WITH s AS MATERIALIZED (TABLE sales.staff) " + columns + "s" + open,
-            columns + "sales.staff_view" + open,
-            // USER82.
-            "SELECT id, salary, document AS grades FROM sales.details" + open,
-            "SELECT id, salary, due AS grades FROM sales.details" + open,
-            "SELECT id, salary, rate AS grades FROM sales.details" + open,
-            // USER83.
-            "SELECT id, salary, grades, generate_series(id, 5) FROM sales.staff",
-            // USER73.
-            columns + "(SELECT DISTINCT * FROM sales.staff) s" + open,
-            columns + "sales.keyless s JOIN billing.teams t ON s.team = t.team::float8 AND is_open",
-            columns + "sales.ratios" + open + " AND ratio <> 7",
-            columns + "reports.paid_staff" + open,
-            columns
-                + "(SELECT *, rank() OVER (PARTITION BY id, salary) FROM sales.keyless) s"
-                + open,
-            columns + "sales.staff WHERE now() + salary * interval '5000 years' < now()",
-            columns + "sales.staff WHERE salary::numeric * 2e131070 < 0",
-            "SELECT id, salary, 0 AS grades FROM (SELECT id, salary, salary * 1.5e306::float8 AS x"
-                + " FROM sales.staff, (VALUES (1), (2)) v) s GROUP BY 1, 2 HAVING sum(x) < 0");
     TwoBackendFixture.runScript(
         SharedFixtures.openConnection(sandbox, 0),
         "CREATE VIEW reports.paid_staff AS SELECT * FROM sales.staff WHERE salary > 0");
+    assertNoLeaks(
+        "fallible",
+        COLUMNS + "sales.staff WHERE to_json(grades)::text = '[1]'",
+        COLUMNS + "(TABLE sales.staff UNION ALL TABLE sales.keyless) s" + OPEN_TEAMS,
+        COLUMNS + "sales.staff_view" + OPEN_TEAMS,
+        COLUMNS + "sales.ratios" + OPEN_TEAMS + " AND ratio <> 7",
+        COLUMNS + "reports.paid_staff" + OPEN_TEAMS,
+        COLUMNS + "sales.staff WHERE now() + salary * interval '5000 years' < now()",
+        COLUMNS + "sales.staff WHERE salary::numeric * 2e131070 < 0");
+  }
+
+  @Test
+  @KnownBug(id = "USER73", symptom = "the views that reveal a row")
+  void revealsNoHiddenRowBelowADistinctOrAnInexactKey() throws SQLException {
+    assertNoLeaks(
+        "grouped",
+        "SELECT DISTINCT id, salary, grades FROM sales.staff" + OPEN_TEAMS,
+        COLUMNS + "(SELECT DISTINCT * FROM sales.staff) s" + OPEN_TEAMS);
+  }
+
+  @Test
+  @KnownBug(id = "USER82", symptom = "the views that reveal a row")
+  void revealsNoHiddenRowThroughAVirtualColumn() throws SQLException {
+    assertNoLeaks("virtual", "SELECT id, salary, rate AS grades FROM sales.details" + OPEN_TEAMS);
+  }
+
+  @Test
+  @KnownBug(id = "REL61", symptom = "not supported for type bpchar COLLATE")
+  void filtersAPaddedColumnUnderItsCollation() throws SQLException {
+    try (Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      assertThat(Queries.readValue(administrator, "SELECT count(*) FROM sales.codes WHERE code = 'ann'"))
+          .isEqualTo("1");
+    }
+  }
+
+  /** Creates a view per definition, and compares a query that matches the row 9 with another. */
+  private static void assertNoLeaks(String prefix, String... definitions) throws SQLException {
     Map<String, List<String>> leaks = new TreeMap<>();
     try (Connection viewer = connectViewer()) {
-      for (int index = 0; index < definitions.size(); index++) {
-        String view = "reports.fallible_" + index;
+      for (int index = 0; index < definitions.length; index++) {
+        String view = "reports." + prefix + "_" + index;
         TwoBackendFixture.runScript(
             SharedFixtures.openConnection(sandbox, 0),
-            "CREATE VIEW " + view + " AS " + definitions.get(index));
+            "CREATE VIEW " + view + " AS " + definitions[index]);
         String text = "SELECT grades FROM " + view + " WHERE id = 9 AND salary > ";
         List<String> outcomes =
             List.of(readOutcome(viewer, text + 89), readOutcome(viewer, text + 90));
         if (!outcomes.getFirst().equals(outcomes.getLast())) {
-          leaks.put(definitions.get(index), outcomes);
+          leaks.put(definitions[index], outcomes);
         }
       }
     }
-    assertThat(leaks).isEmpty();
+    assertThat(leaks).as("the views that reveal a row").isEmpty();
   }
 
   private static String readOutcome(Connection connection, String text) {

@@ -382,7 +382,6 @@ final class LayoutTest {
             Table.Stored.class,
             handle -> {
               assertThat(handle.isStored()).isTrue();
-              assertThat(handle.canDecodingFail(scan.columns().getFirst().type())).isTrue();
             });
     assertThat(names).doesNotHaveDuplicates().endsWith("p".repeat(63));
     assertThat(names.subList(0, 2)).allMatch(name -> name.matches("ü{29}_[0-9a-f]{4}"));

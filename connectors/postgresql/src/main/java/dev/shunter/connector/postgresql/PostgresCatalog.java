@@ -291,8 +291,7 @@ final class PostgresCatalog {
                     .filter(column -> column.getBoolean(8))
                     .map(column -> column.getString(1))
                     .toList(),
-                collationsByColumn,
-                profile.isUtf8()));
+                collationsByColumn));
   }
 
   private void addColumn(TableBuilder table, Row column, TypeCatalog.Usage usage) {

@@ -7,7 +7,6 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param typeOids the backend's OID of each enum and citext type of a column, and of its array
  * @param citextSchema the quoted schema of citext's operators; null if no column can use them
- * @param isUtf8 whether the database's encoding is UTF-8, so that its text needs no conversion
  */
 record PostgresTable(
     SqlTable sqlTable,
@@ -30,8 +28,7 @@ record PostgresTable(
     @Nullable String citextSchema,
     boolean isPartition,
     List<String> generatedColumnNames,
-    Map<String, ColumnCollation> collationsByColumn,
-    boolean isUtf8)
+    Map<String, ColumnCollation> collationsByColumn)
     implements Table.Collated, Table.InheritanceMember, Table.Indexable, Table.Stored {
 
   /** The values of {@code pg_class.relkind} whose rows lie in pages of their own. */
@@ -60,14 +57,6 @@ record PostgresTable(
   }
 
   @Override
-  public boolean canDecodingFail(Type type) {
-    return type.containsKind(TypeKind.ARRAY)
-        || type.containsKind(TypeKind.JSON)
-        || type.containsKind(TypeKind.JSONB)
-        || (!isUtf8 && Table.Stored.super.canDecodingFail(type));
-  }
-
-  @Override
   public PostgresTable withoutChildren() {
     return new PostgresTable(
         new SqlTable("ONLY " + definition.sqlName(), sqlTable.storageTypes(), sqlTable.kind()),
@@ -76,8 +65,7 @@ record PostgresTable(
         citextSchema,
         isPartition,
         generatedColumnNames,
-        collationsByColumn,
-        isUtf8);
+        collationsByColumn);
   }
 
   @Override

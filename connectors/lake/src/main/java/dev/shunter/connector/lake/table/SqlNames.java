@@ -9,7 +9,6 @@ import com.google.common.hash.Hashing;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.text.Texts;
-import dev.shunter.core.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,11 +25,6 @@ public final class SqlNames {
     @Override
     public boolean isStored() {
       return getHandle().isStored();
-    }
-
-    @Override
-    public boolean canDecodingFail(Type type) {
-      return getHandle().canDecodingFail(type);
     }
   }
 

@@ -39,10 +39,4 @@ public record TableHandle(
   public boolean isStored() {
     return true;
   }
-
-  /** One file can hold any column with another type. */
-  @Override
-  public boolean canDecodingFail(Type type) {
-    return true;
-  }
 }

@@ -7,6 +7,7 @@
 **Cause.** A removal ended the ownership only of views from before this planner loaded it.
 
 **Fix.** It covers all views from before the name's return, except in a period in which the name may have been an LDAP user's; there the bug remains.
-Cost: a view that the new account creates before all running planners have its entry needs `CREATE OR REPLACE VIEW` by an administrator.
+That took the views which the new account created before all planners had its entry (ADM62), so a planner asks its peers after a reuse, and adopts the earliest time.
+Cost: such a view fails there for about a second more.
 
-**Test.** `NameHistoryTest.disownsAViewBetweenARemovalAndAReuse`.
+**Test.** `NameHistoryTest.disownsAViewBetweenARemovalAndAReuse` and `keepsAViewThatFollowsTheReuseOnAPeer`.

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ public final class AccountRegistry implements AutoCloseable {
   private volatile NameHistory history = NameHistory.EMPTY;
   private final AtomicLong revision = new AtomicLong();
   private NameHistory storedHistory = NameHistory.EMPTY;
+  private final AtomicBoolean hasNewRecord = new AtomicBoolean();
   private Set<String> queriedPeers = Set.of();
 
   public AccountRegistry(
@@ -132,6 +134,9 @@ public final class AccountRegistry implements AutoCloseable {
     NameHistory previous = history;
     setHistory(previous.applyUsers(directory, now));
     credentialsByName = credentials;
+    if (!history.removals().equals(previous.removals())) {
+      hasNewRecord.set(true);
+    }
     previous
         .accountIds()
         .forEach(
@@ -230,12 +235,14 @@ public final class AccountRegistry implements AutoCloseable {
     }
   }
 
-  /** Asks the peers for their histories if one of them has not answered since it connected. */
+  /**
+   * Asks the peers for their histories after a change of a name, or if one has not answered yet.
+   */
   private void mergePeerHistories() {
     synchronized (peerCall) {
       Set<String> peers = Set.copyOf(cluster.listReachablePeers());
       List<String> warnings = new ArrayList<>();
-      if (!queriedPeers.containsAll(peers)) {
+      if (hasNewRecord.getAndSet(false) || !queriedPeers.containsAll(peers)) {
         peerCall.gatherRows("", warnings::add).forEach(this::mergeHistory);
       }
       warnings.forEach(LOGGER::debug);

@@ -113,7 +113,7 @@ record NameHistory(
     Map<String, Removal> nextRemovals = new HashMap<>(removals);
     peer.removals.forEach(
         (name, removal) -> {
-          if (isEarlierRecord(name, peer, removal, startTime)
+          if (isEarlierRecord(name, peer, removal, startTime, hasLdap)
               || isMissedRemoval(name, removal, hasLdap)) {
             nextRemovals.put(name, removal);
           } else if (removal.reusedAt() != null && removal.removedAt().isBefore(startTime)) {
@@ -149,9 +149,10 @@ record NameHistory(
 
   /**
    * Tests whether {@code other}, of {@code peer}, has the earlier time of a change of {@code name}
-   * that this planner found only at {@code startTime}.
+   * that this planner found only at {@code startTime}, or of a reuse that no LDAP user preceded.
    */
-  private boolean isEarlierRecord(String name, NameHistory peer, Removal other, Instant startTime) {
+  private boolean isEarlierRecord(
+      String name, NameHistory peer, Removal other, Instant startTime, boolean hasLdap) {
     if (!(removals.get(name) instanceof Removal own)
         || !Objects.equals(accountIds.get(name), peer.accountIds.get(name))) {
       return false;
@@ -161,10 +162,10 @@ record NameHistory(
           && other.reusedAt() == null
           && other.removedAt().isBefore(startTime);
     }
-    return startTime.equals(own.reusedAt())
+    return (!hasLdap || startTime.equals(own.reusedAt()))
         && other.reusedAt() instanceof Instant reusedAt
         && (reusedAt.isAfter(own.removedAt()) || own.removedAt().equals(startTime))
-        && reusedAt.isBefore(startTime);
+        && reusedAt.isBefore(own.reusedAt());
   }
 
   /** Replaces the removal of {@code name} at {@code removedAt}, unless a later one has followed. */

@@ -83,6 +83,17 @@ class NameHistoryTest {
         .isTrue();
   }
 
+  /** ADM62. The peer loaded the file with the returning name first. */
+  @Test
+  void keepsAViewThatFollowsTheReuseOnAPeer() {
+    NameHistory merged =
+        createHistory(
+                Map.of("ana", new Removal(Instant.ofEpochSecond(21), Instant.ofEpochSecond(40))))
+            .mergeHistory(PEER_HISTORY, Instant.ofEpochSecond(5), false);
+    assertThat(merged.resolveOwner("ana", Instant.ofEpochSecond(35))).isEqualTo("ana");
+    assertThat(merged.resolveOwner("ana", Instant.ofEpochSecond(25))).isNotEqualTo("ana");
+  }
+
   /** ADM52. The planner has a new disk, or was down during a reuse and the second removal. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -138,6 +138,38 @@ final class PostgresStandbyTest {
     }
   }
 
+  /** REL60. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsToASuccessorThatWasDown(boolean isDownAtStart) throws Exception {
+    servers.primary.stop();
+    executeOn(servers.standby, "SELECT pg_promote()");
+    executeOn(servers.standby, "UPDATE balances SET amount = 3");
+    servers.primary.start();
+    if (isDownAtStart) {
+      servers.standby.stop();
+    }
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      if (!isDownAtStart) {
+        servers.standby.stop();
+        assertThat(catchThrowable(() -> harness.readRows(BALANCE)))
+            .isInstanceOf(BackendUnavailableException.class);
+      }
+      servers.standby.start();
+      waitUntil(
+          "the successor answers",
+          TIMEOUT,
+          () -> {
+            try {
+              harness.getConnector().checkHealth();
+              return harness.readRows(BALANCE).equals(List.of("3"));
+            } catch (SnapshotChangedException | BackendUnavailableException _) {
+              return false;
+            }
+          });
+    }
+  }
+
   @Test
   @KnownBug(id = "HIST11", symptom = "the balance without the successor")
   void refusesAFormerPrimaryWhoseSuccessorIsDown() throws Exception {

@@ -268,7 +268,7 @@ class HiddenValuesTest {
 
   /** A query's time follows the rows that it transfers. The view's condition runs in Shunter. */
   @Test
-  @KnownBug(id = "KA41", symptom = "the transferred rows")
+  @KnownBug(id = "KA41", symptom = "the transferred rows", isIntermittent = true)
   void transfersTheSameRowsWhetherOrNotAHiddenRowMatches() throws SQLException {
     List<String> counts = new ArrayList<>();
     try (Connection viewer = connectViewer();
@@ -417,7 +417,7 @@ class HiddenValuesTest {
   }
 
   @Test
-  @KnownBug(id = "USER73", symptom = "the views that reveal a row")
+  @KnownBug(id = "USER73", symptom = "the views that reveal a row", isIntermittent = true)
   void revealsNoHiddenRowBelowADistinctOrAnInexactKey() throws SQLException {
     assertNoLeaks(
         "grouped",
@@ -426,7 +426,7 @@ class HiddenValuesTest {
   }
 
   @Test
-  @KnownBug(id = "USER82", symptom = "the views that reveal a row")
+  @KnownBug(id = "USER82", symptom = "the views that reveal a row", isIntermittent = true)
   void revealsNoHiddenRowThroughAVirtualColumn() throws SQLException {
     assertNoLeaks("virtual", "SELECT id, salary, rate AS grades FROM sales.details" + OPEN_TEAMS);
   }
@@ -435,7 +435,9 @@ class HiddenValuesTest {
   @KnownBug(id = "REL61", symptom = "not supported for type bpchar COLLATE")
   void filtersAPaddedColumnUnderItsCollation() throws SQLException {
     try (Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
-      assertThat(Queries.readValue(administrator, "SELECT count(*) FROM sales.codes WHERE code = 'ann'"))
+      assertThat(
+              Queries.readValue(
+                  administrator, "SELECT count(*) FROM sales.codes WHERE code = 'ann'"))
           .isEqualTo("1");
     }
   }

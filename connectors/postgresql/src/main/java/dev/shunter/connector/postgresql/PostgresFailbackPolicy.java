@@ -6,6 +6,7 @@ import dev.shunter.core.error.SqlException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,8 +28,25 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
   /** The first host's WAL position when it responded again. */
   private volatile long returnPosition = UNKNOWN_POSITION;
 
+  private final Set<Connector> comparedHosts = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable ReplicationState successorState;
+
+  @Override
+  public boolean isCompared(Connector other) {
+    return comparedHosts.contains(other);
+  }
+
+  @Override
+  public boolean isFormerPrimary(Connector candidate) {
+    return successorState instanceof ReplicationState successor
+        && findState(candidate) instanceof ReplicationState state
+        && !state.isStandby()
+        && successor.succeeds(state);
+  }
+
   @Override
   public void recordFailover(Connector current, boolean hasLeftFirstHost) {
+    comparedHosts.clear();
     failoverPosition = UNKNOWN_POSITION;
     returnPosition = UNKNOWN_POSITION;
     try {
@@ -72,19 +90,27 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
       for (Connector other : others) {
         threads.execute(
             () -> {
-              if (findState(other) instanceof ReplicationState state && state.succeeds(former)) {
-                states.put(other, state);
+              if (findState(other) instanceof ReplicationState state) {
+                comparedHosts.add(other);
+                if (state.succeeds(former)) {
+                  states.put(other, state);
+                }
               }
             });
       }
     }
-    return states.entrySet().stream()
-        .max(
-            Map.Entry.comparingByValue(
-                Comparator.comparingLong(ReplicationState::timeline)
-                    .thenComparing(state -> !state.isStandby())))
-        .map(Map.Entry::getKey)
-        .orElse(null);
+    Connector successor =
+        states.entrySet().stream()
+            .max(
+                Map.Entry.comparingByValue(
+                    Comparator.comparingLong(ReplicationState::timeline)
+                        .thenComparing(state -> !state.isStandby())))
+            .map(Map.Entry::getKey)
+            .orElse(null);
+    if (successor != null) {
+      successorState = states.get(successor);
+    }
+    return successor;
   }
 
   private static @Nullable ReplicationState findState(Connector connector) {

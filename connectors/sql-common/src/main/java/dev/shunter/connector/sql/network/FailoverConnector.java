@@ -40,6 +40,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,17 +62,21 @@ public final class FailoverConnector implements Connector {
   public interface FailbackPolicy {
     /** Tests whether {@code current} replays the data of {@code first}, and so may lag. */
     boolean allowsFailback(Connector current, Connector first, List<Connector> others);
-
-    /** Returns the one of {@code others} that has succeeded {@code candidate} as the primary. */
-    default @Nullable Connector findSuccessor(Connector candidate, List<Connector> others) {
-      return null;
-    }
   }
 
-  /** A policy that also needs the state of a host at the failover. */
+  /** A policy that also needs the state of a host at the failover, and knows former primaries. */
   public interface StatefulFailbackPolicy extends FailbackPolicy {
     /** Runs after each move to {@code current} that a failure has caused. */
     void recordFailover(Connector current, boolean hasLeftFirstHost);
+
+    /** Returns the one of {@code others} that has succeeded {@code candidate} as the primary. */
+    @Nullable Connector findSuccessor(Connector candidate, List<Connector> others);
+
+    /** Tests whether {@code other} has answered {@link #findSuccessor} since the last failover. */
+    boolean isCompared(Connector other);
+
+    /** Tests whether {@code candidate} is a primary whose successor this policy has seen. */
+    boolean isFormerPrimary(Connector candidate);
   }
 
   private record Host(Endpoint endpoint, Connector connector, AtomicLong lastResponseNanos) {}
@@ -86,6 +91,7 @@ public final class FailoverConnector implements Connector {
   private final Map<Future<?>, Host> runningCalls = new ConcurrentHashMap<>();
   private CompletableFuture<?> latestCheck = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> latestFailback = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> latestComparison = CompletableFuture.completedFuture(null);
   private boolean hasPreviousCheckFailed;
   private volatile boolean hasDiscovered;
 
@@ -148,25 +154,36 @@ public final class FailoverConnector implements Connector {
       discovery = callCurrentHost(connector -> connector.discoverRelations(filter));
     }
     // No query precedes the first discovery, so none reads a former primary.
-    Host host = getHost();
-    if (!hasDiscovered && host.equals(hosts.getFirst())) {
-      Host successor = findSuccessor(host, host);
-      if (!successor.equals(host)) {
-        replaceHost(host, successor, "it has a later timeline than " + host.endpoint());
-        discovery = callCurrentHost(connector -> connector.discoverRelations(filter));
-      }
+    if (!hasDiscovered && moveToSuccessor()) {
+      discovery = callCurrentHost(connector -> connector.discoverRelations(filter));
     }
     hasDiscovered = true;
     return discovery;
   }
 
-  /** Returns {@code candidate}, unless a host other than {@code excluded} has succeeded it. */
-  private Host findSuccessor(Host candidate, Host excluded) {
+  private boolean needsComparison(Host host) {
+    return !host.equals(getHost())
+        && failbackPolicy instanceof StatefulFailbackPolicy policy
+        && !policy.isCompared(host.connector());
+  }
+
+  /** Compares the current host with those that have not answered yet; returns whether it moved. */
+  private boolean moveToSuccessor() {
+    Host host = getHost();
+    Host successor = findSuccessor(host, this::needsComparison);
+    return !successor.equals(host)
+        && replaceHost(host, successor, "it has a later timeline than " + host.endpoint());
+  }
+
+  /** Returns {@code candidate}, unless another host that passes {@code filter} has succeeded it. */
+  private Host findSuccessor(Host candidate, Predicate<Host> filter) {
+    if (!(failbackPolicy instanceof StatefulFailbackPolicy policy)) {
+      return candidate;
+    }
     List<Host> others =
-        hosts.stream().filter(host -> !host.equals(candidate) && !host.equals(excluded)).toList();
+        hosts.stream().filter(host -> !host.equals(candidate)).filter(filter).toList();
     Connector successor =
-        failbackPolicy.findSuccessor(
-            candidate.connector(), others.stream().map(Host::connector).toList());
+        policy.findSuccessor(candidate.connector(), others.stream().map(Host::connector).toList());
     return others.stream()
         .filter(host -> host.connector().equals(successor))
         .findFirst()
@@ -251,6 +268,10 @@ public final class FailoverConnector implements Connector {
             CompletableFuture.runAsync(
                 () -> replaceHostIfDown(Connector::checkHealth), Thread::startVirtualThread);
       }
+      if (latestComparison.isDone() && hosts.stream().anyMatch(this::needsComparison)) {
+        latestComparison =
+            CompletableFuture.runAsync(this::moveToSuccessor, createExecutor(FAILBACK_INTERVAL));
+      }
       if (latestFailback.isDone() && !getHost().equals(hosts.getFirst())) {
         latestFailback =
             CompletableFuture.runAsync(this::returnToPrimary, createExecutor(FAILBACK_INTERVAL));
@@ -318,7 +339,8 @@ public final class FailoverConnector implements Connector {
       if (isBusy(host, startNanos, failure)) {
         throw failure;
       }
-      Host replacement = findSuccessor(findReplacement(host, failure), host);
+      Host replacement =
+          findSuccessor(findReplacement(host, failure), other -> !other.equals(host));
       if (replaceHost(host, replacement, String.valueOf(failure.getMessage()))
           && failbackPolicy instanceof StatefulFailbackPolicy policy) {
         policy.recordFailover(replacement.connector(), host.equals(hosts.getFirst()));
@@ -408,6 +430,11 @@ public final class FailoverConnector implements Connector {
                 host ->
                     () -> {
                       prepareHost(host.connector());
+                      if (failbackPolicy instanceof StatefulFailbackPolicy policy
+                          && policy.isFormerPrimary(host.connector())) {
+                        throw new BackendUnavailableException(
+                            backendName, host.endpoint() + " is a former primary", null);
+                      }
                       return host;
                     })
             .toList();

@@ -10,13 +10,15 @@
 The query condition cache is disabled too. A read-only user gets the `LIMIT` on every MergeTree table. Below it, key comparisons are repeated as `materialize(condition AND a random number)`:
 the primary index sees through that, and no other statement has the same condition. The cache has no capacity in clickhouse-local, so the test compares plans. A view's own conditions still reach the cache.
 A shard whose user is read-only ignores the settings, and table filters too. Discovery lists the ignored settings, each query verifies that list, and such a table gets the same `LIMIT`.
-For a read-only user, a view that names an indexed column is replaced by its query, which reads that column through `arrayJoin`. The wrapper that hides keys was tried first: the `set` index sees through it.
 A view that enables indexes in its own `SETTINGS` gets the `LIMIT` for every user.
 
-**Open.** Under `readonly = 1`, a view with a definer, a row policy, `SETTINGS`, `PREWHERE`, `SAMPLE`, a virtual column or shards has no equivalent query. It stays served, since most conditions prune correctly. Projections also remain.
+**Failed attempts.** For a read-only user, a view that names an indexed column was replaced by its query, which read that column through `arrayJoin`. That subquery changed how names and asterisks resolve,
+and gave wrong answers in plain use (REL80). It also disabled pruning by keys (REL81), and its validation ran the views' subqueries (REL82). It was deleted. The wrapper that hides keys fails too: the `set` index sees through it.
+
+**Open.** Under `readonly = 1`, a view's own conditions reach skipping indexes and projections. The view stays served, since most conditions prune correctly.
 
 **Cost.** Look-ups that relied on a skipping index read the whole column, and for a read-only user the whole table. Below the `LIMIT`, there is no reading in key order, no pruning by a join's keys and no aggregation on shards. Not measured.
 
 **Test.** `ClickHousePruningTest.findsEveryMatchingRow`, on the table, a Merge table, a Distributed table and a view, also as a read-only user. `ClickHouseGeneratedPruningTest` compares generated filters with a plain scan.
 `neverRepeatsAConditionThatTheConditionCacheCouldAnswer`, and the three tests of read-only shards in `ClickHouseClusterTest`.
-`ClickHousePruningTest.findsEveryRowThatMatchesAViewsOwnCondition` and `findsEveryMatchingRowOfAViewThatEnablesIndexes`. `findsEveryRowThatMatchesADefinerViewsOwnConditionAsAReadOnlyUser` is an expected failure: a view's own condition still reaches the index, and selects 0 of 100 rows.
+`ClickHousePruningTest.findsEveryRowThatMatchesAViewsOwnCondition` and `findsEveryMatchingRowOfAViewThatEnablesIndexes`. `findsEveryRowThatMatchesAViewsOwnConditionAsAReadOnlyUser` is an expected failure: a view's own condition still reaches the index, and selects 0 of 100 rows.

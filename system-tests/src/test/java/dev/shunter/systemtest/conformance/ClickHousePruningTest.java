@@ -191,16 +191,61 @@ final class ClickHousePruningTest extends ClickHouseFixture {
         "CREATE VIEW @.renamed (k Int64, w Int32) AS SELECT k, v AS w FROM @.t",
         "CREATE TABLE @.merged (k Int32, v Int32) ENGINE = Merge(@, '^t$')",
         "CREATE VIEW @.filtered AS " + query.replace("#", "CAST(NULL AS Nullable(Int32))"));
-    for (String user : List.of("default", "read_only")) {
-      try (ConnectorHarness own = createHarness(Map.of("user", user))) {
-        assertThat(own.readRows("SELECT count(*) FROM filtered"))
-            .as(user)
-            .containsExactly(expectedCount);
-        assertThat(
-                own.readRows("SELECT count(*), count(k), (SELECT count(*) FROM t) FROM filtered"))
-            .as(user)
-            .containsExactly(expectedCount + "|" + expectedCount + "|300");
-      }
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRows("SELECT count(*) FROM filtered")).containsExactly(expectedCount);
+      assertThat(own.readRows("SELECT count(*), count(k), (SELECT count(*) FROM t) FROM filtered"))
+          .containsExactly(expectedCount + "|" + expectedCount + "|300");
+    }
+  }
+
+  /** REL80: a MATERIALIZED column can be named, but is not part of an asterisk. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "SELECT count(*) AS n FROM (SELECT t.* FROM @.t JOIN @.u USING (k) WHERE v = 1 AND label = 'a') | 50",
+        "SELECT count() AS n FROM (SELECT * FROM @.u WHERE EXISTS (SELECT 1 FROM @.t WHERE t.k = u.k AND v = 1 AND label = 'a')) | 50",
+        "SELECT uniqExact(*) AS n FROM @.events WHERE v = 1 | 100"
+      })
+  void resolvesMaterializedColumnsOfAViewAsAReadOnlyUser(String query, String expectedCount)
+      throws Exception {
+    createIndexedTable();
+    executeStatements(
+        "CREATE TABLE @.u (k Int32, label String) ORDER BY k AS SELECT number, 'other' FROM numbers(300)",
+        "CREATE TABLE @.events (k Int32, v Int32, event_id UUID MATERIALIZED generateUUIDv4(), INDEX i v TYPE set(10)) ORDER BY k",
+        "INSERT INTO @.events SELECT number % 100, 1 FROM numbers(200)",
+        "CREATE VIEW @.counted AS " + query);
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      assertThat(own.readRows("SELECT n FROM counted")).containsExactly(expectedCount);
+    }
+  }
+
+  /** REL81. */
+  @Test
+  void prunesByAnIndexedKeyColumnBelowAViewAsAReadOnlyUser() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, created_at DateTime('UTC'), INDEX i created_at TYPE minmax) PARTITION BY toYYYYMM(created_at) ORDER BY created_at",
+        "INSERT INTO @.t SELECT number, toDateTime('2024-01-01', 'UTC') + 10 * number FROM numbers(1000000)",
+        "CREATE VIEW @.filtered AS SELECT k FROM @.t WHERE created_at < '2024-01-02'");
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      long earlierCount = countSelectedRows();
+      assertThat(own.readRows("SELECT count(k) FROM filtered")).containsExactly("8640");
+      assertThat(countSelectedRows() - earlierCount).isLessThan(500_000);
+    }
+  }
+
+  /** REL82. */
+  @Test
+  void discoversAViewWithoutRunningItsSubqueryAsAReadOnlyUser() throws Exception {
+    createIndexedTable();
+    executeStatements(
+        "CREATE TABLE @.u (k Int32) ORDER BY () AS SELECT number FROM numbers(1000000)",
+        "CREATE VIEW @.filtered AS SELECT k FROM @.t WHERE v = 1 AND k IN (SELECT k FROM @.u)");
+    long earlierCount = countSelectedRows();
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      assertThat(countSelectedRows() - earlierCount).isLessThan(500_000);
+      assertThat(own.readRows("SELECT count(k) FROM filtered")).containsExactly("100");
     }
   }
 
@@ -219,7 +264,7 @@ final class ClickHousePruningTest extends ClickHouseFixture {
     }
   }
 
-  /** REL4: the query of the view alone would not apply its policy. */
+  /** REL4. */
   @ParameterizedTest
   @CsvSource({"view_policy, guarded", "view_policy, above", "unlisted_view_policy, guarded"})
   void appliesTheRowPolicyOfAViewWithAConditionOnAnIndex(String user, String view)
@@ -234,12 +279,16 @@ final class ClickHousePruningTest extends ClickHouseFixture {
     }
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"", "DEFINER = default SQL SECURITY DEFINER"})
   @KnownBug(id = "REL4", symptom = "the rows of the view.*\\[\"0\"]")
-  void findsEveryRowThatMatchesADefinerViewsOwnConditionAsAReadOnlyUser() throws Exception {
+  void findsEveryRowThatMatchesAViewsOwnConditionAsAReadOnlyUser(String securityClause)
+      throws Exception {
     createIndexedTable();
     executeStatement(
-        "CREATE VIEW @.filtered DEFINER = default SQL SECURITY DEFINER AS SELECT k FROM @.t WHERE v = 1 OR v = CAST(NULL AS Nullable(Int32))");
+        "CREATE VIEW @.filtered "
+            + securityClause
+            + " AS SELECT k FROM @.t WHERE v = 1 OR v = CAST(NULL AS Nullable(Int32))");
     String query = "SELECT count(*) FROM filtered";
     try (ConnectorHarness own = createHarness(Map.of());
         ConnectorHarness readOnly = createHarness(Map.of("user", "read_only"))) {

@@ -123,17 +123,15 @@ public final class ClickHouseCatalog {
         .getDatabaseChoice()
         .setRelation(definition.name().formatSql(), resolver.needsDefaultDatabase(definition));
     boolean hasSeparateScans = resolver.needsSeparateScans(definition);
-    InlinedView view =
-        client.getSettings().canDisableSkippingIndexes()
-            ? InlinedView.createUnchanged(definition)
-            : InlinedView.hideIndexes(definition, resolver, sources);
     String name = definition.name().table();
     TableBuilder table =
         new TableBuilder(
             client.getBackendName(),
             client.getBackendName(),
             name,
-            hasSeparateScans ? formatSeparateScans(definition, columns, resolver) : view.sql(),
+            hasSeparateScans
+                ? formatSeparateScans(definition, columns, resolver)
+                : definition.name().formatSql(),
             definition.engine());
     Set<String> inexactKeyColumns = new HashSet<>();
     Map<String, NativeType> types = new HashMap<>();
@@ -160,7 +158,7 @@ public final class ClickHouseCatalog {
     addAccessPath(table, definition.sortKey());
     addAccessPath(table, definition.partitionKey());
     table.declarePrimaryKey(declarations.primaryKeys().getOrDefault(name, List.of()));
-    List<SourceAccess> accesses = sources.findSources(definition, view.inlinedNames());
+    List<SourceAccess> accesses = sources.findSources(definition);
     requireOneDatabase(definition, accesses);
     return table.buildTable(
         sqlTable ->

@@ -65,14 +65,11 @@ final class SourceResolver {
     }
   }
 
-  /**
-   * @param inlinedViews those whose queries a statement contains in place of their names
-   */
-  List<SourceAccess> findSources(TableDefinition relation, Set<TableName> inlinedViews) {
+  List<SourceAccess> findSources(TableDefinition relation) {
     if (tables.needsSeparateScans(relation)) {
       requireNoRowPolicy(relation);
     }
-    Traversal traversal = new Traversal(relation.name(), inlinedViews);
+    Traversal traversal = new Traversal(relation.name());
     traversal.addRelation(relation.name(), Route.DIRECT);
     traversal.addLayouts(relation);
     return List.copyOf(traversal.sources);
@@ -97,13 +94,12 @@ final class SourceResolver {
     }
   }
 
-  boolean mayHaveRowPolicy(TableDefinition table) {
+  private boolean mayHaveRowPolicy(TableDefinition table) {
     boolean mayHavePolicy =
         !canListRowPolicies()
             || policiesByTable.containsKey(table.name())
             || policiesByTable.containsKey(new TableName(table.name().database(), ""));
-    return mayHavePolicy
-        && UnlistedPolicies.hasPolicy(client.createCatalogRunner(), table.name(), table.engine());
+    return mayHavePolicy && UnlistedPolicies.hasPolicy(client.createCatalogRunner(), table.name());
   }
 
   /** Tests whether a view or a row policy of {@code relation} may search a text index. */
@@ -276,14 +272,12 @@ final class SourceResolver {
   /** Collects the sources of the relation {@code root}. */
   private final class Traversal {
     private final TableName root;
-    private final Set<TableName> inlinedViews;
     private final Set<SourceAccess> sources = new LinkedHashSet<>();
     private final Set<List<?>> visited = new HashSet<>();
     private boolean isBelowDefiner;
 
-    Traversal(TableName root, Set<TableName> inlinedViews) {
+    Traversal(TableName root) {
       this.root = root;
-      this.inlinedViews = inlinedViews;
     }
 
     void addRelation(TableName name, Route route) {
@@ -334,8 +328,7 @@ final class SourceResolver {
         addStorage(relation, route);
       }
       boolean isBypassed =
-          inlinedViews.contains(name)
-              || (name.equals(root) && relation != null && tables.needsSeparateScans(relation));
+          name.equals(root) && relation != null && tables.needsSeparateScans(relation);
       for (TableName target : List.of(name, new TableName(name.database(), ""))) {
         List<String> conditions = policiesByTable.getOrDefault(target, List.of());
         if (canListRowPolicies()) {
@@ -413,18 +406,14 @@ final class SourceResolver {
       }
     }
 
-    /**
-     * If the user cannot disable indexes, pushdown assumes that no local table gets one. An inlined
-     * view also depends on the columns that they cover.
-     */
+    /** If the user cannot disable indexes, pushdown assumes that no local table gets one. */
     void addLayouts(TableDefinition relation) {
-      Aspect aspect = inlinedViews.isEmpty() ? Aspect.LAYOUT : Aspect.COLUMNS;
       if (!client.getSettings().canDisableIndexes()
           && tables.listDependencies(relation) instanceof List<TableDefinition> dependencies) {
         dependencies.stream()
             .filter(
                 table -> table.isMergeTree() && table.equals(tables.findDefinition(table.name())))
-            .forEach(table -> addSource(table.createSource(aspect), Route.INDIRECT));
+            .forEach(table -> addSource(table.createSource(Aspect.LAYOUT), Route.INDIRECT));
       }
     }
 

@@ -56,13 +56,13 @@ record TableDefinition(
   private static final Pattern POSITIONAL_CLAUSE =
       Pattern.compile(" (UNION|INTERSECT|EXCEPT|APPLY) |\\) AS \\w+ ?\\(");
 
-  static final String IDENTIFIER = "(\\w+|`(?:[^`\\\\]|\\\\.)*`)";
+  private static final String IDENTIFIER = "(\\w+|`(?:[^`\\\\]|\\\\.)*`)";
   private static final Pattern TARGET =
       Pattern.compile(
           "CREATE MATERIALIZED VIEW %1$s\\.%1$s[^(]* TO %1$s\\.%1$s".formatted(IDENTIFIER));
 
   private static final Pattern ELEMENT_LIST_START =
-      Pattern.compile("CREATE [A-Z ]+ %1$s\\.%1$s[^(]*\\(".formatted(IDENTIFIER));
+      Pattern.compile("CREATE TABLE %1$s\\.%1$s[^(]*\\(".formatted(IDENTIFIER));
   private static final Pattern SUMMING_ENGINE =
       Pattern.compile("\\w*SummingMergeTree(.*?)(?: (?:PARTITION BY|PRIMARY KEY|ORDER BY) |$)");
   private static final Pattern SUMMABLE_COLUMN =
@@ -122,7 +122,7 @@ record TableDefinition(
   }
 
   /** Returns the declarations of the columns, indexes and projections. */
-  List<String> listElements() {
+  private List<String> listElements() {
     Matcher start = ELEMENT_LIST_START.matcher(createStatement);
     return start.lookingAt()
         ? NativeType.splitArguments(createStatement.substring(start.end()))

@@ -6,7 +6,6 @@ import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.core.connector.BackendUnavailableException;
-import dev.shunter.core.error.SqlException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -340,26 +339,8 @@ final class TableResolver {
     }
   }
 
-  /**
-   * Tests whether ClickHouse accepts {@code subquery} in place of {@code view}. The analysis
-   * evaluates scalar subqueries, so it is not repeated after a success.
-   */
-  boolean isValidReplacement(TableDefinition view, String subquery) {
-    String query = "SELECT '' FROM " + subquery + " WHERE 0";
-    try {
-      return Boolean.TRUE.equals(probeReader.findEarlierResult(formatProbeKey(view, query)))
-          || runProbe(view, query, () -> client.queryTexts(query, 1).isEmpty());
-    } catch (SqlException _) {
-      return false;
-    }
-  }
-
-  private static String formatProbeKey(TableDefinition relation, String query) {
-    return query + "\n" + relation.createStatement();
-  }
-
   private boolean runProbe(TableDefinition relation, String query, BooleanSupplier probe) {
-    String key = formatProbeKey(relation, query);
+    String key = query + "\n" + relation.createStatement();
     return isAcceptedByKey.computeIfAbsent(
         key,
         _ -> {

@@ -223,11 +223,7 @@ public final class ServerSettings {
 
   /** Tests whether statements use neither skipping indexes nor projections. */
   public boolean canDisableIndexes() {
-    return canDisableSkippingIndexes() && canApply(NO_PROJECTIONS);
-  }
-
-  public boolean canDisableSkippingIndexes() {
-    return canApply(NO_SKIPPING_INDEXES);
+    return canApply(NO_SKIPPING_INDEXES) && canApply(NO_PROJECTIONS);
   }
 
   /** Tests whether statements skip no part by its column statistics. */

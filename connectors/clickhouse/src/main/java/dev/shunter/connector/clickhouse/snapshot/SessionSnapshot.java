@@ -236,7 +236,7 @@ public final class SessionSnapshot {
     // A single read applies whatever policies exist.
     for (Source.UnlistedPolicy policy : unlistedPolicies) {
       if (policy.isBypassed()
-          ? UnlistedPolicies.hasPolicy(runner, policy.name(), policy.engine())
+          ? UnlistedPolicies.hasPolicy(runner, policy.name())
           : reads.size() > 1 && UnlistedPolicies.mayReadTables(runner, policy)) {
         throw ServerErrorException.createSchemaChange(
             backendName, policy.name() + " has a new row policy");

@@ -40,7 +40,7 @@ public final class UnlistedPolicies {
             + relation.name().formatSql();
     String plan =
         readPlan(runner, query + runner.getSettings().formatSettingsClause(SHORT_SUBQUERIES));
-    if (!getPolicyPattern(relation.engine()).matcher(plan).find()) {
+    if (!(relation.engine().equals("View") ? VIEW_POLICY : TABLE_POLICY).matcher(plan).find()) {
       return false;
     }
     String limit = runner.getSettings().formatSettingsClause(FAILING_SUBQUERIES);
@@ -51,10 +51,10 @@ public final class UnlistedPolicies {
 
   /**
    * Tests whether a row policy applies to the user's scan of {@code relation}, or of a table below
-   * it other than a view's.
+   * it.
    */
-  public static boolean hasPolicy(QueryRunner runner, TableName relation, String engine) {
-    return getPolicyPattern(engine)
+  public static boolean hasPolicy(QueryRunner runner, TableName relation) {
+    return TABLE_POLICY
         .matcher(
             readPlan(
                 runner,
@@ -62,10 +62,6 @@ public final class UnlistedPolicies {
                     + relation.formatSql()
                     + " SETTINGS final = 0"))
         .find();
-  }
-
-  private static Pattern getPolicyPattern(String engine) {
-    return engine.equals("View") ? VIEW_POLICY : TABLE_POLICY;
   }
 
   /** Returns an empty text for a relation that the user can see but not read. */

@@ -9,7 +9,6 @@ import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.connector.lake.table.DataPaths;
 import dev.shunter.connector.lake.table.LogEntry;
-import dev.shunter.connector.lake.table.SqlNames;
 import dev.shunter.connector.lake.table.TableEntries;
 import dev.shunter.connector.lake.table.TableFiles;
 import dev.shunter.connector.lake.table.TableHandle;
@@ -49,7 +48,7 @@ final class FileFinder {
     fragments.forEach(fragment -> Plans.visitAll(fragment, nodes::add));
     for (PlanNode node : nodes) {
       if (node instanceof PlanNode.Scan scan
-          && SqlNames.getStoredTable(scan.table()).handle() instanceof TableHandle table) {
+          && scan.table().handle() instanceof TableHandle table) {
         if (table.log() != null) {
           keys.add(new ListingKey.Log(table.prefix(), table.log()));
         } else if (table.listingNames().isEmpty()) {

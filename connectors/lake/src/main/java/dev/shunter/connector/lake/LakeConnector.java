@@ -10,7 +10,6 @@ import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.table.FileSummaries;
 import dev.shunter.connector.lake.table.LakeLayout;
 import dev.shunter.connector.lake.table.MetadataFiles;
-import dev.shunter.connector.lake.table.SqlNames;
 import dev.shunter.connector.lake.table.TableDiscovery;
 import dev.shunter.connector.lake.table.TableFiles;
 import dev.shunter.connector.lake.table.TableHandle;
@@ -128,8 +127,7 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
 
   @Override
   public boolean canSplit(Table table) {
-    return SqlNames.getStoredTable(table).handle() instanceof TableHandle handle
-        && handle.isSplittable();
+    return table.handle() instanceof TableHandle handle && handle.isSplittable();
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.shunter.connector.lake;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.lake.table.DataFile;
-import dev.shunter.connector.lake.table.SqlNames;
 import dev.shunter.connector.lake.table.TableHandle;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -148,12 +147,11 @@ final class LakeFragment implements PreparedFragment {
   }
 
   TableHandle getHandle() {
-    return (TableHandle) requireNonNull(getTable().handle());
+    return (TableHandle) requireNonNull(chain.scan().table().handle());
   }
 
-  /** Returns the table with the column names of its files. */
   Table getTable() {
-    return SqlNames.getStoredTable(chain.scan().table());
+    return chain.scan().table();
   }
 
   List<TableColumn> getScannedColumns() {
@@ -172,7 +170,7 @@ final class LakeFragment implements PreparedFragment {
 
   TableColumn getTableColumn(Column column) {
     Scan scan = chain.scan();
-    return getTable().columns().get(scan.columnIndexes().get(scan.columns().indexOf(column)));
+    return scan.table().columns().get(scan.columnIndexes().get(scan.columns().indexOf(column)));
   }
 
   @Nullable Limit getLimit() {

@@ -351,52 +351,49 @@ final class LayoutTest {
         .containsExactly("hr_sites");
   }
 
-  /** FILE45. */
+  /** FILE50, FILE51 and FILE52. Views, grants and filters store these names. */
   @Test
-  void truncatesLongTableNamesUnlessTheyCollide() throws Exception {
-    String unique = "a".repeat(70);
-    String shared = "b".repeat(70);
-    writeFiles(unique + "/x/0.parquet", shared + "/x/0.parquet", shared + "/y/0.parquet");
-    assertThat(connector.mayHaveRelation("lake", "a".repeat(63))).isTrue();
-    assertThat(readRows(connector, createScan(connector, "a".repeat(63)))).hasSize(1);
-    assertThat(findReasons(connector)).containsOnlyKeys(shared + "_x", shared + "_y");
-    for (String excludedName : List.of(unique + "_x", "a".repeat(63))) {
-      RelationFilter filter =
-          RelationFilter.createDifference(
-              RelationFilter.ALL, (_, name) -> name.equals(excludedName));
-      assertThat(connector.discoverRelations(filter).tables()).isEmpty();
-    }
+  void keepsNamesOfOver63Bytes() throws Exception {
+    String name = "a".repeat(70);
+    writeQuery(directory.resolve(name + ".parquet"), "SELECT 1 AS %sx, 2 AS %<sy".formatted(name));
+    assertThat(connector.discoverRelations(RelationFilter.ALL).tables())
+        .singleElement()
+        .satisfies(table -> assertThat(table.name()).isEqualTo(name))
+        .satisfies(
+            table ->
+                assertThat(table.columns())
+                    .extracting(TableColumn::name)
+                    .containsExactly(name + "x", name + "y"));
   }
 
-  /** FILE45. */
-  @Test
-  void givesLongColumnsDistinctAndStableNamesOf63Bytes() throws Exception {
-    String prefix = "ü".repeat(32);
-    String partition = "p".repeat(70);
-    Path file = directory.resolve("t/%s=7/a.parquet".formatted(partition));
-    writeQuery(file, "SELECT 1 AS " + prefix + "a, 2 AS " + prefix + "b");
-    Scan scan = createScan(connector, "t");
-    List<String> names = scan.table().columns().stream().map(TableColumn::name).toList();
-    assertThat(scan.table().handle())
-        .isInstanceOfSatisfying(
-            Table.Stored.class,
-            handle -> {
-              assertThat(handle.isStored()).isTrue();
-            });
-    assertThat(names).doesNotHaveDuplicates().endsWith("p".repeat(63));
-    assertThat(names.subList(0, 2)).allMatch(name -> name.matches("ü{29}_[0-9a-f]{4}"));
-    assertThat(
-            readRows(
-                connector,
-                new Filter(
-                    scan, compareColumn(scan, names.getLast(), ComparisonOperator.EQUAL, 7L))))
-        .containsExactly("1|2|7");
-
-    writeQuery(file, "SELECT 3 AS " + prefix + "c, 2 AS " + prefix + "b");
-    assertThat(createScan(connector, "t").table().columns())
+  /** FILE47. */
+  @ParameterizedTest
+  @ValueSource(strings = {"shop_orders/0.parquet", "shop_orders.parquet"})
+  void prefersAnIncludedTableToAFileOfADirectoryThatIsNotIncluded(String path) throws Exception {
+    writeQuery(directory.resolve("shop/orders.parquet"), "SELECT 1 AS order_id");
+    writeQuery(directory.resolve("shop/customers.parquet"), "SELECT 1 AS customer_id");
+    writeQuery(directory.resolve(path), "SELECT 1 AS total");
+    assertThat(connector.discoverRelations((_, name) -> name.equals("shop_orders")).tables())
+        .flatExtracting(Table::columns)
         .extracting(TableColumn::name)
-        .doesNotContain(names.getFirst())
-        .endsWith(names.get(1), names.get(2));
+        .containsExactly("total");
+  }
+
+  /** FILE54. */
+  @ParameterizedTest
+  @CsvSource({"PAR1 and no footer, shop", "PAR1 and no footer, other", "'', shop", "'', other"})
+  void keepsAFileTableWhileItsSiblingIsOverwritten(String content, String includedDirectory)
+      throws Exception {
+    RelationFilter filter = (_, name) -> Set.of(includedDirectory, "shop_orders").contains(name);
+    Path sibling = directory.resolve("shop/customers.parquet");
+    writeQuery(directory.resolve("shop/orders.parquet"), "SELECT 1 AS order_id");
+    writeQuery(sibling, "SELECT 1 AS customer_id");
+    for (int count = 0; count < 3; count++) {
+      assertThat(connector.discoverRelations(filter).tables())
+          .extracting(Table::name)
+          .containsExactly("shop_orders");
+      Files.writeString(sibling, content);
+    }
   }
 
   /** ADM32. */

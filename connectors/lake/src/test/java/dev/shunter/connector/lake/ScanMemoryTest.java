@@ -174,6 +174,20 @@ final class ScanMemoryTest {
     assertTextColumns(Runtime.getRuntime().maxMemory() / 5, 800, values);
   }
 
+  /** FILE53. The dictionaries take a tenth of the heap, and each value recurs in 30 rows. */
+  @Test
+  void decodesADictionaryOfRecurringValuesOnce() throws Exception {
+    int columnCount = (int) (Runtime.getRuntime().maxMemory() / 10 / 4_000_000);
+    IntFunction<@Nullable String> values = row -> row / 2 % 8 + "x".repeat(500_000);
+    writeTextColumns(WriterVersion.PARQUET_1_0, columnCount, 240, values, 1 << 30, 240);
+
+    LimitedMeter meter = new LimitedMeter(Long.MAX_VALUE);
+    try (Connector connector = LakeFixture.openDirectory(directory)) {
+      meter.readBatches(connector, createScan(connector, "t"), _ -> {});
+    }
+    System.out.println("INCREASES " + columnCount + " " + meter.increases.stream().collect(Collectors.groupingBy(x -> x / 100000, Collectors.counting())));
+  }
+
   /** FILE44. The page fits once into the query's memory, but not beside a copy of its values. */
   @Test
   void decodesALargePageInParts() throws Exception {

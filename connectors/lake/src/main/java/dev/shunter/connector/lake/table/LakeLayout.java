@@ -2,7 +2,6 @@ package dev.shunter.connector.lake.table;
 
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
-import dev.shunter.core.text.Texts;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -90,12 +89,12 @@ public final class LakeLayout {
       if (path.equals(directory) || DataPaths.isHidden(path)) {
         continue;
       }
-      String tableName = Texts.truncateName(getTableName(path));
+      String tableName = getTableName(path);
       if (names.contains(tableName)
           && (object.isDirectory() ? hasTableFile(path, store, path) : mayHoldRows(object))) {
         found.add(tableName);
       }
-      String namePrefix = Texts.truncateName(path.replace('/', '_'));
+      String namePrefix = path.replace('/', '_');
       if (object.isDirectory() && names.stream().anyMatch(name -> name.startsWith(namePrefix))) {
         searchDirectory(names, store, path, found);
       }

@@ -2,8 +2,6 @@ package dev.shunter.connector.lake.table;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.ReadScope;
@@ -18,7 +16,6 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.core.text.Texts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -93,26 +90,7 @@ public final class TableDiscovery {
         addUnserved(name, "its declared path holds no Parquet file");
       }
     }
-    List<Table> exposedTables = exposeTables();
-    return new Discovery(exposedTables, List.copyOf(unservedRelations));
-  }
-
-  /** Truncates the names of the tables and their columns, as SQL does with identifiers. */
-  private List<Table> exposeTables() {
-    Multiset<String> names = HashMultiset.create();
-    prefixesByName.keySet().forEach(name -> names.add(Texts.truncateName(name)));
-    List<Table> exposedTables = new ArrayList<>();
-    for (Table table : tables) {
-      String name = Texts.truncateName(table.name());
-      if (!name.equals(table.name()) && names.count(name) > 1) {
-        addUnserved(
-            table.name(),
-            "another table has the same first 63 bytes; declare its path under tables with a shorter name");
-      } else if (!filter.isExcluded(backendName, name)) {
-        exposedTables.add(SqlNames.truncateNames(table));
-      }
-    }
-    return exposedTables;
+    return new Discovery(tables, List.copyOf(unservedRelations));
   }
 
   /** Orders the prefixes for their claims to names: declared ones first, then the least nested. */

@@ -31,12 +31,24 @@ public final class LongColumnNames {
               for (int index = 0;
                   stored.size() == current.size() && index < stored.size();
                   index++) {
-                if (!Texts.truncateName(stored.get(index)).equals(stored.get(index))) {
+                if (isTruncatedFrom(current.get(index), stored.get(index))) {
                   result.put(stored.get(index), current.get(index));
                 }
               }
             });
     return result;
+  }
+
+  /** A name that is not truncated, such as a lake's, belongs to another column. */
+  private static boolean isTruncatedFrom(String name, String storedName) {
+    String truncatedName = Texts.truncateName(storedName);
+    if (truncatedName.equals(storedName)) {
+      return false;
+    }
+    return name.equals(truncatedName)
+        || (Texts.truncateName(name).equals(name)
+            && name.matches("(?s).*_[0-9]+")
+            && truncatedName.startsWith(name.substring(0, name.lastIndexOf('_'))));
   }
 
   private static Map<String, List<String>> groupByPrefix(List<String> names) {

@@ -174,18 +174,21 @@ final class ScanMemoryTest {
     assertTextColumns(Runtime.getRuntime().maxMemory() / 5, 800, values);
   }
 
-  /** FILE53. The dictionaries take a tenth of the heap, and each value recurs in 30 rows. */
+  /** FILE53. The dictionaries take a tenth of the heap, and each value recurs in 5 rows. */
   @Test
   void decodesADictionaryOfRecurringValuesOnce() throws Exception {
     int columnCount = (int) (Runtime.getRuntime().maxMemory() / 10 / 4_000_000);
-    IntFunction<@Nullable String> values = row -> row / 2 % 8 + "x".repeat(500_000);
-    writeTextColumns(WriterVersion.PARQUET_1_0, columnCount, 240, values, 1 << 30, 240);
+    IntFunction<@Nullable String> values = row -> row % 400 + "x".repeat(10_000);
+    writeTextColumns(WriterVersion.PARQUET_1_0, columnCount, 2000, values, 8 << 20, 2000);
 
     LimitedMeter meter = new LimitedMeter(Long.MAX_VALUE);
     try (Connector connector = LakeFixture.openDirectory(directory)) {
       meter.readBatches(connector, createScan(connector, "t"), _ -> {});
     }
-    System.out.println("INCREASES " + columnCount + " " + meter.increases.stream().collect(Collectors.groupingBy(x -> x / 100000, Collectors.counting())));
+    // Each decoding charges the decompressed page and the dictionary.
+    assertThat(meter.increases)
+        .filteredOn(byteCount -> byteCount > 3_500_000)
+        .hasSizeBetween(columnCount, 3 * columnCount);
   }
 
   /** FILE44. The page fits once into the query's memory, but not beside a copy of its values. */

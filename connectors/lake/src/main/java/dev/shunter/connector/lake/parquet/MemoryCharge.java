@@ -28,16 +28,13 @@ public final class MemoryCharge implements AutoCloseable {
     return pageByteLimit.applyAsLong(chunkByteCount);
   }
 
-  /**
-   * Returns whether a reader may keep a dictionary that exceeds its column's share. Otherwise it
-   * decodes the dictionary again for each part of a page.
-   */
-  boolean tryRetainDictionary(long dictionaryByteCount) {
-    if (retainedByteCount >= MAXIMUM_RETAINED_BYTE_COUNT) {
-      return false;
-    }
+  /** Tests whether the retained dictionaries that exceed their columns' shares leave room. */
+  boolean canRetainDictionary() {
+    return retainedByteCount < MAXIMUM_RETAINED_BYTE_COUNT;
+  }
+
+  void retainDictionary(long dictionaryByteCount) {
     retainedByteCount += dictionaryByteCount;
-    return true;
   }
 
   void releaseDictionary(long dictionaryByteCount) {

@@ -43,6 +43,9 @@ final class PageCursor {
   /** A smaller part of a page would save little, and need many decodings. */
   private static final int MINIMUM_PART_BYTE_COUNT = 256 << 10;
 
+  /** A dictionary is kept if the values that refer to it have over this multiple of its size. */
+  private static final int MAXIMUM_EXPANSION_FACTOR = 3;
+
   /** The header and the padding of a decoded binary value. */
   private static final int ARRAY_OVERHEAD_BYTE_COUNT = 20;
 
@@ -60,6 +63,7 @@ final class PageCursor {
   /** {@code dictionaryByteCount} if the dictionary exceeds this column's share, and is kept. */
   private long retainedByteCount;
 
+  private int dictionaryLoadCount;
   private long pageByteCount;
   private long derivedByteCount;
   private ByteBuffer remainingBytes = ByteBuffer.allocate(0);
@@ -340,7 +344,8 @@ final class PageCursor {
     }
     boolean isTrimmed = !isDictionaryEncoded && pageByteCount > byteLimit;
     if (dictionary != null && retainedByteCount == 0 && dictionaryByteCount > byteLimit) {
-      if (memory.tryRetainDictionary(dictionaryByteCount)) {
+      if (memory.canRetainDictionary() || needsManyDictionaryLoads(targetIndex, byteLimit)) {
+        memory.retainDictionary(dictionaryByteCount);
         retainedByteCount = dictionaryByteCount;
       } else {
         releaseDictionary();
@@ -361,7 +366,24 @@ final class PageCursor {
     }
   }
 
+  /**
+   * A released dictionary is loaded again for each page, and for each {@code byteLimit} bytes of
+   * values. That is cheap only while few values recur.
+   */
+  private boolean needsManyDictionaryLoads(int targetIndex, long byteLimit) {
+    long byteCount = (dictionaryLoadCount - 1) * byteLimit;
+    if (page instanceof Page.ByteArrayPage binaryPage) {
+      byteCount +=
+          Arrays.stream(binaryPage.values(), targetIndex - pageStart, pageEnd - pageStart)
+              .filter(Objects::nonNull)
+              .mapToLong(value -> value.length + ARRAY_OVERHEAD_BYTE_COUNT)
+              .sum();
+    }
+    return byteCount > MAXIMUM_EXPANSION_FACTOR * dictionaryByteCount;
+  }
+
   private void loadDictionary(PageHeader header) throws IOException {
+    dictionaryLoadCount++;
     ByteBuffer bytes = dictionaryBytes;
     if (bytes == null) {
       dictionaryByteCount = updateCharge(dictionaryByteCount, dictionaryRange.length());

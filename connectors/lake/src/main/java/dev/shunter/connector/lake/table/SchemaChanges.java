@@ -67,7 +67,7 @@ final class SchemaChanges {
    * Returns {@code files} with the last readable summary of each defining file that has no readable
    * footer, or is among {@code objects} and was just truncated. Such a file changes no column.
    */
-  Map<DataFile, Summary> restoreSummaries(
+  Map<DataFile, Summary> restoreListedSummaries(
       String prefix, List<StoredObject> objects, Map<DataFile, Summary> files) {
     Map<String, Summary> previousSummaries = new HashMap<>();
     for (DefiningFile entry : definingFiles.getOrDefault(prefix, Map.of()).values()) {
@@ -86,14 +86,25 @@ final class SchemaChanges {
         restoredFiles.put(file, summary);
       }
     }
-    // A new file that cannot be read may be the successor of a removed one, under another name.
+    return restoredFiles;
+  }
+
+  /**
+   * As {@link #restoreListedSummaries}, and with the removed defining files if a new file cannot be
+   * read: it may be the successor of one, under another name.
+   */
+  Map<DataFile, Summary> restoreSummaries(
+      String prefix, List<StoredObject> objects, Map<DataFile, Summary> files) {
+    Map<DataFile, Summary> restoredFiles = restoreListedSummaries(prefix, objects, files);
+    Set<String> paths =
+        files.keySet().stream().map(file -> file.object().path()).collect(Collectors.toSet());
     Set<StoredObject> oldObjects = unreadableObjects.getOrDefault(prefix, Set.of());
     if (Maps.filterValues(restoredFiles, summary -> summary.failure() != null).keySet().stream()
         .map(DataFile::object)
         .anyMatch(
             object -> !oldObjects.contains(object) || unfinishedFiles.canHaveWriter(object))) {
       for (DefiningFile entry : definingFiles.getOrDefault(prefix, Map.of()).values()) {
-        if (!filesByPath.containsKey(entry.file().object().path())) {
+        if (!paths.contains(entry.file().object().path())) {
           restoredFiles.putIfAbsent(entry.file(), entry.summary());
         }
       }

@@ -84,7 +84,9 @@ public final class TableDiscovery {
         }
       }
     }
-    findTablePrefixes().forEach(this::addStoredRelation);
+    List<String> prefixes = findTablePrefixes();
+    prefixes.forEach(this::addStoredRelation);
+    addIncludedFiles(prefixes);
     for (String name : layout.getDeclaredNames()) {
       if (!prefixesByName.containsKey(name)) {
         addUnserved(name, "its declared path holds no Parquet file");
@@ -133,13 +135,8 @@ public final class TableDiscovery {
 
   private void addStoredRelation(String prefix) {
     String root = findFormatRoot(prefix);
-    String tableName =
-        layout.getTableName(prefix).isEmpty() ? backendName : layout.getTableName(prefix);
-    if (root == null && includesOnlyFiles(tableName, prefix)) {
-      String _ = runAdder(tableName, _ -> addSeparateTables(prefix, selectFiles(prefix)));
-    }
     addRelation(
-        tableName,
+        getTableName(prefix),
         prefix,
         name -> {
           if (root == null) {
@@ -159,8 +156,34 @@ public final class TableDiscovery {
         });
   }
 
+  private String getTableName(String prefix) {
+    return layout.getTableName(prefix).isEmpty() ? backendName : layout.getTableName(prefix);
+  }
+
+  /** Adds the file tables of directories that are not included, unless their names are taken. */
+  private void addIncludedFiles(List<String> prefixes) {
+    Set<String> takenNames = Set.copyOf(prefixesByName.keySet());
+    Consumer<String> fileAdder =
+        path -> {
+          if (takenNames.contains(getTableName(path))) {
+            addNameConflict(path, getTableName(path));
+          } else {
+            addStoredRelation(path);
+          }
+        };
+    for (String prefix : prefixes) {
+      if (findFormatRoot(prefix) == null && includesOnlyFiles(prefix)) {
+        String _ =
+            runAdder(
+                getTableName(prefix),
+                _ -> addSeparateTables(prefix, selectFiles(prefix), fileAdder));
+      }
+    }
+  }
+
   /** Tests whether {@code include} omits a directory, and has the name of one of its files. */
-  private boolean includesOnlyFiles(String name, String prefix) {
+  private boolean includesOnlyFiles(String prefix) {
+    String name = getTableName(prefix);
     return !filter.isIncluded(backendName, name)
         && !filter.isExcluded(backendName, name)
         && listCoveredObjects(prefix).stream()
@@ -184,11 +207,20 @@ public final class TableDiscovery {
         ReadScope.createWithoutDeadline());
   }
 
-  private void addSeparateTables(String prefix, Map<DataFile, Summary> files) {
-    if (tableFiles.hasFilePerTable(prefix, files)) {
-      files.keySet().forEach(file -> addStoredRelation(file.object().path()));
+  /**
+   * If each of {@code files} is a table, passes their paths to {@code fileAdder} and refuses their
+   * directory. A file that is being overwritten counts with its last readable columns.
+   */
+  private void addSeparateTables(
+      String prefix, Map<DataFile, Summary> files, Consumer<String> fileAdder) {
+    SchemaChanges schemaChanges = tableFiles.getSchemaChanges();
+    Map<DataFile, Summary> restoredFiles =
+        schemaChanges.restoreListedSummaries(prefix, listCoveredObjects(prefix), files);
+    if (tableFiles.hasFilePerTable(prefix, restoredFiles)) {
+      schemaChanges.recordDiscovery(prefix, restoredFiles);
+      files.keySet().forEach(file -> fileAdder.accept(file.object().path()));
     }
-    tableFiles.rejectSeparateTables(prefix, files);
+    tableFiles.rejectSeparateTables(prefix, restoredFiles);
   }
 
   /**
@@ -212,10 +244,7 @@ public final class TableDiscovery {
       return;
     }
     if (layout.isDeclared(owner) && !isOwnedByCatalog) {
-      addUnserved(
-          prefix,
-          "\"%s\" has the name %s; declare this path under tables with another name"
-              .formatted(owner, name));
+      addNameConflict(prefix, name);
       return;
     }
     int tableCount = tables.size();
@@ -232,6 +261,13 @@ public final class TableDiscovery {
           "\"%s\" and \"%s\" both have this name; declare one of the paths under tables with another name, or rename it"
               .formatted(owner, prefix));
     }
+  }
+
+  private void addNameConflict(String prefix, String name) {
+    addUnserved(
+        prefix,
+        "\"%s\" has the name %s; declare this path under tables with another name"
+            .formatted(prefixesByName.get(name), name));
   }
 
   /** Returns the reason if {@code adder} refuses the table. */
@@ -317,7 +353,7 @@ public final class TableDiscovery {
           prefix + object.getFileName().replaceFirst(".*\\.", "*."),
           "it is not Parquet, so it is no part of table " + name);
     }
-    addSeparateTables(prefix, files);
+    addSeparateTables(prefix, files, this::addStoredRelation);
     for (StoredObject object : Sets.difference(new LinkedHashSet<>(listed), Set.copyOf(covered))) {
       addUnserved(
           object.path(),

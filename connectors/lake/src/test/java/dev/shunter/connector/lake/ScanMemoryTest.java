@@ -179,7 +179,7 @@ final class ScanMemoryTest {
   void decodesADictionaryOfRecurringValuesOnce() throws Exception {
     int columnCount = (int) (Runtime.getRuntime().maxMemory() / 10 / 4_000_000);
     IntFunction<@Nullable String> values = row -> row % 400 + "x".repeat(10_000);
-    writeTextColumns(WriterVersion.PARQUET_1_0, columnCount, 2000, values, 8 << 20, 2000);
+    writeTextColumns(WriterVersion.PARQUET_1_0, columnCount, 2000, values, 32 << 20, 2000);
 
     LimitedMeter meter = new LimitedMeter(Long.MAX_VALUE);
     try (Connector connector = LakeFixture.openDirectory(directory)) {

@@ -3,6 +3,7 @@ package dev.shunter.cluster;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
 import java.io.IOException;
@@ -66,6 +67,26 @@ class MembershipTest {
           .extracting(status -> status.member().name())
           .containsExactly("node1", "node2", "node3");
       cluster.assertRecordsTrainedOnce();
+    }
+  }
+
+  /** CORE43 */
+  @Test
+  void addsNoMemberThatWouldLeaveNoMajority() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3)) {
+      cluster.startAndWait(0, 1, 2);
+      cluster.stopNode(0);
+      Member added = cluster.configureMember();
+      cluster.startNode(3);
+      cluster.waitForRefusal(3, "is not a member");
+      try (var admin = new ClusterAdmin(cluster.getMembers(), null, Duration.ofSeconds(2))) {
+        waitUntil(
+            "the addition is refused",
+            () ->
+                catchThrowable(() -> admin.addMember(added)) instanceof IOException e
+                    && String.valueOf(e.getMessage()).contains("first start or remove node0"));
+      }
+      cluster.commitRecords(1, 5);
     }
   }
 

@@ -154,9 +154,28 @@ public final class AdminService<M> {
             "node %s cannot read what the cluster writes; upgrade it first"
                 .formatted(member.name()));
       }
+      requireMajorityAfterAddition(member.name());
       members.add(member);
     }
     changeView(view, members);
+  }
+
+  /** A new member recovers only with a majority of the larger view, or with every member. */
+  private void requireMajorityAfterAddition(String name) throws IOException {
+    ReplicaStatus status = getStatus();
+    List<String> names = status.view().members().stream().map(Member::name).toList();
+    List<String> unreachableNames =
+        names.stream()
+            .filter(other -> !other.equals(localName))
+            .filter(other -> !status.reachableMembers().containsKey(other))
+            .toList();
+    long availableCount = names.stream().filter(other -> isAvailable(other, status)).count();
+    if (!unreachableNames.isEmpty() && availableCount <= (names.size() + 1) / 2) {
+      throw new IOException(
+          "with %s, %d of %d members would be available, which is no majority; first start or remove %s"
+              .formatted(
+                  name, availableCount, names.size() + 1, String.join(", ", unreachableNames)));
+    }
   }
 
   private void forceRecovery(ForceRecovery request) throws IOException {

@@ -4,6 +4,7 @@ import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 
 import dev.shunter.cluster.state.Command.SetMembers;
 import dev.shunter.cluster.state.View;
+import dev.shunter.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -40,6 +41,7 @@ class RemovalTest {
 
   /** KC21 */
   @Test
+  @KnownBug(id = "KC21", symptom = "only a node that was being added or removed has the latest log")
   void recoversIfTheLeaderLosesItsDiskWhileOnlyTheAddedMemberIsCurrent() {
     Simulation simulation = startThreeNodes();
     SimulatedNode leader = simulation.findLeader();

@@ -5,7 +5,7 @@
 **Cause.** Each column held its decoded dictionary until the end of its row group, and a large page was copied whole before it was trimmed. The table's
 statistics probe and a second run of a race held as much again, at the same time.
 
-**Fix.** A scan keeps 1/16 of the heap in dictionaries that exceed their column's share, and decodes the others again for each part of a page. A dictionary
+**Fix.** A scan keeps 1/16 of the heap in dictionaries that exceed their column's share, and decodes the others again for each part of a page, [unless their values recur](bug-FILE53-dictionaries-loaded-repeatedly.md). A dictionary
 is released when plain pages begin. `PlainBinaryValues` copies only the part of a page that is kept. A probe's share shrinks with its run of rows.
 All 5 scans succeeded for 80 and for 150 columns, and for 40 columns beside a page of 108 MB that compresses well.
 

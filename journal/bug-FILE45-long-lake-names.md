@@ -1,13 +1,11 @@
-# FILE45: lake columns and tables with names of over 63 bytes could not be named
+# FILE45: lake columns and tables with names of over 63 bytes cannot be named (open)
 
-**Found by** independent testing of the lake connector, for columns; tables had the same mistake.
+**Found by** independent testing of the lake connector, for columns; tables have the same fault.
 
-**Cause.** SQL truncates an identifier to 63 bytes, and the catalog had the whole name.
+**Cause.** SQL truncates an identifier to 63 bytes, and the catalog has the whole name. `SELECT *`, an alias list and a declared table name work.
 
-**Fix.** Discovery exposes truncated names, and `SqlNames` keeps the stored ones in the table's handle. Columns whose names would be equal end in a hash of the
-whole name. A number was rejected, because it would pass to another column when one is dropped. Tables whose names would be equal must be declared.
-`exclude` applies to both the whole and the truncated name of a table. Stored views find their columns through `LongColumnNames`.
+**Failed attempt.** Discovery exposed truncated names, with a hash where two would be equal. Views, grants and filters store names, so that gave
+wrong answers and leaks: [FILE50, FILE51 and FILE52](bug-FILE50-truncated-lake-names.md). It was undone before any release.
+Resolving an identifier to the one longer name that starts with it was not built: a query would then read another column once that replaces the first.
 
-**Cost.** `SELECT *` reports the truncated names. A long column is renamed when another with the same first 63 bytes appears.
-
-**Tests.** `LayoutTest.givesLongColumnsDistinctAndStableNamesOf63Bytes` and `truncatesLongTableNamesUnlessTheyCollide`.
+**Test.** `LongStoredNameTest.selectsAColumnByItsLongName`, which is expected to fail.

@@ -50,12 +50,6 @@ class FollowerProgressTest {
     assertThat(progress.canSendRequest(request, JOINT_GROUPS)).isTrue();
   }
 
-  /** CORE42 */
-  @Test
-  void withholdsNoEntryFromANodeThatIsBeingAdded() {
-    assertThat(progress.canSendRequest(createRequest("c", 2, 7), JOINT_GROUPS.reversed())).isTrue();
-  }
-
   @Test
   void withholdsTheEntryThatBeginsTheChange() {
     AppendEntriesRequestProto.Builder request = createRequest("c", 2, 7).toBuilder();

@@ -4,7 +4,6 @@ import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 
 import dev.shunter.cluster.state.Command.SetMembers;
 import dev.shunter.cluster.state.View;
-import dev.shunter.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -41,7 +40,6 @@ class RemovalTest {
 
   /** KC21 */
   @Test
-  @KnownBug(id = "KC21", symptom = "only a node that was being added or removed has the latest log")
   void recoversIfTheLeaderLosesItsDiskWhileOnlyTheAddedMemberIsCurrent() {
     Simulation simulation = startThreeNodes();
     SimulatedNode leader = simulation.findLeader();

@@ -368,7 +368,7 @@ final class LayoutTest {
                     .containsExactly(name + "x", name + "y"));
   }
 
-  /** FILE47. */
+  /** FILE55. */
   @ParameterizedTest
   @ValueSource(strings = {"shop_orders/0.parquet", "shop_orders.parquet"})
   void prefersAnIncludedTableToAFileOfADirectoryThatIsNotIncluded(String path) throws Exception {

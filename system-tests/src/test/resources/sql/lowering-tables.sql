@@ -38,4 +38,6 @@ CREATE TYPE sales.phase AS ENUM ('new', 'shipped');
 CREATE TYPE billing.phase AS ENUM ('new', 'paid');
 CREATE TABLE sales.phases (phase sales.phase);
 CREATE TABLE billing.phases (phase billing.phase);
+CREATE TYPE sales.date AS ENUM ('blind', 'double');
+CREATE TABLE sales.meetings (kind sales.date);
 ANALYZE;

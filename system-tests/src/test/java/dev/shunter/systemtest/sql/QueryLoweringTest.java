@@ -2,6 +2,7 @@ package dev.shunter.systemtest.sql;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.ReferenceDatabase;
@@ -760,10 +761,16 @@ class QueryLoweringTest {
         """);
   }
 
+  /** QRY70. */
   @Test
-  @KnownBug(id = "QRY70", symptom = "policy learned: row")
   void closesTheBracketOfATemplateWithTwoSigns() throws SQLException {
-    assertSameOutcomes("UTC", 1, "SELECT to_char(100, 'FM990.PRSG')");
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT to_char(100, 'FM990.PRSG')
+        SELECT t, v, to_char(v, t), to_char(v::integer, t), to_char(v::float8, t) FROM unnest('{FM990.PRSG,FM9.9PRMI,9.PRSG,FM9.PRMI,FM.90PRMI,99PRSG,FM09.09PRMI,PRMI.}'::text[]) t, unnest('{0,0.5,-1,1.25,-12.5,100}'::numeric[]) v
+        """);
   }
 
   /** QRY58. */
@@ -831,13 +838,64 @@ class QueryLoweringTest {
         """);
   }
 
+  /** QRY56. */
   @Test
-  @KnownBug(id = "QRY56", symptom = "policy learned: row")
   void readsASettingThatEachRowChanges() throws SQLException {
     assertSameOutcomes(
         "UTC",
         1,
-        "SELECT set_config('app.row', n::text, true), current_setting('app.row') FROM generate_series(1, 3) n");
+        """
+        SELECT set_config('app.row', n::text, true), current_setting('app.row') FROM generate_series(1, 3) n
+        SELECT set_config('app.row', order_id::text, true) || current_setting('app.row') FROM sales.orders
+        SELECT count(*) FROM (SELECT set_config('app.row', n::text, true) AS value FROM generate_series(1, 100000) n) s WHERE value = current_setting('app.row')
+        SELECT n, current_setting('app.row') FROM generate_series(1, 3) n WHERE set_config('app.row', n::text, true) <> ''
+        SELECT current_setting('app.row'), set_config('app.row', n::text, true) FROM set_config('app.row', '0', true) s, generate_series(1, 3) n
+        SELECT n, nullif(current_setting('app.previous', true), ''), set_config('app.previous', n::text, true) FROM generate_series(1, 3) n
+        """);
+  }
+
+  /** QRY56. */
+  @Test
+  void readsAChangedSettingInASubqueryOfTheSelectList() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT set_config('app.region', '2', true), (SELECT sum(quantity) FROM sales.orders WHERE region = current_setting('app.region')::integer)
+        SELECT pg_sleep(0.05)::text, set_config('app.a', '1', true), (SELECT current_setting('app.a')), set_config('app.a', '2', true), 2 IN (SELECT order_id FROM sales.orders WHERE order_id = current_setting('app.a')::integer), 'x'
+        SELECT set_config('app.region', '2', true), (SELECT count(*) FROM billing.invoices i WHERE i.order_id = o.order_id AND amount > current_setting('app.region')::integer) FROM sales.orders o ORDER BY order_id
+        WITH c AS MATERIALIZED (SELECT pg_sleep(0.05), set_config('app.b', '2', true)) SELECT (SELECT current_setting('app.b')) FROM c
+        SELECT set_config('search_path', 'billing', true), current_schema()::text
+        """);
+  }
+
+  /** QRY56. */
+  @Test
+  void refusesASettingChangeThatTheStatementCannotFollow() throws SQLException {
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      Sql.executeStatement(connection, "SET TimeZone = 'UTC'");
+      for (String text :
+          List.of(
+              "SELECT set_config('TimeZone', 'Asia/Tokyo', false), ordered_at::text FROM sales.orders",
+              "SELECT set_config('timezone', 'Asia/Tokyo', true), current_date",
+              "SELECT set_config('app.row', n::text, true), (SELECT current_setting('app.row')) FROM generate_series(1, 3) n",
+              "SELECT set_config('app.row', '1', true) || (SELECT current_setting('app.row'))")) {
+        assertThatThrownBy(() -> Queries.readRows(connection, text), text)
+            .hasMessageContaining("set_config")
+            .hasFieldOrPropertyWithValue("SQLState", "0A000");
+      }
+      assertThat(Queries.readValue(connection, "SHOW TimeZone")).isEqualTo("UTC");
+    }
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT set_config('TimeZone', 'UTC', false), ordered_at::text FROM sales.orders
+        SELECT set_config('app.a', 'Asia/Tokyo', true), ordered_at::text FROM sales.orders
+        SELECT set_config('TimeZone', 'Asia/Tokyo', true), set_config('app.a', '1', true), current_setting('TimeZone')
+        SELECT set_config(name, 'on', true) FROM pg_settings WHERE name = 'standard_conforming_strings'
+        SELECT set_config('app.a', '1', true), set_config('app.b', (SELECT current_setting('app.a')), true)
+        """);
   }
 
   /** QRY57. */
@@ -876,13 +934,22 @@ class QueryLoweringTest {
         """);
   }
 
+  /** KA33. */
   @Test
-  @KnownBug(id = "KA33", symptom = "expected 22012")
   void failsOnAnOutputThatTheResultDoesNotNeed() throws SQLException {
     assertSameOutcomes(
         "UTC",
         1,
-        "WITH r AS MATERIALIZED (SELECT 1 / quantity FROM sales.orders) SELECT count(*) FROM r");
+        """
+        WITH r AS MATERIALIZED (SELECT 1 / quantity FROM sales.orders) SELECT count(*) FROM r
+        WITH r AS MATERIALIZED (SELECT order_id, reference::integer FROM sales.orders) SELECT order_id FROM r WHERE order_id > 2 ORDER BY 1
+        WITH r AS MATERIALIZED (SELECT order_id, 1 / quantity FROM sales.orders WHERE quantity > 0) SELECT sum(order_id) FROM r
+        WITH r AS MATERIALIZED (SELECT n, 1 / (n - 3) FROM generate_series(1, 3) n) SELECT n FROM r LIMIT 1
+        WITH r AS MATERIALIZED (SELECT n, 1 / (n - 3) FROM generate_series(1, 3) n) SELECT EXISTS (SELECT FROM r)
+        SELECT EXISTS (WITH r AS MATERIALIZED (SELECT n, 1 / (n - 3) FROM generate_series(1, 3) n) SELECT FROM r)
+        WITH r AS MATERIALIZED (SELECT order_id, 1 / quantity FROM sales.orders) SELECT order_id FROM r WHERE 1 = 0
+        WITH r AS (SELECT 1 / quantity FROM sales.orders) SELECT count(*) FROM r
+        """);
   }
 
   /** KA37. */
@@ -904,10 +971,29 @@ class QueryLoweringTest {
         "UTC", 1, "SELECT count(*) FROM pg_type WHERE oid = 'sales.orders'::regtype");
   }
 
+  /** QRY58. */
   @Test
-  @KnownBug(id = "QRY58", symptom = "policy learned: ")
   void distinguishesEnumsOfOneNameAndFirstLabel() throws SQLException {
-    assertSameOutcomes("UTC", 1, "SELECT 'sales.phase'::regtype = 'billing.phase'::regtype");
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT 'sales.phase'::regtype = 'billing.phase'::regtype, 'sales.phase[]'::regtype::text, 'billing.phase[]'::regtype::text, pg_typeof('new'::sales.phase)::text, pg_typeof('new'::billing.phase)::text
+        SELECT attrelid::regclass::text, format_type(atttypid, atttypmod), enumlabel FROM pg_attribute JOIN pg_enum ON enumtypid = atttypid WHERE attname = 'phase'
+        SELECT nspname, format_type(typarray, NULL) FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE typname = 'phase'
+        """);
+  }
+
+  /** QRY58. */
+  @Test
+  void qualifiesAnEnumWithTheNameOfABuiltInType() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT format_type(atttypid, atttypmod), pg_type_is_visible(atttypid), atttypid = 'sales.date'::regtype FROM pg_attribute WHERE attrelid = 'sales.meetings'::regclass AND attnum > 0
+        SELECT 'blind'::sales.date < 'double'::sales.date, '2024-01-01'::date
+        """);
   }
 
   /** QRY40. */

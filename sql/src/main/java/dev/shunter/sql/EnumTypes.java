@@ -5,6 +5,7 @@ import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +23,14 @@ public final class EnumTypes {
     }
     return catalog.getBackendTypes().stream()
         .filter(current -> current.getCatalogOid() == type.getCatalogOid())
-        .findFirst()
+        .max(Comparator.comparingLong(current -> countCommonLabels(current, type)))
         .orElse(type);
+  }
+
+  private static long countCommonLabels(Type current, Type previous) {
+    return current.kind() == TypeKind.ENUM
+        ? current.getLabels().stream().filter(previous.getLabels()::contains).count()
+        : 0;
   }
 
   /** Throws 22P02 if {@code value}, of an enum or an array of one, has an unknown label. */

@@ -12,6 +12,7 @@ import dev.shunter.sql.binder.BindingContext;
 import dev.shunter.sql.binder.BoundQuery;
 import dev.shunter.sql.binder.CollationResolver;
 import dev.shunter.sql.binder.QueryBinder;
+import dev.shunter.sql.binder.SettingChanges;
 import dev.shunter.sql.lexer.Fingerprint;
 import dev.shunter.sql.parameter.LiteralDependencies;
 import dev.shunter.sql.parameter.ParameterProgram;
@@ -42,7 +43,8 @@ final class TemplateCompiler {
     PlanNormalizer.NormalForms forms =
         PlanNormalizer.normalizePlan(
             CollationResolver.resolveCollations(
-                binding.defineStatementRelations(bound.projectOutputs(binding))),
+                SettingChanges.applyToPlan(
+                    binding.defineStatementRelations(bound.projectOutputs(binding)), binding)),
             factory,
             environment.hasFixedOffset());
     PlanNode plan = forms.plan();

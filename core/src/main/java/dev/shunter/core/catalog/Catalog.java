@@ -40,6 +40,25 @@ public interface Catalog {
   }
 
   /**
+   * Returns the OID of {@code type} in {@code pg_type}. Of the enums with one {@link
+   * Type#getCatalogOid}, only that with the lowest labels keeps it.
+   */
+  default int getTypeOid(Type type) {
+    Type scalar = type.kind() == TypeKind.ARRAY ? type.getElementType() : type;
+    boolean isDisplaced =
+        scalar.kind() == TypeKind.ENUM
+            && getBackendTypes().stream()
+                .anyMatch(
+                    other ->
+                        other.kind() == TypeKind.ENUM
+                            && other.toString().equals(scalar.toString())
+                            && other.getCatalogOid() == scalar.getCatalogOid()
+                            && other.getLabels().toString().compareTo(scalar.getLabels().toString())
+                                < 0);
+    return isDisplaced ? type.getLabelsOid() : type.getCatalogOid();
+  }
+
+  /**
    * Finds an enum type. The schema that qualifies {@code name} decides if it has such a type; the
    * qualifier can also be the type's schema in its backend. Otherwise the types of {@code
    * preferredTables} come first, and {@code searchPath} decides among several.

@@ -57,6 +57,11 @@ public final class ExpressionProperties {
     return getVolatility(expression) == Volatility.VOLATILE;
   }
 
+  /** Tests whether {@code node} itself is a call of {@code set_config}. */
+  public static boolean isSettingChange(Expression node) {
+    return node instanceof Call call && call.function().getName().equals("set_config");
+  }
+
   /** Tests whether {@code expression} may be evaluated on rows that the query rejects later. */
   public static boolean isSafe(Expression expression) {
     return getFailureMode(expression) != FailureMode.DOMAIN && !isVolatile(expression);

@@ -195,7 +195,8 @@ public final class NumberTemplateWriter {
   private int findSignItemIndex() {
     int index = template.lastDigitItemIndex;
     if (hasWrittenSign && integerDigits.length() == template.integerDigitCount) {
-      if (isCompact && template.has(".") && countShownDecimals() == fractionDigits.length()) {
+      boolean hasPoint = template.has(".") && (overflows || !fractionDigits.isEmpty());
+      if (isCompact && hasPoint && countShownDecimals() == fractionDigits.length()) {
         return -1;
       }
       do {

@@ -194,6 +194,16 @@ public record Type(
         Objects.hash(
             scalar.toString(),
             scalar.kind == TypeKind.ENUM ? scalar.getLabels().stream().findFirst() : null);
+    return convertHashToOid(hash);
+  }
+
+  /** Returns an OID that depends on all labels of this enum, or of this array's enum. */
+  public int getLabelsOid() {
+    Type scalar = kind == TypeKind.ARRAY ? getElementType() : this;
+    return convertHashToOid(Objects.hash(scalar.toString(), scalar.getLabels()));
+  }
+
+  private int convertHashToOid(int hash) {
     return FIRST_BACKEND_TYPE_OID
         + 2 * Math.floorMod(hash, BACKEND_TYPE_BUCKET_COUNT)
         + (kind == TypeKind.ARRAY ? 1 : 0);

@@ -20,6 +20,7 @@ import dev.shunter.core.plan.PlanNode.Union;
 import dev.shunter.core.plan.PlanNode.Values;
 import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.PlanNode.With;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.executor.aggregate.AggregateOperator;
 import dev.shunter.executor.compiler.Environment.HoistedRelation;
 import dev.shunter.executor.compiler.Environment.Inlined;
@@ -98,11 +99,11 @@ public final class PlanCompiler {
           throw new IllegalArgumentException("a leaf lies outside any fragment: " + node);
       case Values values -> createNode(node, RowOperators.createValues(values));
       case Filter filter -> {
-        CompiledNode input = compile(filter.input(), environment, isOrdered);
+        CompiledNode input = compileRowInput(filter, environment, isOrdered);
         yield createNode(node, RowOperators.createFilter(filter, input), input);
       }
       case Project project -> {
-        CompiledNode input = compile(project.input(), environment, isOrdered);
+        CompiledNode input = compileRowInput(project, environment, isOrdered);
         yield createNode(node, new ProjectOperator(project, input), input);
       }
       case Join join -> compileJoin(join, environment);
@@ -134,6 +135,15 @@ public final class PlanCompiler {
       case Recursion recursion -> compileRecursion(recursion, environment, isOrdered);
       case Remote remote -> compileRemote(remote, environment, isOrdered);
     };
+  }
+
+  /** Compiles the only input of {@code node}. Each row must see the settings that it has set. */
+  private CompiledNode compileRowInput(PlanNode node, Environment environment, boolean isOrdered) {
+    CompiledNode input = compile(Plans.getChildren(node).getFirst(), environment, isOrdered);
+    return PlanProperties.changesSetting(node)
+        ? new CompiledNode(
+            RowOperators.createRowByRow(input), input.columns(), nodeCount++, input.fragmentMask())
+        : input;
   }
 
   private CompiledNode compileJoin(Join join, Environment environment) {

@@ -81,6 +81,12 @@ public final class PlanProperties {
         .anyMatch(value -> ExpressionProperties.getVolatility(value) == Volatility.VOLATILE);
   }
 
+  /** Tests whether an expression of {@code node} itself calls {@code set_config}. */
+  static boolean changesSetting(PlanNode node) {
+    return streamOwnExpressions(node)
+        .anyMatch(value -> Expressions.containsMatch(value, ExpressionProperties::isSettingChange));
+  }
+
   /** Tests whether storing the result of {@code node} is cheaper than computing it again. */
   static boolean isExpensive(PlanNode node) {
     return streamNodes(node)

@@ -13,6 +13,8 @@ import dev.shunter.executor.runtime.Dispatcher;
 import dev.shunter.executor.runtime.Operator;
 import dev.shunter.executor.runtime.SharedRelation;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** The operators that keep no state of their own between batches. */
 public final class RowOperators {
@@ -38,6 +40,28 @@ public final class RowOperators {
     CompiledExpression predicate = ExpressionCompiler.compile(filter.predicate(), input.columns());
     return (scope, sink) ->
         input.run(scope, batch -> sink.accept(predicate.filter(batch, scope.context())));
+  }
+
+  /** Passes on one row at a time, each after the pipeline has processed the previous one. */
+  public static Operator createRowByRow(CompiledNode input) {
+    return (scope, sink) -> {
+      Lock lock = new ReentrantLock();
+      input.run(
+          scope,
+          batch -> {
+            if (!lock.tryLock()) {
+              scope.run().runIdle(lock::lock);
+            }
+            try {
+              for (int row = 0; row < batch.rowCount(); row++) {
+                scope.checkRunning();
+                sink.accept(Batches.sliceRows(batch, row, row + 1));
+              }
+            } finally {
+              lock.unlock();
+            }
+          });
+    };
   }
 
   /** Streams some columns of a relation that has no other reader. */

@@ -160,6 +160,6 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
     if (type == null) {
       return null;
     }
-    return (long) (name.endsWith("[]") ? Type.createArray(type) : type).getCatalogOid();
+    return (long) catalog.getTypeOid(name.endsWith("[]") ? Type.createArray(type) : type);
   }
 }

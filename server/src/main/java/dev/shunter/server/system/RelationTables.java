@@ -117,12 +117,16 @@ final class RelationTables {
   private static Stream<Row> listAttributes(SessionContext session) {
     return Stream.concat(
         listRelations(session)
-            .flatMap(relation -> describeColumns(relation.oid(), session.listColumns(relation))),
+            .flatMap(
+                relation ->
+                    describeColumns(session, relation.oid(), session.listColumns(relation))),
         listKeyedTables(session)
-            .flatMap(table -> describeColumns(table.getKeyIndexOid(), getKeyColumns(table))));
+            .flatMap(
+                table -> describeColumns(session, table.getKeyIndexOid(), getKeyColumns(table))));
   }
 
-  private static Stream<Row> describeColumns(long relationOid, List<TableColumn> columns) {
+  private static Stream<Row> describeColumns(
+      SessionContext session, long relationOid, List<TableColumn> columns) {
     return IntStream.range(0, columns.size())
         .mapToObj(
             index -> {
@@ -131,7 +135,7 @@ final class RelationTables {
                   .set("attrelid", relationOid)
                   .set("attname", column.name())
                   .set("attnum", index + 1)
-                  .set("atttypid", TypeTables.getTypeOid(column.type()))
+                  .set("atttypid", TypeTables.getTypeOid(session.getCatalog(), column.type()))
                   .set("attlen", Types.getLength(column.type()))
                   .set("atttypmod", Types.getTypeModifier(column.type()))
                   .set("attcollation", TypeTables.getCollationOid(column.type()))

@@ -74,26 +74,32 @@ final class TypeTables {
     Type builtIn = Types.findByOid((int) oid, typeModifier);
     return builtIn != null
         ? builtIn
-        : listBackendTypes(catalog)
-            .filter(type -> type.getCatalogOid() == oid)
+        : catalog.getBackendTypes().stream()
+            .flatMap(type -> Stream.of(type, Type.createArray(type)))
+            .filter(
+                type ->
+                    type.getCatalogOid() == oid
+                        || (type.containsKind(TypeKind.ENUM) && type.getLabelsOid() == oid))
+            .filter(type -> catalog.getTypeOid(type) == oid)
             .findFirst()
             .orElse(null);
   }
 
   /**
-   * Returns the schema of the tables that use an enum, or its array type, if another enum has the
+   * Returns the schema of the tables that use an enum, or its array type, if another type has the
    * same name. All other types are in pg_catalog.
    */
   static @Nullable String findOwnSchema(CatalogSnapshot catalog, Type type) {
     Type scalar = type.kind() == TypeKind.ARRAY ? type.getElementType() : type;
     boolean isAmbiguous =
         scalar.kind() == TypeKind.ENUM
-            && catalog.getBackendTypes().stream()
-                .anyMatch(
-                    other ->
-                        other.kind() == TypeKind.ENUM
-                            && other.toString().equals(scalar.toString())
-                            && other.getCatalogOid() != scalar.getCatalogOid());
+            && (Types.findByName(scalar.toString()) != null
+                || catalog.getBackendTypes().stream()
+                    .anyMatch(
+                        other ->
+                            other.kind() == TypeKind.ENUM
+                                && other.toString().equals(scalar.toString())
+                                && !other.equals(scalar)));
     return isAmbiguous
         ? catalog.getSchemaOids().keySet().stream()
             .filter(schema -> catalog.getBackendTypes(schema).contains(scalar))
@@ -108,8 +114,8 @@ final class TypeTables {
         : "";
   }
 
-  static int getTypeOid(Type type) {
-    return CatalogVectors.isVector(type) ? CatalogVectors.getOid(type) : type.getCatalogOid();
+  static int getTypeOid(CatalogSnapshot catalog, Type type) {
+    return CatalogVectors.isVector(type) ? CatalogVectors.getOid(type) : catalog.getTypeOid(type);
   }
 
   static long getCollationOid(Type type) {
@@ -130,7 +136,7 @@ final class TypeTables {
   private static Stream<Type> listBackendTypes(CatalogSnapshot catalog) {
     return catalog.getBackendTypes().stream()
         .collect(
-            Collectors.toMap(Type::getCatalogOid, type -> type, (first, _) -> first, TreeMap::new))
+            Collectors.toMap(catalog::getTypeOid, type -> type, (first, _) -> first, TreeMap::new))
         .values()
         .stream()
         .flatMap(type -> Stream.of(type, Type.createArray(type)));
@@ -153,8 +159,11 @@ final class TypeTables {
                                 .set(
                                     "oid",
                                     CatalogSnapshot.hashToOid(
-                                        "label " + type.getCatalogOid() + " " + index))
-                                .set("enumtypid", type.getCatalogOid())
+                                        "label "
+                                            + session.getCatalog().getTypeOid(type)
+                                            + " "
+                                            + index))
+                                .set("enumtypid", session.getCatalog().getTypeOid(type))
                                 .set("enumsortorder", index + 1.0)
                                 .set("enumlabel", type.getLabels().get(index))));
   }
@@ -165,7 +174,7 @@ final class TypeTables {
     String category = getCategory(type.kind());
     Row row =
         new Row()
-            .set("oid", getTypeOid(type))
+            .set("oid", getTypeOid(catalog, type))
             .set("typname", getCatalogName(type))
             .set("typlen", length)
             .set("typbyval", length > 0 && length <= Long.BYTES)
@@ -175,13 +184,19 @@ final class TypeTables {
                     ? "p"
                     : type.kind() == TypeKind.ENUM ? "e" : "b")
             .set("typcategory", category)
-            .set("typelem", isArray ? type.getElementType().getOid() : 0)
+            .set(
+                "typelem",
+                !isArray
+                    ? 0
+                    : type.getElementType().kind() == TypeKind.ENUM
+                        ? catalog.getTypeOid(type.getElementType())
+                        : type.getElementType().getOid())
             .set(
                 "typarray",
                 isArray
                     ? 0
                     : type.kind().isSentAsText()
-                        ? Type.createArray(type).getCatalogOid()
+                        ? catalog.getTypeOid(Type.createArray(type))
                         : type.kind().getArrayOid())
             .set("typcollation", getCollationOid(type));
     if (findOwnSchema(catalog, type) instanceof String schema) {

@@ -45,7 +45,8 @@ public final class PlanProperties {
 
   /** The volatile functions whose calls leave no trace. */
   private static final Set<String> EFFECT_FREE_FUNCTIONS =
-      Set.of("random", "tablesample", "gen_random_uuid", "uuidv4", "clock_timestamp");
+      Set.of(
+          "random", "tablesample", "gen_random_uuid", "uuidv4", "clock_timestamp", "shunter.force");
 
   private PlanProperties() {}
 

@@ -26,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -68,6 +69,7 @@ public final class BindingContext {
   private final List<String> aliases = new ArrayList<>();
   private final Map<Column, List<String>> aliasesByPlaceholder = new HashMap<>();
   private final Map<Column, RelationName> relationsByColumn = new HashMap<>();
+  private final Set<Integer> oneRowRelationIds = new HashSet<>();
   private int queryBlockCount;
   private boolean hasSettingChange;
 
@@ -255,6 +257,14 @@ public final class BindingContext {
 
   Origin getOrigin(Expression expression) {
     return origins.getOrDefault(expression, Origin.WRITTEN);
+  }
+
+  void recordOneRowRelation(int relationId) {
+    oneRowRelationIds.add(relationId);
+  }
+
+  boolean isOneRowRelation(int relationId) {
+    return oneRowRelationIds.contains(relationId);
   }
 
   void recordSettingChange() {

@@ -161,7 +161,9 @@ final class CallBinder {
               instanceof TypeDefinition.RelationRow(var relation)
           ? Constants.createFromText(
               isArray ? relation + "[]" : relation, Type.of(TypeKind.REGTYPE))
-          : new Literal((long) type.getCatalogOid(), Type.of(TypeKind.REGTYPE));
+          : new Literal(
+              (long) terms.context.getAnalysis().catalog().getTypeOid(type),
+              Type.of(TypeKind.REGTYPE));
     }
     Type castType =
         functions.isScalar(name) || arguments.size() != 1 ? null : Types.findByName(name);
@@ -210,9 +212,10 @@ final class CallBinder {
     if (name.equals("set_config")) {
       terms.context.recordSettingChange();
     }
-    boolean isVolatile = name.equals("current_setting") && terms.context.hasSettingChange();
     return new Call(
-        isVolatile ? new VolatileFunction(resolved.function()) : resolved.function(),
+        terms.context.hasSettingChange()
+            ? SettingChanges.markRead(resolved.function())
+            : resolved.function(),
         coerced,
         resolved.resultType());
   }

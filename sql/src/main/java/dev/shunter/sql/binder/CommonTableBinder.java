@@ -31,7 +31,7 @@ import java.util.function.Function;
 
 /** Binds one WITH clause. A common table is inlined unless it is reused or volatile. */
 final class CommonTableBinder {
-  private record Definition(int relationId, PlanNode plan, boolean isNeverMaterialized) {}
+  private record Definition(int relationId, PlanNode plan, CommonTable table) {}
 
   private final BindingContext context;
   private final PlanFactory factory;
@@ -67,7 +67,18 @@ final class CommonTableBinder {
     BoundQuery body = bodyBinder.apply(scope);
     PlanNode plan = body.input();
     for (Definition definition : definitions.reversed()) {
-      plan = addDefinition(definition, plan);
+      boolean forcesOutputs =
+          definition.table().isAlwaysMaterialized()
+              && outer.parent() == null
+              && !context.isInView();
+      plan =
+          addDefinition(
+              definition,
+              forcesOutputs
+                  ? MaterializedOutputs.forceUnusedOutputs(
+                      definition.plan(), definition.relationId(), body)
+                  : definition.plan(),
+              plan);
     }
     return new BoundQuery(plan, body.names(), body.outputs());
   }
@@ -97,8 +108,10 @@ final class CommonTableBinder {
           "SEARCH and CYCLE need a recursive query without a WITH clause of its own");
     }
     OrderedPlan ordered = OrderedPlan.exposeOrder(query.projectOutputs(context), factory);
-    Definition definition =
-        new Definition(factory.createRelationId(), ordered.plan(), table.isNeverMaterialized());
+    Definition definition = new Definition(factory.createRelationId(), ordered.plan(), table);
+    if (PlanProperties.hasExactlyOneRow(definition.plan())) {
+      context.recordOneRowRelation(definition.relationId());
+    }
     definitions.add(definition);
     CommonTableBinding binding =
         createBinding(
@@ -110,12 +123,12 @@ final class CommonTableBinder {
     return binding;
   }
 
-  private PlanNode addDefinition(Definition definition, PlanNode body) {
-    PlanNode plan = definition.plan();
+  private PlanNode addDefinition(Definition definition, PlanNode plan, PlanNode body) {
     int useCount = CommonTables.findReferences(body, definition.relationId()).size();
     boolean isWorthSharing =
         useCount > 1
-            && !(definition.isNeverMaterialized() && !PlanProperties.readsComputedRows(plan))
+            && !(definition.table().isNeverMaterialized()
+                && !PlanProperties.readsComputedRows(plan))
             && !(plan instanceof Project project && project.input().equals(Nodes.ONE_ROW))
             && !(PlanProperties.isRepeatable(plan)
                 && !PlanExpressions.collectFreeColumns(plan).isEmpty());

@@ -1,5 +1,6 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -350,8 +351,22 @@ final class PlanBuilder {
   }
 
   private void attachJoin(Join join, Supplier<Expression> guard) {
+    boolean readsChangedSetting =
+        context.hasSettingChange() && SettingChanges.readsChangedSetting(join.right());
+    if (readsChangedSetting && SettingChanges.changesSettingPerRow(join.left())) {
+      throw SqlException.createUnsupported(
+          "reading a setting in a subquery while set_config runs for each of several rows");
+    }
+    // A deferred subquery starts after its left input. A volatile one is repeated for each row.
+    boolean followsChange =
+        readsChangedSetting
+            && (PlanProperties.hasExactlyOneRow(join.left())
+                || (join.left() instanceof PlanNode.Reference reference
+                    && context.isOneRowRelation(reference.relationId()))
+                || (join.left() instanceof PlanNode.Project
+                    && SettingChanges.changesSetting(join.left())));
     boolean isDeferred =
-        context.getFactory().getLaziness() != Laziness.NONE
+        (followsChange || context.getFactory().getLaziness() != Laziness.NONE)
             && PlanExpressions.collectFreeColumns(join.right()).isEmpty()
             && needsGuard(join.right());
     setPlan(

@@ -3,6 +3,7 @@ package dev.shunter.sql.binder;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -10,6 +11,8 @@ import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.ExpressionProperties;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
@@ -93,6 +96,9 @@ final class SelectBinder {
       builder.addFilter(having);
     }
     addWindows(isAggregated ? List.of() : input.keys());
+    if (context.hasSettingChange()) {
+      computeSettingChanges();
+    }
     if (ordering.isEmpty() && distinctOn == null && !isAggregated) {
       restoreInputOrder();
     }
@@ -143,6 +149,42 @@ final class SelectBinder {
       builder.attachSubqueriesBeforeGenerators(entries.getValue(index));
     }
     builder.setPlan(new Sort(builder.getPlan(), input.keys()));
+  }
+
+  /** Computes entries in their order, up to the last whose subquery reads a changed setting. */
+  private void computeSettingChanges() {
+    int endIndex = entries.getNames().size();
+    while (endIndex > 0 && !hasSettingSubquery(entries.getValue(endIndex - 1))) {
+      endIndex--;
+    }
+    for (int index = 0; index < endIndex; index++) {
+      Expression value = entries.getValue(index);
+      boolean hasSubquery = hasSettingSubquery(value);
+      if (hasSubquery
+          && Expressions.containsMatch(
+              value,
+              node -> ExpressionProperties.isSettingChange(node) && !hasSettingSubquery(node))) {
+        throw SqlException.createUnsupported(
+            "set_config in one expression with a subquery that reads a setting");
+      }
+      if ((hasSubquery || ExpressionProperties.isVolatile(value)) && !terms.hasGenerators(value)) {
+        computeEntry(index);
+      }
+    }
+  }
+
+  private boolean hasSettingSubquery(Expression value) {
+    Map<Column, Pending> parts = new HashMap<>();
+    block.expandSubqueries(Expressions.collectColumns(value), parts);
+    return parts.values().stream()
+        .anyMatch(
+            part ->
+                switch (part) {
+                  case Pending.ScalarSubquery(var plan) -> SettingChanges.readsChangedSetting(plan);
+                  case Pending.MarkSubquery(var plan, _) ->
+                      SettingChanges.readsChangedSetting(plan);
+                  default -> false;
+                });
   }
 
   private GroupingPlanner bindGrouping() {

@@ -4,10 +4,17 @@ import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.ScalarFunction;
 import dev.shunter.core.function.Volatility;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A stable function whose result the statement itself can change, so it is never a constant. */
-record VolatileFunction(ScalarFunction function) implements ScalarFunction {
+/**
+ * A function of a statement that changes settings, so it is never a constant.
+ *
+ * @param precondition receives the arguments before each call, and throws to refuse it
+ */
+record VolatileFunction(
+    ScalarFunction function, BiConsumer<@Nullable Object[], EvaluationContext> precondition)
+    implements ScalarFunction {
   @Override
   public String getName() {
     return function.getName();
@@ -30,6 +37,7 @@ record VolatileFunction(ScalarFunction function) implements ScalarFunction {
 
   @Override
   public @Nullable Object apply(@Nullable Object[] arguments, EvaluationContext context) {
+    precondition.accept(arguments, context);
     return function.apply(arguments, context);
   }
 }

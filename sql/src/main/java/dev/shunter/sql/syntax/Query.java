@@ -21,6 +21,7 @@ public record Query(
       List<String> columnNames,
       Query query,
       boolean isRecursive,
+      boolean isAlwaysMaterialized,
       boolean isNeverMaterialized,
       @Nullable SearchClause search,
       @Nullable CycleClause cycle,

@@ -861,6 +861,7 @@ class QueryLoweringTest {
         "UTC",
         1,
         """
+        SELECT set_config('app.region', '1', false), set_config('app.a', '9', false)
         SELECT set_config('app.region', '2', true), (SELECT sum(quantity) FROM sales.orders WHERE region = current_setting('app.region')::integer)
         SELECT pg_sleep(0.05)::text, set_config('app.a', '1', true), (SELECT current_setting('app.a')), set_config('app.a', '2', true), 2 IN (SELECT order_id FROM sales.orders WHERE order_id = current_setting('app.a')::integer), 'x'
         SELECT set_config('app.region', '2', true), (SELECT count(*) FROM billing.invoices i WHERE i.order_id = o.order_id AND amount > current_setting('app.region')::integer) FROM sales.orders o ORDER BY order_id

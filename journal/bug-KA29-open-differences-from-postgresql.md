@@ -12,11 +12,11 @@
 | KA39 | Huge disjunctions plan for seconds; a spilled `NOT IN` with several keys and many NULLs is quadratic | See [planning-limits](planning-limits.md) and [plan-space](plan-space.md) | None | `plansAHugeDisjunctionWithinASecond`, an expected failure |
 
 PostgreSQL's own error on an unneeded row depends on its plan, so no rule can match it (KA33): on 18.6, `WHERE 100 / (id - 300) <= 0 ORDER BY id LIMIT 1`
-over 300 rows answers with an index scan, and gets 22012 without. That does not cover an unused output of a materialized common table, or `avg`, whose
-exact fix needs a guard on the magnitude in each engine and in the split plan. Neither was attempted.
+over 300 rows answers with an index scan, and gets 22012 without. An unused output of a `MATERIALIZED` common table is computed if the statement reads only that table, and all of it
+(`MaterializedOutputs`, `failsOnAnOutputThatTheResultDoesNotNeed`); Shunter then computes the output itself. Below a limit or a join, the rows that PostgreSQL fetches depend on its plan.
 
 **Open.** KA30: unusual date input can get another SQLSTATE, or be valid in only one of the two. KA33: a query can succeed where PostgreSQL fails on a row that the
 result does not need, or in an `avg` that a plan splits or that another engine computes. KA35: one of several such columns that
 passed through a subquery. KA37: a row is `record` on the wire and has no row in `pg_type`; a backend's composite types have no name;
 type modifiers, comments, defaults and foreign keys are missing. The expected failures are `rejectsAMalformedDateWithTheSameState`, `comparesOneOfSeveralCollatedColumnsAboveASubquery`,
-`failsOnAnOutputThatTheResultDoesNotNeed` and `listsTheRowTypeOfATable`.
+and `listsTheRowTypeOfATable`.

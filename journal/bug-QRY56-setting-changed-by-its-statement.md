@@ -1,4 +1,4 @@
-# QRY56: `current_setting` missed a `set_config` of its own statement (partly open)
+# QRY56: `current_setting` missed a `set_config` of its own statement
 
 **Found by** independent testing of SQL answers.
 
@@ -6,9 +6,14 @@
 
 **Cause.** The function is stable, so it was evaluated as a constant before the first row.
 
-**Fix.** A call that is bound after a `set_config` is volatile. Cost: a condition with such a call is not pushed.
+**Fix.** A read that is bound after a `set_config`, or lies above one in the plan, is volatile (`SettingChanges`). An operator that calls
+`set_config` gets one row at a time. A select list is computed in order up to its last subquery that reads a setting, which then starts after its input.
+Cost: a condition with such a read is not pushed, and such a subquery runs for each row of its select list; not measured.
 
-**Open.** The executor evaluates an expression for a batch of rows, and a select list's subqueries before the list. So a
-value that each row sets, or that such a subquery reads, is still wrong. Casts keep the time zone of the statement's start.
+**Refused with 0A000.** Constants and fragments get the time zone before the first row, so a call that changes `TimeZone` fails if a value depends on it.
+A subquery's input is buffered, so it cannot read a value that each of several rows sets.
 
-**Tests.** `QueryLoweringTest.readsASettingThatTheStatementHasChanged`; `readsASettingThatEachRowChanges` is expected to fail.
+**Open.** Between the inputs of a join, and in a subquery over several rows of a common table, nothing orders the change before the read.
+
+**Tests.** In `QueryLoweringTest`: `readsASettingThatTheStatementHasChanged`, `readsASettingThatEachRowChanges`,
+`readsAChangedSettingInASubqueryOfTheSelectList` and `refusesASettingChangeThatTheStatementCannotFollow`.

@@ -1,4 +1,4 @@
-# QRY58: a qualified enum name meant another backend's enum
+# QRY58, QRY83: a qualified enum name meant another backend's enum
 
 **Found by** independent testing of SQL answers, with pandas and SQLAlchemy.
 
@@ -6,9 +6,11 @@
 
 **Cause.** The look-up ignored the qualifier, and the catalogs listed both types in `pg_catalog` under one name.
 
-**Fix.** A qualifier that names a backend with such an enum decides. An unqualified name prefers the statement's tables, and then the search path.
-The catalogs list an enum whose name is ambiguous in its backend's schema, and qualify it. A cast's column is named without the qualifier. Cost: not measured.
+**Fix.** A qualifier that names a backend with such an enum decides, also after a database name. Otherwise the search path decides, and then the statement's tables.
+The catalogs list an enum in its backend's schema if another enum or a built-in type has its name, and qualify it unless the search path finds it.
+The first fix had preferred the statement's tables and always qualified the name, which independent testing of that fix found (QRY83).
+Of the enums with one name and one first label, all but one get an OID from all their labels in the catalogs (`Catalog.getTypeOid`). Cost: not measured.
 
-**Open.** An enum that has the name of a built-in type is reflected as that type. Two enums with one name and one first label share an OID.
+**Open.** A result column of such an enum still has the shared OID on the wire, where no catalog is available. Its values are right.
 
-**Test.** `QueryLoweringTest.distinguishesEnumsOfOneName`; `distinguishesEnumsOfOneNameAndFirstLabel` is expected to fail.
+**Tests.** In `QueryLoweringTest`: `distinguishesEnumsOfOneName`, `distinguishesEnumsOfOneNameAndFirstLabel`, `qualifiesAnEnumWithTheNameOfABuiltInType` and `resolvesAnEnumByTheSearchPath`.

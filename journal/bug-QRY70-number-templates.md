@@ -8,8 +8,9 @@ were written, and `to_number` read a comma under `FM`. `to_char` is pushed, so t
 
 **Cause.** The code followed PostgreSQL's manual, which does not describe these combinations. Two overloads were missing.
 
-**Fix.** They follow PostgreSQL's results. Of 24,000 random calls, 9 still differ, all with `PR` before `MI` or `SG`. Cost: none.
+**Fix.** They follow PostgreSQL's results. With `PR` before `MI` or `SG`, the closing bracket was dropped under `FM` also if the value's text has no point.
+None of 6,000 random calls with such templates differs. Cost: none.
 
-**Open.** The closing bracket of some such templates (QRY70), and `pg_timezone_names` has only `name` (QRY57).
+**Open.** `pg_timezone_names` has only `name` (QRY57).
 
-**Tests.** `QueryLoweringTest.followsUnusualNumberTemplates` and `acceptsTheRarerFormsOfListedFunctions`; `closesTheBracketOfATemplateWithTwoSigns` and `listsTheOffsetsOfTimeZones` are expected to fail.
+**Tests.** `QueryLoweringTest.followsUnusualNumberTemplates`, `closesTheBracketOfATemplateWithTwoSigns` and `acceptsTheRarerFormsOfListedFunctions`; `listsTheOffsetsOfTimeZones` is expected to fail.

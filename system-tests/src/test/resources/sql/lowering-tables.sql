@@ -40,4 +40,6 @@ CREATE TABLE sales.phases (phase sales.phase);
 CREATE TABLE billing.phases (phase billing.phase);
 CREATE TYPE sales.date AS ENUM ('blind', 'double');
 CREATE TABLE sales.meetings (kind sales.date);
+CREATE TYPE sales.item AS (sku text, quantity integer);
+CREATE TABLE sales.parcels AS SELECT 1 AS id, ('a', 2)::sales.item AS item UNION ALL SELECT 2, NULL;
 ANALYZE;

@@ -60,8 +60,8 @@ public interface Catalog {
 
   /**
    * Finds an enum type. The schema that qualifies {@code name} decides if it has such a type; the
-   * qualifier can also be the type's schema in its backend. Otherwise the types of {@code
-   * preferredTables} come first, and {@code searchPath} decides among several.
+   * qualifier can also be the type's schema in its backend. Otherwise {@code searchPath} decides.
+   * Within a schema, and outside the path, the types of {@code preferredTables} come first.
    */
   default @Nullable Type findType(
       String name, List<Table> preferredTables, List<String> searchPath) {
@@ -69,16 +69,19 @@ public interface Catalog {
         type -> type.kind() == TypeKind.ENUM && ("." + name).endsWith("." + type);
     List<Type> preferred =
         preferredTables.stream().flatMap(Table::streamBackendTypes).filter(isMatch).toList();
-    List<Type> candidates =
-        preferred.isEmpty() ? getBackendTypes().stream().filter(isMatch).toList() : preferred;
     String qualifier = name.substring(0, Math.max(0, name.lastIndexOf('.')));
+    String schema = qualifier.substring(qualifier.indexOf('.') + 1);
+    // A qualified name does not depend on the path, so the path only decides among preferred types.
+    Predicate<Type> isInPath =
+        type -> qualifier.isEmpty() || preferred.isEmpty() || preferred.contains(type);
     return Stream.of(
-            getBackendTypes(qualifier).stream().filter(isMatch),
+            Stream.of(qualifier, schema).map(this::getBackendTypes),
             searchPath.stream()
-                .flatMap(schema -> getBackendTypes(schema).stream())
-                .filter(candidates::contains),
-            candidates.stream())
-        .flatMap(types -> types)
+                .map(each -> getBackendTypes(each).stream().filter(isInPath).toList()),
+            Stream.of(preferred, getBackendTypes()))
+        .flatMap(groups -> groups)
+        .flatMap(types -> Stream.concat(preferred.stream().filter(types::contains), types.stream()))
+        .filter(isMatch)
         .findFirst()
         .orElse(null);
   }

@@ -93,6 +93,21 @@ public record Type(
         kind, precision, scale, components, fieldNames, new TypeDefinition.MixedFieldNames());
   }
 
+  /** Returns this type with fixed field names in each record, at any depth. */
+  public Type withoutMixedFieldNames() {
+    return new Type(
+        kind,
+        precision,
+        scale,
+        components.stream().map(Type::withoutMixedFieldNames).toList(),
+        fieldNames,
+        hasMixedFieldNames() ? null : definition);
+  }
+
+  public boolean containsMixedFieldNames() {
+    return hasMixedFieldNames() || components.stream().anyMatch(Type::containsMixedFieldNames);
+  }
+
   public boolean hasMixedFieldNames() {
     return definition instanceof TypeDefinition.MixedFieldNames;
   }

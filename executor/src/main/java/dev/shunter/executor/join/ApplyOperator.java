@@ -47,7 +47,11 @@ public final class ApplyOperator implements Operator {
       Apply apply, CompiledNode left, CompiledNode right, boolean isDeterministic) {
     this.left = left;
     this.right = right;
-    this.isDeterministic = isDeterministic;
+    // The memo's keys ignore the field names of records.
+    this.isDeterministic =
+        isDeterministic
+            && apply.correlation().stream()
+                .noneMatch(each -> each.column().type().containsMixedFieldNames());
     kind = apply.kind();
     columnIndexes =
         Columns.findIndexes(

@@ -42,7 +42,8 @@ final class CatalogFunctions {
         (session, arguments) ->
             !(TypeTables.findType(session.getCatalog(), getArgument(arguments, 0), -1)
                     instanceof Type type)
-                || TypeTables.findOwnSchema(session.getCatalog(), type) == null);
+                || TypeTables.formatQualifier(session.getCatalog(), session.getSearchPath(), type)
+                    .isEmpty());
     defineForRelation(
         stable,
         "pg_table_is_visible(oid) bool",
@@ -175,7 +176,8 @@ final class CatalogFunctions {
   }
 
   private static String formatTypeName(SessionContext session, Type type) {
-    return TypeTables.formatQualifier(session.getCatalog(), type) + Types.formatName(type);
+    return TypeTables.formatQualifier(session.getCatalog(), session.getSearchPath(), type)
+        + Types.formatName(type);
   }
 
   private static String getRoleName(SessionContext session, Long oid) {

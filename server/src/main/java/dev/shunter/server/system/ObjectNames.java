@@ -85,7 +85,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
           case REGPROC -> findKey(TypeTables.getFunctionOids(), oid);
           default ->
               Optional.ofNullable(TypeTables.findType(catalog, oid, -1))
-                  .map(type -> TypeTables.formatQualifier(catalog, type) + type)
+                  .map(type -> TypeTables.formatQualifier(catalog, searchPath, type) + type)
                   .or(
                       () ->
                           Optional.ofNullable(catalog.findOwningRelation(oid))

@@ -108,10 +108,17 @@ final class TypeTables {
         : null;
   }
 
-  static String formatQualifier(CatalogSnapshot catalog, Type type) {
-    return findOwnSchema(catalog, type) instanceof String schema
-        ? Quoting.quoteIdentifier(schema) + "."
-        : "";
+  /** Returns the schema and a dot, or an empty string if the bare name refers to {@code type}. */
+  static String formatQualifier(CatalogSnapshot catalog, List<String> searchPath, Type type) {
+    if (!(findOwnSchema(catalog, type) instanceof String schema)) {
+      return "";
+    }
+    Type scalar = type.kind() == TypeKind.ARRAY ? type.getElementType() : type;
+    boolean isVisible =
+        searchPath.contains(schema)
+            && Types.findByName(scalar.toString()) == null
+            && scalar.equals(catalog.findType(scalar.toString(), List.of(), searchPath));
+    return isVisible ? "" : Quoting.quoteIdentifier(schema) + ".";
   }
 
   static int getTypeOid(CatalogSnapshot catalog, Type type) {

@@ -1,5 +1,6 @@
 package dev.shunter.server.view;
 
+import dev.shunter.core.type.Type;
 import dev.shunter.core.catalog.LongColumnNames;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
@@ -226,12 +227,19 @@ public final class ViewCommands {
       if (index >= columns.size()
           || !currentNames.getOrDefault(name, name).equals(columns.get(index).name())
           || (index < previousColumns.size()
-              && !previousColumns.get(index).type().equals(columns.get(index).type()))) {
+              && !isSameType(previousColumns.get(index).type(), columns.get(index).type()))) {
         throw new SqlException(
                 SqlState.INVALID_TABLE_DEFINITION,
                 "cannot drop, rename or change the type of view column \"" + name + "\"")
             .withHint("Drop the view and create it again.");
       }
     }
+  }
+
+  /** A composite column of a recursive query has mixed field names, and no modifiers. */
+  private static boolean isSameType(Type previous, Type current) {
+    return previous.containsMixedFieldNames() || current.containsMixedFieldNames()
+        ? previous.withoutMixedFieldNames().withoutModifiers().equals(current.withoutMixedFieldNames().withoutModifiers())
+        : previous.equals(current);
   }
 }

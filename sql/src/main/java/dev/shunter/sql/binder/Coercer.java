@@ -108,6 +108,10 @@ public final class Coercer {
     if (!isUnknown(expression) || type.kind() == TypeKind.UNKNOWN) {
       return PlanFactory.convertType(expression, type);
     }
+    if (type.containsMixedFieldNames()) {
+      // Text has no field names, so the cast gives the value those of the type.
+      return new Cast(coerce(expression, type.withoutMixedFieldNames()), type);
+    }
     return switch (expression) {
       case Parameter parameter -> context.getParameters().resolveUnknown(parameter, type);
       case Literal(String text, _)

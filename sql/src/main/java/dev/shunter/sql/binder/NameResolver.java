@@ -99,10 +99,15 @@ final class NameResolver {
         new Constructor(
             values,
             context.getRowType(variable, Type.createRecord(Coercer.getTypes(values), names)));
-    context.recordRowFields(row, fields);
-    if (!variable.isPadded()) {
-      return row;
-    }
+    Expression value = variable.isPadded() ? guardPaddedRow(row, values, located, offset) : row;
+    context.recordRowFields(value, fields);
+    return value;
+  }
+
+  /** Returns {@code row}, or NULL where an outer join has padded its fields with NULLs. */
+  private Expression guardPaddedRow(
+      Expression row, List<Expression> values, Located located, int offset) {
+    RangeVariable variable = located.variable();
     if (variable.findMarkerField() instanceof Field marker) {
       return Predicates.createGuarded(
           Predicates.createIsNotNull(useField(located.level(), marker, offset)), row);

@@ -66,7 +66,9 @@ final class DomainJoin {
 
   /** Returns a plan with at least the columns of {@code join}, or null if this method fails. */
   static @Nullable PlanNode rewriteJoin(Join join, List<Column> correlation, PlanFactory factory) {
+    // Neither equality nor a record's text tells rows with different field names apart.
     if (!correlation.stream().allMatch(column -> Types.isOrderable(column.type()))
+        || correlation.stream().anyMatch(column -> column.type().containsMixedFieldNames())
         || !canPush(join.right(), correlation, Set.of())) {
       return null;
     }

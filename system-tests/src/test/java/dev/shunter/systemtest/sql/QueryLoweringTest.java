@@ -997,6 +997,54 @@ class QueryLoweringTest {
         """);
   }
 
+  /** QRY80. */
+  @Test
+  void groupsByAFieldOfAnOuterJoinedFunction() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT (item).amount, count(*) FROM (SELECT ARRAY(SELECT i FROM billing.invoices i WHERE i.order_id < o.order_id) FROM sales.orders o) carts(items) LEFT JOIN LATERAL unnest(items) item ON true GROUP BY amount
+        SELECT (i).amount, count(*) FROM sales.orders o LEFT JOIN billing.invoices i ON i.invoice_id = o.quantity GROUP BY i.amount
+        """);
+  }
+
+  /** QRY81. */
+  @Test
+  void namesTheFieldsOfALiteralInARecursiveQuery() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        WITH RECURSIVE c AS (SELECT id, item FROM sales.parcels UNION ALL SELECT id + 10, item FROM c WHERE id < 10) SELECT to_json(coalesce(item, '(none,0)'))::text, to_json(ARRAY[item] || '{"(a,1)"}')::text FROM c
+        WITH RECURSIVE c AS (SELECT id, item FROM sales.parcels UNION ALL SELECT id + 10, '(b,3)' FROM c WHERE id < 10) SELECT to_json(item)::text FROM c
+        """);
+  }
+
+  /** QRY82. */
+  @Test
+  void correlatesEqualRowsWithDifferentFieldNames() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT to_json(e)::text, (SELECT max(order_id::text || to_json(e)::text) FROM sales.orders) FROM (SELECT p AS e FROM (SELECT 1 AS paid) p UNION ALL SELECT r FROM (SELECT 1 AS refunded) r) s
+        """);
+  }
+
+  /** QRY83. */
+  @Test
+  void resolvesAnEnumByTheSearchPath() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT set_config('search_path', 'sales', false)
+        SELECT 'open'::stage < 'held'::stage FROM billing.stages
+        SELECT pg_typeof(s.stage)::text, pg_typeof(b.stage)::text, pg_type_is_visible(pg_typeof(s.stage)::oid), pg_type_is_visible(pg_typeof(b.stage)::oid), format_type('sales.date'::regtype, NULL) FROM sales.stages s, billing.stages b
+        """);
+  }
+
   /** QRY40. */
   @Test
   void distinguishesCollationsOfOneName() throws SQLException {

@@ -1,12 +1,12 @@
 package dev.shunter.server.view;
 
-import dev.shunter.core.type.Type;
 import dev.shunter.core.catalog.LongColumnNames;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.type.Type;
 import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.security.GrantCheck;
@@ -239,7 +239,10 @@ public final class ViewCommands {
   /** A composite column of a recursive query has mixed field names, and no modifiers. */
   private static boolean isSameType(Type previous, Type current) {
     return previous.containsMixedFieldNames() || current.containsMixedFieldNames()
-        ? previous.withoutMixedFieldNames().withoutModifiers().equals(current.withoutMixedFieldNames().withoutModifiers())
+        ? previous
+            .withoutMixedFieldNames()
+            .withoutModifiers()
+            .equals(current.withoutMixedFieldNames().withoutModifiers())
         : previous.equals(current);
   }
 }

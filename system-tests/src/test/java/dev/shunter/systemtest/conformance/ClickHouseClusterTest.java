@@ -486,6 +486,53 @@ final class ClickHouseClusterTest {
     }
   }
 
+  /** REL84: 16 readings of each table take 320 statements. Only "main" has several replicas. */
+  @ParameterizedTest
+  @ValueSource(strings = {"remote", "main"})
+  void samplesTheReplicasOfAClusterOncePerDiscovery(String cluster) throws Exception {
+    // The refresh of a known table has a timeout, after which the discovery skips its cluster.
+    executeOn(0, "DROP VIEW @.viewed", "DROP TABLE @.d");
+    try (DroppingProxy proxy = new DroppingProxy(servers.getFirst().getAddress().port());
+        ConnectorHarness own =
+            createHarness(Map.of("port", proxy.getPort(), "user", "read_only"))) {
+      int tableCount = 10;
+      for (int index = 0; index < tableCount; index++) {
+        executeOnAll(
+            "CREATE TABLE @.t%d AS @.t".formatted(index),
+            "INSERT INTO @.t%d VALUES (1, 1)".formatted(index));
+        executeOn(
+            0,
+            "CREATE TABLE @.d%1$d AS @.t ENGINE = Distributed(%2$s, @, t%1$d)"
+                .formatted(index, cluster));
+      }
+      AtomicInteger statementCount = new AtomicInteger();
+      var _ = proxy.delayRequests("RIGHT JOIN", statementCount::incrementAndGet);
+      own.discoverTables();
+      assertThat(statementCount).hasValueBetween(tableCount, 300);
+      for (int index = 0; index < tableCount; index++) {
+        assertThat(own.readRows("SELECT count(*) FROM d" + index)).containsExactly("2");
+      }
+    }
+  }
+
+  /** The inserts follow the statement's last read, so its answer is that of one moment. */
+  @Test
+  @KnownBug(id = "REL83", symptom = "SnapshotChangedException")
+  void readsAViewOverShardsBesideInsertsAsAReadOnlyUser() throws Exception {
+    executeOn(
+        0,
+        "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(remote, @, t)",
+        "CREATE VIEW @.report AS SELECT k, v FROM @.d2");
+    executeOnAll("SYSTEM STOP MERGES @.t", "INSERT INTO @.t VALUES (1, 1)");
+    try (ConnectorHarness own = createHarness("read_only");
+        BackendSession session = own.openSession(false, 1)) {
+      assertThat(own.prepareQuery("SELECT count(*) FROM report").readRows(session))
+          .containsExactly("2");
+      executeOnAll("INSERT INTO @.t VALUES (2, 2)");
+      session.verifySnapshot();
+    }
+  }
+
   /** REL3. */
   @ParameterizedTest
   @ValueSource(strings = {"default", "read_only"})

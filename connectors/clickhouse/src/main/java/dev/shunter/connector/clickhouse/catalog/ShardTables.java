@@ -42,6 +42,8 @@ record ShardTables(
   /**
    * @param localTarget the configured server's table with the name of the target
    * @param earlier the previous result. One reading confirms its choice of replicas
+   * @param sample the result of another table of the cluster. The readings end once they show the
+   *     same choice of replicas
    * @param responseListener runs after each response of all shards
    */
   static ShardTables readFromShards(
@@ -49,11 +51,13 @@ record ShardTables(
       TableDefinition distributed,
       @Nullable TableDefinition localTarget,
       @Nullable ShardTables earlier,
+      @Nullable ShardTables sample,
       Runnable responseListener) {
     List<ShardJoin> joins = ShardJoin.listCandidates(client.getSettings());
     for (ShardJoin join : joins.subList(0, joins.size() - 1)) {
       try {
-        return readFromShards(client, distributed, localTarget, earlier, join, responseListener);
+        return readFromShards(
+            client, distributed, localTarget, earlier, sample, join, responseListener);
       } catch (SqlException exception) {
         if (!String.valueOf(exception.getMessage()).contains(ShardJoin.UNSUPPORTED_ERROR + ": ")) {
           throw exception;
@@ -61,7 +65,7 @@ record ShardTables(
       }
     }
     return readFromShards(
-        client, distributed, localTarget, earlier, joins.getLast(), responseListener);
+        client, distributed, localTarget, earlier, sample, joins.getLast(), responseListener);
   }
 
   private static ShardTables readFromShards(
@@ -69,6 +73,7 @@ record ShardTables(
       TableDefinition distributed,
       @Nullable TableDefinition localTarget,
       @Nullable ShardTables earlier,
+      @Nullable ShardTables sample,
       ShardJoin join,
       Runnable responseListener) {
     Set<String> ignoredSettings = new HashSet<>();
@@ -85,6 +90,12 @@ record ShardTables(
           && !earlier.isReplicaChoiceRandom
           && earlier.replicas.equals(collectReplicas(rows))) {
         readingCount = 1;
+      } else if (sample != null && sample.hasSameReplicaChoice(rows, index + 1)) {
+        readingCount = index + 1;
+        // The few readings of the settings may have missed a replica.
+        if (sample.isReplicaChoiceRandom) {
+          ignoredSettings.addAll(sample.ignoredSettings);
+        }
       }
     }
     Set<String> replicas = collectReplicas(rows);
@@ -111,9 +122,22 @@ record ShardTables(
         definitions,
         tablesByCondition,
         replicas,
-        replicas.size() * readingCount > rows.size(),
+        hasVaryingReplicas(rows, readingCount),
         Set.copyOf(ignoredSettings),
         join);
+  }
+
+  private static boolean hasVaryingReplicas(List<Row> rows, int readingCount) {
+    return collectReplicas(rows).size() * readingCount > rows.size();
+  }
+
+  /** The replicas of a nested table also depend on another cluster. */
+  private boolean hasSameReplicaChoice(List<Row> rows, int readingCount) {
+    return !rows.isEmpty()
+        && replicas.equals(collectReplicas(rows))
+        && isReplicaChoiceRandom == hasVaryingReplicas(rows, readingCount)
+        && Stream.concat(definitions.stream(), parseDefinitions(rows).stream())
+            .noneMatch(TableDefinition::readsShards);
   }
 
   /** Each row ends with the replica that has the table. */

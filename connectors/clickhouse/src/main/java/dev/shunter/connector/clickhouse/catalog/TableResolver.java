@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -52,6 +54,7 @@ final class TableResolver {
   private final Map<TableName, ShardTables> shardTablesByName = new HashMap<>();
   private final Map<String, List<TableName>> mergedNamesByCondition = new HashMap<>();
   private final Map<String, BackendUnavailableException> failuresByCluster = new HashMap<>();
+  private final Map<String, ShardTables> samplesByCluster = new ConcurrentHashMap<>();
 
   TableResolver(
       ClickHouseClient client,
@@ -133,9 +136,7 @@ final class TableResolver {
           key,
           "the cluster " + arguments.getFirst(),
           outdatedNames.contains(distributed.name().formatSql()),
-          listener ->
-              ShardTables.readFromShards(
-                  client, distributed, localShard, shardReader.findEarlierResult(key), listener));
+          listener -> readFromShards(distributed, localShard, key, listener));
     } catch (BackendUnavailableException exception) {
       if (shardReader.findEarlierResult(key) instanceof ShardTables tables) {
         return tables;
@@ -152,6 +153,31 @@ final class TableResolver {
       }
       throw exception;
     }
+  }
+
+  /** The arguments of {@code remote} also choose a user, so its tables share no sample. */
+  private ShardTables readFromShards(
+      TableDefinition distributed,
+      @Nullable TableDefinition localShard,
+      String key,
+      Runnable listener) {
+    String cluster =
+        distributed.getFunctionName().matches("|cluster")
+            ? distributed.listEngineArguments().getFirst()
+            : key;
+    ShardTables tables =
+        ShardTables.readFromShards(
+            client,
+            distributed,
+            localShard,
+            shardReader.findEarlierResult(key),
+            samplesByCluster.get(cluster),
+            listener);
+    samplesByCluster.merge(
+        cluster,
+        tables,
+        BinaryOperator.maxBy(Comparator.comparingInt(sample -> sample.replicas().size())));
+    return tables;
   }
 
   /**

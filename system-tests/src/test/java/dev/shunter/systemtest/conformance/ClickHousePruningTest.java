@@ -228,11 +228,7 @@ final class ClickHousePruningTest extends ClickHouseFixture {
         "CREATE TABLE @.t (k Int32, created_at DateTime('UTC'), INDEX i created_at TYPE minmax) PARTITION BY toYYYYMM(created_at) ORDER BY created_at",
         "INSERT INTO @.t SELECT number, toDateTime('2024-01-01', 'UTC') + 10 * number FROM numbers(1000000)",
         "CREATE VIEW @.filtered AS SELECT k FROM @.t WHERE created_at < '2024-01-02'");
-    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
-      long earlierCount = countSelectedRows();
-      assertThat(own.readRows("SELECT count(k) FROM filtered")).containsExactly("8640");
-      assertThat(countSelectedRows() - earlierCount).isLessThan(500_000);
-    }
+    assertPrunedViewCount("8640");
   }
 
   /** REL82. */
@@ -257,11 +253,7 @@ final class ClickHousePruningTest extends ClickHouseFixture {
         "INSERT INTO @.t (k, v) SELECT number + 300, number % 3 FROM numbers(1000000)",
         "SYSTEM STOP MERGES @.t",
         "CREATE VIEW @.filtered AS SELECT k FROM @.t WHERE k < 30 AND v = 1");
-    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
-      long earlierCount = countSelectedRows();
-      assertThat(own.readRows("SELECT count(k) FROM filtered")).containsExactly("10");
-      assertThat(countSelectedRows() - earlierCount).isLessThan(500_000);
-    }
+    assertPrunedViewCount("10");
   }
 
   /** REL4. */
@@ -306,6 +298,14 @@ final class ClickHousePruningTest extends ClickHouseFixture {
     try (ConnectorHarness own = createHarness(Map.of())) {
       assertThat(own.readRows("SELECT count(*) FROM enabling WHERE v IN (1, NULL)"))
           .containsExactly("100");
+    }
+  }
+
+  private void assertPrunedViewCount(String expectedCount) throws Exception {
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      long earlierCount = countSelectedRows();
+      assertThat(own.readRows("SELECT count(k) FROM filtered")).containsExactly(expectedCount);
+      assertThat(countSelectedRows() - earlierCount).isLessThan(500_000);
     }
   }
 

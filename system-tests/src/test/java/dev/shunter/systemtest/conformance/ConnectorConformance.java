@@ -301,7 +301,7 @@ public abstract class ConnectorConformance extends SemanticsConformance {
     return task;
   }
 
-  private FutureTask<?> startSlowQuery(BackendSession session) throws InterruptedException {
+  protected final FutureTask<?> startSlowQuery(BackendSession session) throws InterruptedException {
     BoundFragment fragment = harness.prepareQuery(getSlowQuery());
     FutureTask<?> query = startTask(() -> fragment.readRows(session));
     waitUntil(

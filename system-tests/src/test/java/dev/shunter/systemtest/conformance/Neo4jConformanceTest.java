@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.sandbox.Engines;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
 import org.junit.jupiter.api.Order;
@@ -87,6 +89,22 @@ final class Neo4jConformanceTest extends ConnectorConformance {
   @Test
   void recoversFromOneDroppedConnection() throws Exception {
     assertRecoveryFromOneDroppedConnection();
+  }
+
+  /** DOC60: the server responds, so it is not unreachable. */
+  @Test
+  void retriesAStatementThatTheServerTerminates() throws Exception {
+    try (BackendSession session = harness.openSession(false, 1)) {
+      FutureTask<?> query = startSlowQuery(session);
+      runCypher(
+          "SHOW TRANSACTIONS YIELD transactionId AS id, currentQuery"
+              + " WHERE currentQuery STARTS WITH 'MATCH'"
+              + " TERMINATE TRANSACTIONS id YIELD message RETURN message");
+      assertThatThrownBy(query::get)
+          .cause()
+          .isInstanceOfSatisfying(
+              SnapshotChangedException.class, change -> assertThat(change.isRetryable()).isTrue());
+    }
   }
 
   @Test

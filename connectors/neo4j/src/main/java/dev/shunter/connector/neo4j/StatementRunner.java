@@ -149,17 +149,18 @@ final class StatementRunner {
     if (exception instanceof SocketTimeoutException || code.contains("TransactionTimedOut")) {
       return createTimeout();
     }
-    if (code.endsWith("EntityNotFound") || code.contains("Bookmark") || code.endsWith("Outdated")) {
+    // A server that has terminated a transaction because it shuts down refuses the retry.
+    if (code.endsWith("EntityNotFound")
+        || code.contains("Bookmark")
+        || code.endsWith("Outdated")
+        || code.endsWith("Terminated")) {
       return new SnapshotChangedException(backend.getName());
     }
     if (exception instanceof BoltFailureException failure && failure.isOverload()) {
       return new BackendOverloadedException(
           backend.getName(), String.valueOf(exception.getMessage()));
     }
-    if (code.isEmpty()
-        || code.contains(".Database.")
-        || code.contains("DatabaseUnavailable")
-        || code.endsWith("Terminated")) {
+    if (code.isEmpty() || code.contains(".Database.") || code.contains("DatabaseUnavailable")) {
       return backend.createUnavailable(exception);
     }
     return isRejectable && !code.contains(".Security.")

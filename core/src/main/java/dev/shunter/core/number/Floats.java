@@ -16,6 +16,9 @@ import java.util.regex.Pattern;
 
 /** Input, output and checked arithmetic of real and double precision. */
 public final class Floats {
+  /** No average of up to 10^13 values below this magnitude overflows in a squared deviation. */
+  public static final double SAFE_AVERAGE_MAGNITUDE = 1e140;
+
   private static final Pattern SYNTAX =
       Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)(?:e[+-]?\\d++)?");
   private static final int DOUBLE_DIGIT_COUNT = 15;

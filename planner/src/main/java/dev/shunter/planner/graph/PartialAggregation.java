@@ -219,9 +219,27 @@ public final class PartialAggregation {
           List.of(
               convert(addMerged("sum", "sum", call), type),
               convert(addMerged("count", "sum", call), type));
-      return createScalar("/", operands.toArray(Expression[]::new));
+      Expression average = createScalar("/", operands.toArray(Expression[]::new));
+      return type.kind() == TypeKind.DOUBLE ? checkDeviation(average, call) : average;
     }
     return name.matches("(var|stddev).*") ? splitVariance(call) : null;
+  }
+
+  /** PostgreSQL's average of floats fails if the square of a finite deviation overflows. */
+  private Expression checkDeviation(Expression average, AggregateCall call) {
+    Expression range =
+        createScalar("-", addMerged("max", "max", call), addMerged("min", "min", call));
+    Expression overflows =
+        Predicates.conjoin(
+            new Comparison(
+                ComparisonOperator.GREATER,
+                range,
+                new Literal(Math.sqrt(Double.MAX_VALUE), Type.DOUBLE)),
+            new Comparison(
+                ComparisonOperator.LESS,
+                range,
+                new Literal(Double.POSITIVE_INFINITY, Type.DOUBLE)));
+    return Predicates.createIf(overflows, createScalar("*", range, range), average);
   }
 
   /**

@@ -639,6 +639,8 @@ class QueryLoweringTest {
         SELECT avg(x) FROM (VALUES (1e200::float8), (-1e200)) v(x)
         SELECT avg(x) FROM (VALUES (1e200::float8), (1e200)) v(x)
         SELECT avg(x) FROM (VALUES (1e200::float8), ('Infinity'), (1)) v(x)
+        SELECT avg(volume * 1e200) FROM sales.scans JOIN billing.depots USING (depot_id)
+        SELECT depot_id, avg(volume) FROM sales.scans JOIN billing.depots USING (depot_id) GROUP BY 1
         """);
   }
 

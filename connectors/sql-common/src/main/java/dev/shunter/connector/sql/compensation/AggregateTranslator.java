@@ -6,6 +6,7 @@ import dev.shunter.connector.sql.Aggregation;
 import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
+import dev.shunter.core.number.Floats;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 
@@ -91,8 +92,12 @@ record AggregateTranslator(CompensatingDialect dialect) {
 
   private SqlExpression translateDoubleAggregate(SqlExpression argument, Aggregation call) {
     String result = formatAggregate(call.name(), argument.text(), call);
-    return new SqlExpression(
-        dialect.formatGuard("NOT isFinite(" + result + ")", result), Type.DOUBLE);
+    String failureCondition = "NOT isFinite(" + result + ")";
+    if (call.name().equals("avg")) {
+      String magnitude = formatAggregate("max", "abs(" + argument.text() + ")", call);
+      failureCondition += " OR " + magnitude + " > " + Floats.SAFE_AVERAGE_MAGNITUDE;
+    }
+    return new SqlExpression(dialect.formatGuard(failureCondition, result), Type.DOUBLE);
   }
 
   private SqlExpression translateExtremum(String name, SqlExpression argument, Aggregation call) {

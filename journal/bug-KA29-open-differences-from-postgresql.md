@@ -14,9 +14,11 @@
 PostgreSQL's own error on an unneeded row depends on its plan, so no rule can match it (KA33): on 18.6, `WHERE 100 / (id - 300) <= 0 ORDER BY id LIMIT 1`
 over 300 rows answers with an index scan, and gets 22012 without. An unused output of a `MATERIALIZED` common table is computed if the statement reads only that table, and all of it
 (`MaterializedOutputs`, `failsOnAnOutputThatTheResultDoesNotNeed`); Shunter then computes the output itself. Below a limit or a join, the rows that PostgreSQL fetches depend on its plan.
+A split `avg` of floats also merges the minimum and the maximum, and fails if the square of their difference overflows; ClickHouse rejects a fragment with values above 10^140,
+which Shunter then computes (no test of the project covers that guard). Cost: two more partial aggregates, or one; not measured.
 
 **Open.** KA30: unusual date input can get another SQLSTATE, or be valid in only one of the two. KA33: a query can succeed where PostgreSQL fails on a row that the
-result does not need, or in an `avg` that a plan splits or that another engine computes. KA35: one of several such columns that
+result does not need, or in an `avg` that MongoDB or Neo4j computes, or whose overflow depends on the order of its rows. KA35: one of several such columns that
 passed through a subquery. KA37: a row is `record` on the wire and has no row in `pg_type`; a backend's composite types have no name;
 type modifiers, comments, defaults and foreign keys are missing. The expected failures are `rejectsAMalformedDateWithTheSameState`, `comparesOneOfSeveralCollatedColumnsAboveASubquery`,
-and `listsTheRowTypeOfATable`.
+`failsOnARowThatTheResultDoesNotNeed` and `listsTheRowTypeOfATable`.

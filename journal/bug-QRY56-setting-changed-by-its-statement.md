@@ -16,4 +16,4 @@ A subquery's input is buffered, so it cannot read a value that each of several r
 **Open.** Between the inputs of a join, and in a subquery over several rows of a common table, nothing orders the change before the read.
 
 **Tests.** In `QueryLoweringTest`: `readsASettingThatTheStatementHasChanged`, `readsASettingThatEachRowChanges`,
-`readsAChangedSettingInASubqueryOfTheSelectList` and `refusesASettingChangeThatTheStatementCannotFollow`.
+`readsAChangedSettingInASubqueryOfTheSelectList` and `refusesASettingChangeThatTheStatementCannotFollow`; `readsASettingThatEachRowOfACommonTableChanges` is expected to fail.

@@ -13,4 +13,4 @@ Of the enums with one name and one first label, all but one get an OID from all 
 
 **Open.** A result column of such an enum still has the shared OID on the wire, where no catalog is available. Its values are right.
 
-**Tests.** In `QueryLoweringTest`: `distinguishesEnumsOfOneName`, `distinguishesEnumsOfOneNameAndFirstLabel`, `qualifiesAnEnumWithTheNameOfABuiltInType` and `resolvesAnEnumByTheSearchPath`.
+**Tests.** In `QueryLoweringTest`: `distinguishesEnumsOfOneName`, `distinguishesEnumsOfOneNameAndFirstLabel`, `qualifiesAnEnumWithTheNameOfABuiltInType` and `resolvesAnEnumByTheSearchPath`; `describesEnumsOfOneNameAndFirstLabel` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** A literal is parsed with fixed names and then cast. The comparison of view columns ignores the difference; no test covers that. Cost: none.
 
-**Open.** A path of a table's rows (`ARRAY[o]`, then `path || o`) gets 42804 if a column has a type modifier.
+A path of a table's rows (`ARRAY[o]`, then `path || o`) got 42804 if a column had a type modifier, so the recursion's type has none.
 
-**Test.** `QueryLoweringTest.namesTheFieldsOfALiteralInARecursiveQuery`.
+**Test.** `QueryLoweringTest.namesTheFieldsOfALiteralInARecursiveQuery` and `extendsAPathOfRowsWithTypeModifiers`.

@@ -238,11 +238,7 @@ public final class ViewCommands {
 
   /** A composite column of a recursive query has mixed field names, and no modifiers. */
   private static boolean isSameType(Type previous, Type current) {
-<<<<<<< ours
     return (previous.containsMixedFieldNames() || current.containsMixedFieldNames())
-=======
-    return previous.containsMixedFieldNames() || current.containsMixedFieldNames()
->>>>>>> theirs
         ? previous
             .withoutMixedFieldNames()
             .withoutModifiers()

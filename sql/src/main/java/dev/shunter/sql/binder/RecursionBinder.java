@@ -113,7 +113,7 @@ final class RecursionBinder {
       case ARRAY -> Type.createArray(components.getFirst());
       case RECORD ->
           type.definition() instanceof TypeDefinition.RelationRow
-              ? type
+              ? type.withoutModifiers()
               : Type.createRecord(components, type.fieldNames())
                   .withMixedFieldNames()
                   .withoutModifiers();

@@ -1047,6 +1047,66 @@ class QueryLoweringTest {
         """);
   }
 
+  @Test
+  @KnownBug(id = "QRY56", symptom = "policy learned: row")
+  void readsASettingThatEachRowOfACommonTableChanges() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        WITH c AS MATERIALIZED (SELECT n, set_config('app.row', n::text, true) FROM generate_series(1, 3) n) SELECT (SELECT current_setting('app.row') WHERE n > 0) FROM c
+        """);
+  }
+
+  @Test
+  @KnownBug(id = "KA33", symptom = "expected 22012")
+  void failsOnARowThatTheResultDoesNotNeed() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        WITH r AS MATERIALIZED (SELECT quantity, 1 / quantity AS share FROM sales.orders) SELECT share FROM r WHERE quantity <> 0
+        """);
+  }
+
+  /** QRY81. */
+  @Test
+  void extendsAPathOfRowsWithTypeModifiers() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        WITH RECURSIVE t(n, path) AS (SELECT 1, ARRAY[p] FROM sales.prices p UNION ALL SELECT n + 1, path || p FROM t, sales.prices p WHERE n < 2) SELECT to_json(path)::text FROM t
+        WITH RECURSIVE t(n, e) AS (SELECT 1, p FROM sales.prices p UNION ALL SELECT n + 1, e FROM t WHERE n < 2) SELECT e::text, (e).price, pg_typeof(e)::text FROM t
+        """);
+  }
+
+  @Test
+  @KnownBug(id = "QRY58", symptom = "the type of the second column")
+  void describesEnumsOfOneNameAndFirstLabel() throws SQLException {
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
+        var statement = connection.createStatement();
+        var rows = statement.executeQuery("SELECT 'new'::sales.phase, 'new'::billing.phase")) {
+      assertThat(rows.getMetaData().getColumnTypeName(2))
+          .as("the type of the second column")
+          .isNotEqualTo(rows.getMetaData().getColumnTypeName(1));
+    }
+  }
+
+  @Test
+  @KnownBug(id = "QRY84", symptom = "the plan of seed", isIntermittent = true)
+  void sendsNoTableForANullSafeJoin() throws SQLException {
+    String text = "SELECT reference FROM sales.orders EXCEPT SELECT status FROM billing.invoices";
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      for (int seed = 1; seed <= 40; seed++) {
+        Sql.executeStatement(connection, "SET shunter.policy = 'random:" + seed + "'");
+        assertThat(Queries.readRows(connection, "EXPLAIN " + text).toString())
+            .as("the plan of seed %d", seed)
+            .doesNotContain("IS NOT DISTINCT FROM");
+      }
+    }
+  }
+
   /** QRY40. */
   @Test
   void distinguishesCollationsOfOneName() throws SQLException {

@@ -160,7 +160,7 @@ public final class AdminService<M> {
     changeView(view, members);
   }
 
-  /** A new member recovers only with a majority of the larger view, or with every member. */
+  /** The cluster would otherwise refuse statements until the new member has recovered. */
   private void requireMajorityAfterAddition(String name) throws IOException {
     ReplicaStatus status = getStatus();
     List<String> names = status.view().members().stream().map(Member::name).toList();

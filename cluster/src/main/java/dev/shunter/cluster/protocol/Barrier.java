@@ -61,12 +61,20 @@ final class Barrier {
 
   /** Returns whether a majority of recovered members, or else every member, has passed. */
   boolean isComplete(BatchSet trained) {
+    return isComplete(trained, peers.getView().getMajority());
+  }
+
+  /**
+   * @param quorumSize any this many recovered members must intersect every majority of each view
+   *     that no barrier has retired
+   */
+  boolean isComplete(BatchSet trained, int quorumSize) {
     Set<String> passed = findPassedMembers(trained);
     long recoveredCount =
         responses.entrySet().stream()
             .filter(entry -> passed.contains(entry.getKey()) && entry.getValue().isRecovered())
             .count();
-    return recoveredCount >= peers.getView().getMajority()
+    return recoveredCount >= quorumSize
         || passed.size() == peers.getView().members().size();
   }
 

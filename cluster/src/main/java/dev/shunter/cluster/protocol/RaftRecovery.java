@@ -198,13 +198,22 @@ final class RaftRecovery {
     return peers.isLeader()
         || (leaderStatus != null
             && leaderStatus.raft().matchesAdmission(RaftAdmission::canCampaign))
-        || peers.getReachableMembers().values().stream()
-            .anyMatch(
-                status ->
-                    status.hasJoined()
-                        && status.raft().matchesAdmission(RaftAdmission::canCampaign)
-                        && status.raft().leader() != null
-                        && !status.raft().leader().equals(peers.getLocalName()));
+        || peers.getReachableMembers().values().stream().anyMatch(this::isFollowingActiveLeader);
+  }
+
+  /**
+   * A follower names its leader until its election timer expires, and Ratis restarts that timer for
+   * each pre-vote that it grants. So the name can outlast a leader that has failed or yielded.
+   */
+  private boolean isFollowingActiveLeader(Status follower) {
+    String leader = follower.raft().leader();
+    if (leader == null || leader.equals(peers.getLocalName()) || !follower.canHear(leader)) {
+      return false;
+    }
+    Status leaderStatus = peers.getHeartbeats().get(leader);
+    return follower.hasJoined()
+        && follower.raft().matchesAdmission(RaftAdmission::canCampaign)
+        && (leaderStatus == null || leaderStatus.raft().matchesAdmission(RaftAdmission::canCampaign));
   }
 
   private boolean isFirstCandidate(Witnesses witnesses) {

@@ -51,6 +51,7 @@ public final class Replica<M> {
   private final Environment environment;
   private final Peers peers;
   private final RaftRecovery raftRecovery;
+  private final RecoveryQuorum recoveryQuorum;
   private final BatchStore store;
   private final BatchCollector collector;
   private final VersionTracker<M> versions;
@@ -88,6 +89,7 @@ public final class Replica<M> {
             View.createInitial(configuredMembers),
             environment);
     raftRecovery = new RaftRecovery(peers, environment, configuredMembers);
+    recoveryQuorum = new RecoveryQuorum(localName, applied.control().view());
     store = new BatchStore(environment, durableBatches);
     collector = new BatchCollector(peers, store);
     versions = new VersionTracker<>(peers, applied);
@@ -185,6 +187,7 @@ public final class Replica<M> {
     versions.stageState(state);
     relay.handleAppliedState(state);
     adoptView(state.control().view(), state.control().incarnations());
+    recoveryQuorum.handleAppliedView(state.control().view());
     raftRecovery.handleAppliedState(state.control());
     permitGrantor.handleAppliedState(state.control());
     startRound();
@@ -350,7 +353,7 @@ public final class Replica<M> {
       return;
     }
     barrier.handleTick();
-    if (barrier.isComplete(applied.control().trained())) {
+    if (barrier.isComplete(applied.control().trained(), recoveryQuorum.computeSize(peers.getView()))) {
       isRecovered = true;
       barrier = null;
     }

@@ -89,7 +89,9 @@ final class PeerRpc implements RaftServerRpc {
     var request = AppendEntriesRequestProto.parseFrom(payload);
     checkLeader(request.getServerRequest(), request.getLeaderTerm());
     log.checkHistory(request);
-    AppendEntriesReplyProto reply = server.appendEntries(request);
+    // With the flag, a server that its log does not list would refuse to vote. The election after
+    // a failure of this leader can need that vote, on which the admission decides.
+    AppendEntriesReplyProto reply = server.appendEntries(request.toBuilder().clearInitializing().build());
     checkAcknowledgement(reply.getServerReply(), request.getLeaderTerm());
     return reply.toByteArray();
   }

@@ -41,6 +41,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.ElectionControl;
+import org.apache.ratis.server.impl.StaleAppenders;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -55,6 +56,9 @@ public final class RaftLog<M> implements Closeable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftLog.class);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Has no effect, because no view has that epoch. */
+  private static final Command NO_OPERATION = new Command.SetMembers(-1, List.of());
 
   static {
     // ExitUtils installs a handler that ends the process on any thread's uncaught exception.
@@ -278,6 +282,10 @@ public final class RaftLog<M> implements Closeable {
 
   /** Makes {@code names} the voters, after any new one has caught up. Only on the leader. */
   public void setVoters(List<String> names) throws IOException {
+    if (StaleAppenders.stopAppenders(server.getDivision(GROUP_ID))) {
+      // Ratis adds a node only after it has acknowledged an entry, and this one may lack none.
+      var _ = appendCommand(NO_OPERATION);
+    }
     throwIfFailed(
         server.setConfiguration(
             new SetConfigurationRequest(

@@ -235,10 +235,6 @@ public final class Incarnation<M> implements Environment {
             raftLog.setVoters(List.copyOf(names));
           } catch (IOException e) {
             LOGGER.debug("The voters were not changed to {}", names, e);
-          } catch (IllegalStateException e) {
-            // A leader that inherits a removal keeps its appender for the removed node. Adding
-            // that node then fails, and so does every later change until Ratis is restarted.
-            failure = e;
           }
         });
   }

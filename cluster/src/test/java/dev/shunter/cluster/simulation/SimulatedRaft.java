@@ -110,6 +110,14 @@ final class SimulatedRaft {
     }
   }
 
+  /**
+   * Lasts until the next leader contact or term. Ratis restarts the timer for each pre-vote that it
+   * grants, so it need never expire while another node's pre-votes fail.
+   */
+  void suspendElectionTimer() {
+    electionDeadlineNanos = Long.MAX_VALUE;
+  }
+
   private boolean handleStartElection() {
     if (admission.canCampaign() && isVoter(node.name) && !isLeader()) {
       leader = null;

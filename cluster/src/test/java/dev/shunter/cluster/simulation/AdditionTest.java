@@ -1,0 +1,78 @@
+package dev.shunter.cluster.simulation;
+
+import static dev.shunter.cluster.simulation.Scheduler.MILLISECOND;
+import static dev.shunter.cluster.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.cluster.Member;
+import dev.shunter.cluster.state.Command.SetMembers;
+import dev.shunter.cluster.state.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The leader of three members fails while it adds a fourth. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class AdditionTest {
+  private final Simulation simulation = RemovalTest.startThreeNodes();
+  private final SimulatedNode leader = simulation.findLeader();
+  private final List<SimulatedNode> followers =
+      simulation.nodes.values().stream().filter(node -> !node.equals(leader)).toList();
+
+  /** CORE42 */
+  @Test
+  void electsASuccessorWhileAFollowerNamesTheCrashedLeader() {
+    startAdditionUntil(this::isAddedNodeAVoter);
+    leader.crash();
+    simulation.scheduler.runUntil(simulation.scheduler.getNowNanos() + SECOND);
+    followers.getLast().raft.suspendElectionTimer();
+
+    simulation.runUntilTrue("an election", followers.getFirst().raft::isLeader);
+  }
+
+  /** CORE41. The leader resumes replication 8 s after it has yielded. */
+  @Test
+  void electsASuccessorWhileAFollowerNamesTheLeaderThatHasYielded() {
+    startAdditionUntil(this::isAddedNodeAVoter);
+    leader.isDiskHung = true;
+    simulation.history.runStatement(followers.getFirst());
+    simulation.runUntilTrue("the leader yields", () -> !leader.raft.admission.canCampaign());
+    followers.getLast().raft.suspendElectionTimer();
+
+    for (int i = 0; i < 7; i++) { System.out.println("DBG " + simulation.scheduler.getNowNanos() + simulation.nodes.values().stream().map(node -> node.name + " " + node.raft.admission.mode() + node.raft.pollStatus().leader() + node.replica.getStatus().heartbeats().keySet()).toList());
+    simulation.scheduler.runUntil(simulation.scheduler.getNowNanos() + SECOND); }
+
+    assertThat(followers).as(() -> simulation.nodes.values().stream().map(node -> node.name + " " + node.raft.pollStatus()).toList().toString()).anyMatch(node -> node.raft.isLeader());
+  }
+
+  /** CORE43 */
+  @Test
+  void servesIfTheLeaderCrashesBeforeTheAddedMemberHasRecovered() {
+    SimulatedNode added = startAdditionUntil(() -> simulation.listMemberNodes().size() == 4);
+    leader.crash();
+
+    simulation.runUntilTrue(
+        "service", () -> added.isServing() && followers.stream().allMatch(SimulatedNode::isServing));
+  }
+
+  private boolean isAddedNodeAVoter() {
+    return followers.stream()
+        .allMatch(node -> node.disk.lastEntry.voterGroups().getFirst().size() == 4);
+  }
+
+  /** Returns the added node, at most 10 µs after {@code condition} has become true. */
+  private SimulatedNode startAdditionUntil(BooleanSupplier condition) {
+    View view = leader.replica.getStatus().view();
+    List<Member> members = new ArrayList<>(view.members());
+    members.add(simulation.createNode());
+    SimulatedNode added = simulation.nodes.get(members.getLast().name());
+    added.start(members);
+    leader.replica.changeMembers(new SetMembers(view.epoch(), members));
+    while (!condition.getAsBoolean()) {
+      simulation.scheduler.runUntil(simulation.scheduler.getNowNanos() + MILLISECOND / 100);
+    }
+    return added;
+  }
+}

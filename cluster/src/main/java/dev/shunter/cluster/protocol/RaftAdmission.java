@@ -73,6 +73,13 @@ public record RaftAdmission(
         mode, hasJoined, minimumTerm, minimumVoteTerm, minimumLastEntry, token, tokens);
   }
 
+  RaftAdmission withoutCampaigning() {
+    return canCampaign()
+        ? new RaftAdmission(
+            Mode.VOTING, hasJoined, minimumTerm, minimumVoteTerm, minimumLastEntry, token, peerTokens)
+        : this;
+  }
+
   boolean canVote() {
     return mode.compareTo(Mode.VOTING) >= 0;
   }

@@ -65,6 +65,10 @@ final class RaftRecovery {
     return hasJoined;
   }
 
+  boolean canCampaign() {
+    return mode == Mode.CAMPAIGNING;
+  }
+
   /** Returns whether this node has no Raft entry, and accepts none. */
   boolean isLogUnused() {
     return mode == Mode.CLOSED && peers.getRaftStatus().isLogEmpty();

@@ -35,6 +35,11 @@ public record RaftStatus(
         admission == null ? null : admission.retainPeerTokens(isRetained));
   }
 
+  RaftStatus withoutCampaigning() {
+    return new RaftStatus(
+        term, lastEntry, leader, voterGroups, admission == null ? null : admission.withoutCampaigning());
+  }
+
   boolean isLogEmpty() {
     return lastEntry.equals(LogPosition.NONE);
   }

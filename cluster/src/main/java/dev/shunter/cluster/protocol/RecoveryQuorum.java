@@ -26,7 +26,7 @@ final class RecoveryQuorum {
     boolean isSuccessor =
         view.generation().equals(appliedView.generation())
             && view.epoch() == appliedView.epoch() + 1;
-    if (!isSuccessor || !view.members().equals(appliedView.members())) {
+    if (!isSuccessor || !view.getMemberNames().equals(appliedView.getMemberNames())) {
       isLastAddedMember =
           isSuccessor
               && view.hasMember(localName)

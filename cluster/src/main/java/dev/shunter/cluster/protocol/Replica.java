@@ -325,6 +325,10 @@ public final class Replica<M> {
     State previousState = status.state();
     status = computeStatus();
     RaftStatus raft = peers.getAnnouncedRaftStatus();
+    // A hung disk can block the polling of the Raft status, and peers must learn of a yield.
+    if (!raftRecovery.canCampaign()) {
+      raft = raft.withoutCampaigning();
+    }
     if (status.state() != previousState
         || !Objects.equals(raft.admission(), announcedRaftStatus.admission())
         || !Objects.equals(raft.leader(), announcedRaftStatus.leader())

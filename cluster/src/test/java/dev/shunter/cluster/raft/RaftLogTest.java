@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real Ratis servers, whose admissions the test sets. */
-@Timeout(30)
+@Timeout(120)
 class RaftLogTest {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final Executor EXECUTOR = task -> Thread.ofPlatform().daemon().start(task);

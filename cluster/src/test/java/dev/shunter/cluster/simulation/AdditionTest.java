@@ -35,16 +35,28 @@ class AdditionTest {
   /** CORE41. The leader resumes replication 8 s after it has yielded. */
   @Test
   void electsASuccessorWhileAFollowerNamesTheLeaderThatHasYielded() {
+    SimulatedNode added = startAdditionUntil(this::isAddedNodeAVoter);
+    List<SimulatedNode> stalledNodes = List.of(added, followers.getFirst());
+    stalledNodes.forEach(node -> node.isRaftStalled = true);
+    simulation.history.runStatement(leader);
+    simulation.runUntilTrue("the leader yields", () -> !leader.raft.admission.canCampaign());
+    stalledNodes.forEach(node -> node.isRaftStalled = false);
+    followers.getLast().raft.suspendElectionTimer();
+
+    simulation.scheduler.runUntil(simulation.scheduler.getNowNanos() + 7 * SECOND);
+
+    assertThat(followers).anyMatch(node -> node.raft.isLeader());
+  }
+
+  /** CORE42. The leader cannot read its Raft status. */
+  @Test
+  void electsASuccessorIfTheDiskOfTheLeaderHangs() {
     startAdditionUntil(this::isAddedNodeAVoter);
     leader.isDiskHung = true;
     simulation.history.runStatement(followers.getFirst());
-    simulation.runUntilTrue("the leader yields", () -> !leader.raft.admission.canCampaign());
-    followers.getLast().raft.suspendElectionTimer();
 
-    for (int i = 0; i < 7; i++) { System.out.println("DBG " + simulation.scheduler.getNowNanos() + simulation.nodes.values().stream().map(node -> node.name + " " + node.raft.admission.mode() + node.raft.pollStatus().leader() + node.replica.getStatus().heartbeats().keySet()).toList());
-    simulation.scheduler.runUntil(simulation.scheduler.getNowNanos() + SECOND); }
-
-    assertThat(followers).as(() -> simulation.nodes.values().stream().map(node -> node.name + " " + node.raft.pollStatus()).toList().toString()).anyMatch(node -> node.raft.isLeader());
+    simulation.runUntilTrue(
+        "an election", () -> followers.stream().anyMatch(node -> node.raft.isLeader()));
   }
 
   /** CORE43 */

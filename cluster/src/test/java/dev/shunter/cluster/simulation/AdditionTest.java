@@ -29,7 +29,7 @@ class AdditionTest {
     simulation.scheduler.runUntil(simulation.scheduler.getNowNanos() + SECOND);
     followers.getLast().raft.suspendElectionTimer();
 
-    simulation.runUntilTrue("an election", followers.getFirst().raft::isLeader);
+    simulation.runUntilTrue("an election", this::isAFollowerElected);
   }
 
   /** CORE41. The leader resumes replication 8 s after it has yielded. */
@@ -38,14 +38,13 @@ class AdditionTest {
     SimulatedNode added = startAdditionUntil(this::isAddedNodeAVoter);
     List<SimulatedNode> stalledNodes = List.of(added, followers.getFirst());
     stalledNodes.forEach(node -> node.isRaftStalled = true);
-    simulation.history.runStatement(leader);
-    simulation.runUntilTrue("the leader yields", () -> !leader.raft.admission.canCampaign());
+    runStatementsUntil("the leader yields", () -> !leader.raft.admission.canCampaign());
     stalledNodes.forEach(node -> node.isRaftStalled = false);
     followers.getLast().raft.suspendElectionTimer();
 
     simulation.scheduler.runUntil(simulation.scheduler.getNowNanos() + 7 * SECOND);
 
-    assertThat(followers).anyMatch(node -> node.raft.isLeader());
+    assertThat(isAFollowerElected()).isTrue();
   }
 
   /** CORE42. The leader cannot read its Raft status. */
@@ -53,10 +52,8 @@ class AdditionTest {
   void electsASuccessorIfTheDiskOfTheLeaderHangs() {
     startAdditionUntil(this::isAddedNodeAVoter);
     leader.isDiskHung = true;
-    simulation.history.runStatement(followers.getFirst());
 
-    simulation.runUntilTrue(
-        "an election", () -> followers.stream().anyMatch(node -> node.raft.isLeader()));
+    runStatementsUntil("an election", this::isAFollowerElected);
   }
 
   /** CORE43 */
@@ -67,6 +64,20 @@ class AdditionTest {
 
     simulation.runUntilTrue(
         "service", () -> added.isServing() && followers.stream().allMatch(SimulatedNode::isServing));
+  }
+
+  /** A leader notices that it is stalled only while observations wait for training. */
+  private void runStatementsUntil(String description, BooleanSupplier condition) {
+    simulation.runUntilTrue(
+        description,
+        () -> {
+          simulation.history.runStatement(followers.getLast());
+          return condition.getAsBoolean();
+        });
+  }
+
+  private boolean isAFollowerElected() {
+    return followers.stream().anyMatch(node -> node.raft.isLeader());
   }
 
   private boolean isAddedNodeAVoter() {

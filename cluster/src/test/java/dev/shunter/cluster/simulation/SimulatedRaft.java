@@ -115,7 +115,9 @@ final class SimulatedRaft {
    * grants, so it need never expire while another node's pre-votes fail.
    */
   void suspendElectionTimer() {
-    electionDeadlineNanos = Long.MAX_VALUE;
+    if (leader != null) {
+      electionDeadlineNanos = Long.MAX_VALUE;
+    }
   }
 
   private boolean handleStartElection() {

@@ -6,8 +6,11 @@
 **Cause.** A new Ratis leader completes an inherited removal without stopping its appender for the removed node. Adding that node then
 throws after Ratis has marked a change as pending, and every later change fails an assertion.
 
-**Fix.** An `IllegalStateException` from a change of voters ends the incarnation, so the node restarts its replication and another leader completes the change.
+**Fix.** Before a change of voters, `StaleAppenders` stops such appenders. The leader then appends an entry without effect: the removed node has
+the whole log by then, and Ratis adds a node only after it has acknowledged an entry. Without that entry, the addition hung on an idle cluster.
 
-**Cost.** One election, during which that node is recovering; not measured.
+**Replaced attempt.** Restarting the leader's replication on the exception also worked, but took a member out of the majority.
 
-**Test.** None in the project. On real planners, with the leader killed during the joint configuration, `add` succeeded in the one run.
+**Cost.** One Raft entry in that case.
+
+**Test.** `RaftLogTest.addsANodeAgainWhoseRemovalBeganInAnEarlierTerm`.

@@ -8,8 +8,9 @@ Two of four are neither.
 **Fix.** `AdminService` adds no member while the unreachable ones would leave the larger view without a majority. The command retries until its timeout, so a
 member that is only restarting causes no failure.
 
-**Open.** A member that fails after this check, and before the new one has recovered, has the same effect.
+A member, such as the leader, can also fail after this check. So a node that has applied its own addition as the last change of members recovers with a majority of the
+other members (`RecoveryQuorum`). That intersects every majority of both memberships, and the change has retired all earlier ones.
 
 **Cost.** Such an `add` fails; `replace` works.
 
-**Test.** `MembershipTest.addsNoMemberThatWouldLeaveNoMajority`.
+**Tests.** `MembershipTest.addsNoMemberThatWouldLeaveNoMajority`, and `AdditionTest.servesIfTheLeaderCrashesBeforeTheAddedMemberHasRecovered`.

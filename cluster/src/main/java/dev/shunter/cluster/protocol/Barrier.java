@@ -74,8 +74,7 @@ final class Barrier {
         responses.entrySet().stream()
             .filter(entry -> passed.contains(entry.getKey()) && entry.getValue().isRecovered())
             .count();
-    return recoveredCount >= quorumSize
-        || passed.size() == peers.getView().members().size();
+    return recoveredCount >= quorumSize || passed.size() == peers.getView().members().size();
   }
 
   private Set<String> findPassedMembers(BatchSet trained) {

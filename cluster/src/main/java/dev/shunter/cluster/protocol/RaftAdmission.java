@@ -76,7 +76,13 @@ public record RaftAdmission(
   RaftAdmission withoutCampaigning() {
     return canCampaign()
         ? new RaftAdmission(
-            Mode.VOTING, hasJoined, minimumTerm, minimumVoteTerm, minimumLastEntry, token, peerTokens)
+            Mode.VOTING,
+            hasJoined,
+            minimumTerm,
+            minimumVoteTerm,
+            minimumLastEntry,
+            token,
+            peerTokens)
         : this;
   }
 

@@ -217,7 +217,8 @@ final class RaftRecovery {
     Status leaderStatus = peers.getHeartbeats().get(leader);
     return follower.hasJoined()
         && follower.raft().matchesAdmission(RaftAdmission::canCampaign)
-        && (leaderStatus == null || leaderStatus.raft().matchesAdmission(RaftAdmission::canCampaign));
+        && (leaderStatus == null
+            || leaderStatus.raft().matchesAdmission(RaftAdmission::canCampaign));
   }
 
   private boolean isFirstCandidate(Witnesses witnesses) {

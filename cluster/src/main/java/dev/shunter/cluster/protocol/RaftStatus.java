@@ -37,7 +37,11 @@ public record RaftStatus(
 
   RaftStatus withoutCampaigning() {
     return new RaftStatus(
-        term, lastEntry, leader, voterGroups, admission == null ? null : admission.withoutCampaigning());
+        term,
+        lastEntry,
+        leader,
+        voterGroups,
+        admission == null ? null : admission.withoutCampaigning());
   }
 
   boolean isLogEmpty() {

@@ -357,7 +357,8 @@ public final class Replica<M> {
       return;
     }
     barrier.handleTick();
-    if (barrier.isComplete(applied.control().trained(), recoveryQuorum.computeSize(peers.getView()))) {
+    if (barrier.isComplete(
+        applied.control().trained(), recoveryQuorum.computeSize(peers.getView()))) {
       isRecovered = true;
       barrier = null;
     }

@@ -91,7 +91,8 @@ final class PeerRpc implements RaftServerRpc {
     log.checkHistory(request);
     // With the flag, a server that its log does not list would refuse to vote. The election after
     // a failure of this leader can need that vote, on which the admission decides.
-    AppendEntriesReplyProto reply = server.appendEntries(request.toBuilder().clearInitializing().build());
+    AppendEntriesReplyProto reply =
+        server.appendEntries(request.toBuilder().clearInitializing().build());
     checkAcknowledgement(reply.getServerReply(), request.getLeaderTerm());
     return reply.toByteArray();
   }

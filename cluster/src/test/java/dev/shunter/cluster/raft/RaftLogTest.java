@@ -25,12 +25,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
@@ -111,7 +111,8 @@ class RaftLogTest {
               .setCandidateTerm(2)
               .setCandidateLastEntry(TermIndexProto.newBuilder().setTerm(1).setIndex(1));
       byte[] reply =
-          added.calls.callService("b", "raft.requestVote", vote.build().toByteArray(), CALL_TIMEOUT);
+          added.calls.callService(
+              "b", "raft.requestVote", vote.build().toByteArray(), CALL_TIMEOUT);
 
       assertThat(RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess()).isTrue();
     }

@@ -63,7 +63,8 @@ class AdditionTest {
     leader.crash();
 
     simulation.runUntilTrue(
-        "service", () -> added.isServing() && followers.stream().allMatch(SimulatedNode::isServing));
+        "service",
+        () -> added.isServing() && followers.stream().allMatch(SimulatedNode::isServing));
   }
 
   /** A leader notices that it is stalled only while observations wait for training. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.simulation.InvariantViolation.Invariant;
 import dev.shunter.cluster.simulation.Simulation.Summary;
+import dev.shunter.testing.KnownBug;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,13 @@ class SimulationTest {
   @Test
   void repeatsARunFromItsSeed() {
     assertThat(runSeed(FIRST_SEED)).isEqualTo(runSeed(FIRST_SEED));
+  }
+
+  /** Intermittent, because any change of the protocol's messages can alter the seed's schedule. */
+  @Test
+  @KnownBug(id = "KC46", symptom = "recovery timed out", isIntermittent = true)
+  void recoversFromARestartDuringAnAdditionAfterAForcedRecovery() {
+    assertThat(runSeed(16_770).committedCount()).isPositive();
   }
 
   @ParameterizedTest

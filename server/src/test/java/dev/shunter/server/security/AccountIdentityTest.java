@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,6 +133,48 @@ class AccountIdentityTest {
           Connection session = first.connect("admin")) {
         loadUsers(first, users);
         waitUntil(() -> assertThat(catchState(session, "TABLE team.sums")).isNull());
+      }
+    }
+  }
+
+  /** ADM80. The third planner has {@code eve} all the time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheViewsOfANameThatTwoPlannersLacked(boolean isRestart) throws Exception {
+    String users = TestNode.BASE_USERS.replace("admin:", "admin: &admin") + "  eve: *admin\n";
+    String[] names = {"first", "second", "third"};
+    List<TestNode> nodes =
+        new ArrayList<>(TestCluster.startNodes(directory, TestNode.BASE_CONFIGURATION, names));
+    try {
+      for (TestNode member : nodes) {
+        loadUsers(member, users);
+      }
+      try (Connection owner = nodes.getFirst().connect("eve")) {
+        runSql(owner, "CREATE VIEW team.sums AS TABLE sales.orders");
+      }
+      for (int index = 0; index < 2; index++) {
+        if (isRestart) {
+          nodes.get(index).close();
+          Path nodeDirectory = directory.resolve(names[index]);
+          String configuration = Files.readString(nodeDirectory.resolve("shunter.yaml"));
+          nodes.set(index, new TestNode(nodeDirectory, configuration, new MemoryBackend()));
+        } else {
+          loadUsers(nodes.get(index), TestNode.BASE_USERS);
+        }
+      }
+      // The histories are merged once per second. The expected result is the same without a merge.
+      Thread.sleep(1500);
+      for (TestNode member : nodes.reversed()) {
+        loadUsers(member, users);
+      }
+      for (TestNode member : nodes) {
+        try (Connection session = member.connect("admin")) {
+          waitUntil(() -> assertThat(catchState(session, "TABLE team.sums")).isNull());
+        }
+      }
+    } finally {
+      for (TestNode member : nodes) {
+        member.close();
       }
     }
   }

@@ -170,6 +170,34 @@ final class PostgresStandbyTest {
     }
   }
 
+  /** REL90, and the error message of REL91. */
+  @Test
+  void refusesTheFormerPrimaryAfterAFailoverToItsSuccessor() throws Exception {
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      servers.primary.stop();
+      executeOn(servers.standby, "SELECT pg_promote()");
+      harness.getConnector().checkNewConnection();
+      servers.primary.start();
+      servers.standby.stop();
+      assertThat(catchThrowable(() -> harness.readRows(BALANCE)))
+          .isInstanceOf(BackendUnavailableException.class)
+          .hasMessageContaining(servers.primary.getPort() + " is a former primary")
+          .hasMessageContaining("restart the planner");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "REL91", symptom = "is a former primary")
+  void returnsToThePrimaryAfterAPromotedCopyStops() throws Exception {
+    executeOn(servers.standby, "SELECT pg_promote()");
+    executeOn(servers.primary, "UPDATE balances SET amount = 2");
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      servers.standby.stop();
+      harness.getConnector().checkNewConnection();
+      assertThat(harness.readRows(BALANCE)).containsExactly("2");
+    }
+  }
+
   @Test
   @KnownBug(id = "HIST11", symptom = "the balance without the successor")
   void refusesAFormerPrimaryWhoseSuccessorIsDown() throws Exception {

@@ -11,4 +11,6 @@ Asking all hosts all the time was rejected: promoting a standby for a test would
 
 **Cost.** HV00N while only the former primary responds, and a connection attempt every 2 s per host that is down.
 
+See also [REL90](bug-REL90-former-primary-after-a-failover.md) and [REL91](bug-REL91-promoted-copy-displaces-the-primary.md).
+
 **Test.** `PostgresStandbyTest.returnsToASuccessorThatWasDown`.

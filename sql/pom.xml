@@ -19,5 +19,10 @@
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.shunter</groupId>
+      <artifactId>shunter-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

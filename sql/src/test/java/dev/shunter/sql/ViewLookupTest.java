@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.sql.algebra.ViewBarriers;
+import dev.shunter.testing.KnownBug;
 import java.time.ZoneOffset;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,6 +28,16 @@ class ViewLookupTest {
       })
   void admitsAFilter(String definition) {
     assertThat(hasFilterAboveBarrier(definition)).isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "USER90", symptom = "the filter stays above the barrier")
+  void admitsAFilterAboveIntegerArithmeticInAnAggregate() {
+    String definition =
+        "select id, sum(quantity * customer) as n from orders group by 1 having count(*) > 1";
+    assertThat(hasFilterAboveBarrier(definition))
+        .as("the filter stays above the barrier")
+        .isFalse();
   }
 
   private static boolean hasFilterAboveBarrier(String definition) {

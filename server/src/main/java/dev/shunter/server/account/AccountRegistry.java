@@ -2,6 +2,7 @@ package dev.shunter.server.account;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.storage.DurableFiles;
@@ -51,8 +52,18 @@ public final class AccountRegistry implements AutoCloseable {
   /** The digest of a hand-written account's verifier, which a users file has ever {@code since}. */
   record Credential(String name, String digest, Instant since) {}
 
-  /** A hand-written account that left the users file, with its name's removal before that. */
-  private record RemovedAccount(Instant removedAt, NameHistory.@Nullable Removal earlierRemoval) {}
+  /**
+   * A hand-written account that left the users file, with its name's removal before that.
+   *
+   * @param removedAt the earliest time that the history has had for the removal
+   * @param recordedAt the time that it has, which a merge can replace with a peer's
+   */
+  private record RemovedAccount(
+      Instant removedAt, Instant recordedAt, NameHistory.@Nullable Removal earlierRemoval) {
+    RemovedAccount replaceTime(Instant time) {
+      return new RemovedAccount(Comparators.min(removedAt, time), time, earlierRemoval);
+    }
+  }
 
   private final Path file;
   private final Supplier<UserDirectory> users;
@@ -60,6 +71,10 @@ public final class AccountRegistry implements AutoCloseable {
   private final ClusterCall<String, NameHistory> peerCall;
   private final ClusterCall<Credential, Credential> continuityCall;
   private final Map<String, RemovedAccount> removedAccounts = new ConcurrentHashMap<>();
+
+  /** For each restored name, the time since which a peer has had its account. */
+  private final Map<String, Instant> continuityStarts = new HashMap<>();
+
   private volatile Map<String, Credential> credentialsByName = Map.of();
   private final Instant startTime = Instant.now();
   private final PeriodicTask task = new PeriodicTask("user-names");
@@ -142,7 +157,8 @@ public final class AccountRegistry implements AutoCloseable {
         .forEach(
             (name, accountId) -> {
               if (name.equals(accountId) && !history.accountIds().containsKey(name)) {
-                removedAccounts.put(name, new RemovedAccount(now, previous.removals().get(name)));
+                removedAccounts.put(
+                    name, new RemovedAccount(now, now, previous.removals().get(name)));
               }
             });
   }
@@ -157,8 +173,9 @@ public final class AccountRegistry implements AutoCloseable {
           if (credentialsByName.get(name) instanceof Credential credential) {
             List<String> warnings = new ArrayList<>();
             var request = new Credential(name, credential.digest(), account.removedAt());
-            if (!continuityCall.gatherRows(request, warnings::add).isEmpty()) {
-              revertRemoval(name, account);
+            List<Credential> peerCredentials = continuityCall.gatherRows(request, warnings::add);
+            if (!peerCredentials.isEmpty()) {
+              revertRemoval(name, account, peerCredentials.getFirst().since());
             } else if (!warnings.isEmpty()) {
               return;
             }
@@ -167,8 +184,9 @@ public final class AccountRegistry implements AutoCloseable {
         });
   }
 
-  private synchronized void revertRemoval(String name, RemovedAccount account) {
-    setHistory(history.revertRemoval(name, account.removedAt(), account.earlierRemoval()));
+  private synchronized void revertRemoval(String name, RemovedAccount account, Instant since) {
+    continuityStarts.put(name, since);
+    setHistory(history.revertRemoval(name, account.recordedAt(), account.earlierRemoval()));
   }
 
   /** Returns a number that changes with the results of {@link #resolveOwner}. */
@@ -251,7 +269,17 @@ public final class AccountRegistry implements AutoCloseable {
   }
 
   private synchronized void mergeHistory(NameHistory peerHistory) {
-    setHistory(history.mergeHistory(peerHistory, startTime, users.get().hasLdap()));
+    NameHistory previous = history;
+    // A peer may not yet have reverted a removal that this planner has reverted.
+    NameHistory validHistory = peerHistory.omitRemovals(continuityStarts, startTime);
+    setHistory(previous.mergeHistory(validHistory, startTime, users.get().hasLdap()));
+    removedAccounts.replaceAll(
+        (name, account) ->
+            previous.removals().get(name) instanceof NameHistory.Removal own
+                    && own.removedAt().equals(account.recordedAt())
+                    && history.removals().get(name) instanceof NameHistory.Removal merged
+                ? account.replaceTime(merged.removedAt())
+                : account);
   }
 
   private synchronized void setHistory(NameHistory next) {

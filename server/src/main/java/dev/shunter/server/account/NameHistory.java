@@ -176,6 +176,20 @@ record NameHistory(
     return new NameHistory(accountIds, nextRemovals, unauthenticatedUntil);
   }
 
+  /** Omits each name's removal between its time in {@code startsByName} and {@code end}. */
+  NameHistory omitRemovals(Map<String, Instant> startsByName, Instant end) {
+    Map<String, Removal> nextRemovals = new HashMap<>(removals);
+    startsByName.forEach(
+        (name, start) ->
+            nextRemovals.computeIfPresent(
+                name,
+                (_, removal) ->
+                    removal.removedAt().isAfter(start) && removal.removedAt().isBefore(end)
+                        ? null
+                        : removal));
+    return new NameHistory(accountIds, nextRemovals, unauthenticatedUntil);
+  }
+
   /** Returns the account that owns a view which stores {@code owner} and {@code creationTime}. */
   String resolveOwner(String owner, Instant creationTime) {
     if (unauthenticatedUntil == null || !AccountId.getUserName(owner).equals(owner)) {

@@ -29,7 +29,9 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
   private volatile long returnPosition = UNKNOWN_POSITION;
 
   private final Set<Connector> comparedHosts = ConcurrentHashMap.newKeySet();
-  private volatile @Nullable ReplicationState successorState;
+
+  /** The state with the latest timeline that any host has reported. */
+  private final Map<Long, ReplicationState> latestStatesBySystemId = new ConcurrentHashMap<>();
 
   @Override
   public boolean isCompared(Connector other) {
@@ -38,10 +40,9 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
 
   @Override
   public boolean isFormerPrimary(Connector candidate) {
-    return successorState instanceof ReplicationState successor
-        && findState(candidate) instanceof ReplicationState state
+    return findState(candidate) instanceof ReplicationState state
         && !state.isStandby()
-        && successor.succeeds(state);
+        && latestStatesBySystemId.getOrDefault(state.systemId(), state).succeeds(state);
   }
 
   @Override
@@ -99,21 +100,16 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
             });
       }
     }
-    Connector successor =
-        states.entrySet().stream()
-            .max(
-                Map.Entry.comparingByValue(
-                    Comparator.comparingLong(ReplicationState::timeline)
-                        .thenComparing(state -> !state.isStandby())))
-            .map(Map.Entry::getKey)
-            .orElse(null);
-    if (successor != null) {
-      successorState = states.get(successor);
-    }
-    return successor;
+    return states.entrySet().stream()
+        .max(
+            Map.Entry.comparingByValue(
+                Comparator.comparingLong(ReplicationState::timeline)
+                    .thenComparing(state -> !state.isStandby())))
+        .map(Map.Entry::getKey)
+        .orElse(null);
   }
 
-  private static @Nullable ReplicationState findState(Connector connector) {
+  private @Nullable ReplicationState findState(Connector connector) {
     try {
       connector.checkHealth();
       return readState(connector);
@@ -123,7 +119,10 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
     }
   }
 
-  private static ReplicationState readState(Connector connector) {
-    return ((PostgresConnector) connector).readReplicationState();
+  private ReplicationState readState(Connector connector) {
+    ReplicationState state = ((PostgresConnector) connector).readReplicationState();
+    latestStatesBySystemId.merge(
+        state.systemId(), state, (latest, next) -> next.succeeds(latest) ? next : latest);
+    return state;
   }
 }

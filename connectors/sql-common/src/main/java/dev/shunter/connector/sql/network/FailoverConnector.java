@@ -421,8 +421,9 @@ public final class FailoverConnector implements Connector {
         || failure.getCause() instanceof BackendOverloadedException;
   }
 
-  /** Returns the first other host to respond, or throws {@code failure}. */
+  /** Returns the first other host to respond, or throws with the reason of {@code failure}. */
   private Host findReplacement(Host failedHost, BackendUnavailableException failure) {
+    AtomicReference<@Nullable Endpoint> formerPrimary = new AtomicReference<>();
     List<Callable<Host>> probes =
         hosts.stream()
             .filter(host -> !host.equals(failedHost))
@@ -432,6 +433,7 @@ public final class FailoverConnector implements Connector {
                       prepareHost(host.connector());
                       if (failbackPolicy instanceof StatefulFailbackPolicy policy
                           && policy.isFormerPrimary(host.connector())) {
+                        formerPrimary.set(host.endpoint());
                         throw new BackendUnavailableException(
                             backendName, host.endpoint() + " is a former primary", null);
                       }
@@ -444,6 +446,12 @@ public final class FailoverConnector implements Connector {
       failure.addSuppressed(exception);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+    if (formerPrimary.get() instanceof Endpoint endpoint) {
+      String reason =
+          "%s; %s is a former primary, since another host had a later timeline. If it has the current data, restart the planner";
+      throw new BackendUnavailableException(
+          backendName, reason.formatted(failure.getReason(), endpoint), failure);
     }
     throw failure;
   }

@@ -22,6 +22,9 @@ public record SchemaFacts(SortedMap<String, SortedSet<String>> factsByBackend) {
   /** The first format in which a delta may hold removals. Older members would store them. */
   public static final int REMOVAL_FORMAT = 4;
 
+  /** The first format in which a member forgets its facts that the model contradicts. */
+  public static final int REJECTION_FORMAT = 4;
+
   /** Starts a removal, and no fact. */
   private static final String REMOVAL_MARK = "\0";
 

@@ -8,7 +8,7 @@ import dev.shunter.model.codec.ObservationCodec;
 import dev.shunter.server.backend.SchemaFactStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.SortedSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +25,7 @@ record ModelSchemaFactStore(ClusterNode<Model> cluster) implements SchemaFactSto
   }
 
   @Override
-  public Set<String> getFacts(String backend) {
+  public SortedSet<String> getFacts(String backend) {
     return cluster.getCurrentModel().model().schemaFacts().getFacts(backend);
   }
 

@@ -100,6 +100,11 @@ public final class InferredSchema {
     return facts.addAll(storedFacts);
   }
 
+  /** Forgets facts in the form of {@link #getFacts}, which the cluster has rejected. */
+  public void removeFacts(Collection<String> rejectedFacts) {
+    rejectedFacts.forEach(facts::remove);
+  }
+
   /** Forgets all facts, which the server does only before it has replicated any. */
   public void clearFacts() {
     facts.clear();

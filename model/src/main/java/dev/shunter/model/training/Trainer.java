@@ -1,5 +1,6 @@
 package dev.shunter.model.training;
 
+import dev.shunter.core.connector.InferredTypes;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelDelta;
@@ -30,7 +31,7 @@ public final class Trainer {
     Model model = stored.removeInvalidEntries();
     List<Observation> trainable =
         observations.stream().filter(observation -> !observation.isDiagnostic()).toList();
-    ModelDelta delta = ModelDelta.create(collectFacts(trainable), formatVersion);
+    ModelDelta delta = ModelDelta.create(collectFacts(model.schemaFacts(), trainable, formatVersion), formatVersion);
     CardinalityTrainer cardinalities = new CardinalityTrainer(model, delta.factors(), time);
     for (Observation observation : trainable) {
       long costMillis =
@@ -53,15 +54,21 @@ public final class Trainer {
     return delta;
   }
 
-  private static SchemaFacts collectFacts(List<Observation> observations) {
+  /** Of unrelated types of one field, only the first one that was observed is stored. */
+  private static SchemaFacts collectFacts(
+      SchemaFacts stored, List<Observation> observations, int formatVersion) {
     SortedMap<String, SortedSet<String>> union = new TreeMap<>();
     for (Observation observation : observations) {
-      observation
-          .schemaFacts()
-          .factsByBackend()
-          .forEach(
-              (backend, facts) ->
-                  union.computeIfAbsent(backend, _ -> new TreeSet<>()).addAll(facts));
+      for (var entry : observation.schemaFacts().factsByBackend().entrySet()) {
+        SortedSet<String> accepted = union.computeIfAbsent(entry.getKey(), _ -> new TreeSet<>());
+        for (String fact : entry.getValue()) {
+          if (formatVersion < SchemaFacts.REJECTION_FORMAT
+              || !(InferredTypes.isContradicted(fact, stored.getFacts(entry.getKey()))
+                  || InferredTypes.isContradicted(fact, accepted))) {
+            accepted.add(fact);
+          }
+        }
+      }
     }
     return SchemaFacts.NONE.merge(new SchemaFacts(union));
   }

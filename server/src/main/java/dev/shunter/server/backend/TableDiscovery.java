@@ -56,6 +56,7 @@ final class TableDiscovery implements AutoCloseable {
   private volatile @Nullable Discovery result;
   private volatile @Nullable String failureReason;
   private volatile boolean isClosed;
+  private long readDurationNanos;
 
   TableDiscovery(
       Backend backend,
@@ -175,10 +176,12 @@ final class TableDiscovery implements AutoCloseable {
         requests.drainPermits();
         CompletableFuture<@Nullable Void> run = nextRun;
         nextRun = new CompletableFuture<>();
-        long startNanos = System.nanoTime();
-        discoverTables();
-        run.complete(null);
-        long delayNanos = REQUEST_DELAY_FACTOR * (System.nanoTime() - startNanos);
+        try {
+          discoverTables();
+        } finally {
+          run.complete(null);
+        }
+        long delayNanos = REQUEST_DELAY_FACTOR * readDurationNanos;
         TimeUnit.NANOSECONDS.sleep(Math.min(delayNanos, MAXIMUM_REQUEST_DELAY.toNanos()));
         waitForRequest(failureReason == null ? refreshInterval.get() : RETRY_INTERVAL);
       }
@@ -201,14 +204,25 @@ final class TableDiscovery implements AutoCloseable {
     }
   }
 
-  private void discoverTables() {
+  private Discovery readRelations() {
+    long startNanos = System.nanoTime();
     try {
       if (schemaReplica != null) {
         schemaReplica.loadFacts();
       }
+      return backend.getConnector().discoverRelations(filter).selectRelations(filter);
+    } finally {
+      readDurationNanos = System.nanoTime() - startNanos;
+    }
+  }
+
+  private void discoverTables() throws InterruptedException {
+    try {
       Set<RelationName> checkedNames = Set.copyOf(reportedNames);
-      Discovery newResult =
-          backend.getConnector().discoverRelations(filter).selectRelations(filter);
+      Discovery newResult;
+      do {
+        newResult = readRelations();
+      } while (schemaReplica != null && !schemaReplica.storeFacts());
       failureReason = null;
       if (!newResult.equals(result)) {
         logChanges(newResult);
@@ -216,9 +230,6 @@ final class TableDiscovery implements AutoCloseable {
         onChange.run();
       }
       updateUnservedNames(checkedNames, newResult);
-      if (schemaReplica != null) {
-        schemaReplica.storeFacts();
-      }
     } catch (RuntimeException | Error exception) {
       String reason = ManagedBackend.describeFailure(exception);
       if (!reason.equals(failureReason) && !isClosed) {

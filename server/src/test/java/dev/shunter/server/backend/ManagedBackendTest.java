@@ -8,8 +8,9 @@ import dev.shunter.server.TestNode;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,8 +24,8 @@ class ManagedBackendTest {
     }
 
     @Override
-    public Set<String> getFacts(String backend) {
-      return Set.of();
+    public SortedSet<String> getFacts(String backend) {
+      return Collections.emptySortedSet();
     }
 
     @Override

@@ -14,7 +14,6 @@ import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.core.type.Type;
 import dev.shunter.testing.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -397,23 +396,6 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
 
     assertThat(harness.runPushed(query, ZoneOffset.UTC).outcome())
         .isEqualTo(harness.runUnpushed(query, ZoneOffset.UTC));
-  }
-
-  /**
-   * The second connector stands for a planner that samples before it gets the first one's facts.
-   */
-  @Test
-  @KnownBug(id = "KA18", symptom = "but was: jsonb")
-  void keepsATypeThatAnotherPlannerContradicts() {
-    server.insertDocuments("items", "{_id: 1, n: 1}");
-    harness.discoverTables();
-    server.runCommand("{update: 'items', updates: [{q: {_id: 1}, u: {n: 'one'}}]}");
-    try (ConnectorHarness other = MongoDeployment.createHarness(server.getUri())) {
-      getSchema().addFacts(other.discoverTables().getConnector().findInferredSchema().getFacts());
-    }
-
-    assertThat(harness.discoverTables().getTable("items").columns().getLast().type())
-        .isEqualTo(Type.BIGINT);
   }
 
   /** KA19. */

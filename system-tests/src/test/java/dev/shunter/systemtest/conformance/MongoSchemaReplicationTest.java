@@ -64,6 +64,30 @@ final class MongoSchemaReplicationTest {
     }
   }
 
+  /** KA18. The second planner meets the field as a text, directly after the first one's answer. */
+  @Test
+  void keepsTheTypeThatOnePlannerHasServed() throws Exception {
+    try (Sandbox sandbox = startSandbox();
+        MongoClient client = ((MongoDbServer) sandbox.getServers().getLast()).openClient()) {
+      MongoCollection<Document> items = client.getDatabase("store").getCollection("items");
+      items.insertOne(new Document("_id", 1));
+      for (int plannerIndex = 0; plannerIndex < 2; plannerIndex++) {
+        int index = plannerIndex;
+        waitUntilServed(() -> queryText(sandbox, index, "SELECT _id FROM store.items"));
+      }
+      for (int round = 0; round < 5; round++) {
+        String field = "f" + round;
+        String query = "SELECT pg_typeof(max(%s))::text FROM store.items WHERE _id = 0";
+        items.replaceOne(new Document("_id", 1), new Document(field, 1));
+        waitUntilServed(() -> queryText(sandbox, 0, query.formatted(field)));
+        items.replaceOne(new Document("_id", 1), new Document(field, "one"));
+
+        assertThat(queryText(sandbox, 1, query.formatted(field))).isEqualTo("bigint");
+        assertThat(queryText(sandbox, 0, query.formatted(field))).isEqualTo("bigint");
+      }
+    }
+  }
+
   /** CORE15. The dropped collections have 144,000 facts, and the cluster stores 131,072. */
   @Test
   void sharesColumnsAfterManyCollectionsWereReplaced() throws Exception {

@@ -3,6 +3,7 @@ package dev.shunter.connector.mongodb.schema;
 import dev.shunter.connector.mongodb.schema.TableDeclaration.ColumnDeclaration;
 import dev.shunter.core.connector.InferredNames;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.InferredTypes;
 import dev.shunter.core.type.Type;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,14 +28,6 @@ public final class InferredFields {
   private static final String ID_PATH = "_id";
   private static final String POSITION_PREFIX = "#";
   private static final String NULLABLE = "null";
-  private static final Map<String, String> NARROWER_TYPE_NAMES =
-      Map.of(
-          "float8", "bigint",
-          "float8[]", "bigint[]",
-          "numeric", "bigint",
-          "numeric[]", "bigint[]",
-          "bytea", "uuid",
-          "bytea[]", "uuid[]");
 
   private final InferredSchema schema;
   private final String schemaKey;
@@ -199,16 +192,16 @@ public final class InferredFields {
       addAttribute(path, shape.inferTypeName());
     }
     shape.listWiderTypeNames().stream()
-        .filter(wider -> typeName.equals(NARROWER_TYPE_NAMES.get(wider)))
+        .filter(wider -> typeName.equals(InferredTypes.findNarrowerName(wider)))
         .findFirst()
         .ifPresent(wider -> addAttribute(path, wider));
   }
 
-  /** Several types remain only if planners saw different ones first at the same time. */
+  /** Several types remain only in facts that were stored in a model format below 4. */
   private String getTypeName(String path) {
     Set<String> names = new HashSet<>(getAttributes(path));
     names.removeIf(name -> name.startsWith(POSITION_PREFIX) || name.equals(NULLABLE));
-    getAttributes(path).forEach(name -> names.remove(NARROWER_TYPE_NAMES.get(name)));
+    getAttributes(path).forEach(name -> names.remove(InferredTypes.findNarrowerName(name)));
     return names.size() > 1 ? "jsonb" : names.stream().findFirst().orElse(Shape.UNKNOWN_TYPE);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.InferredTypes;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -53,9 +54,6 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   /** PostgreSQL's limit, less the element ids. */
   private static final int MAXIMUM_PROPERTY_COUNT = 1597;
 
-  /** Zoned times have their own key among the facts, because an older planner cannot read them. */
-  private static final String ZONED_TIME_PREFIX = "zoned:";
-
   private final GraphQueries queries;
   private final InferredSchema schema = new InferredSchema(this);
   private final Map<String, Long> sampledCounts = new ConcurrentHashMap<>();
@@ -95,7 +93,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
               && !property.equals(ColumnDeclaration.ELEMENT_ID)
               && (knownType != null || types.size() < MAXIMUM_PROPERTY_COUNT)) {
             schema.addAttribute(
-                type.containsKind(TypeKind.JSONB) ? ZONED_TIME_PREFIX + schemaKey : schemaKey,
+                type.containsKind(TypeKind.JSONB) ? InferredTypes.ZONED_TIME_PREFIX + schemaKey : schemaKey,
                 property,
                 type.toString());
             types.put(property, type);
@@ -103,10 +101,10 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
         });
   }
 
-  /** Unrelated types compete only if planners saw different ones first at the same time. */
+  /** Unrelated types compete only in facts that were stored in a model format below 4. */
   SortedMap<String, Type> getTypes(String schemaKey) {
     SortedMap<String, Type> types = new TreeMap<>();
-    Map<String, Set<String>> attributes = schema.getAttributes(ZONED_TIME_PREFIX + schemaKey);
+    Map<String, Set<String>> attributes = schema.getAttributes(InferredTypes.ZONED_TIME_PREFIX + schemaKey);
     attributes.putAll(schema.getAttributes(schemaKey));
     attributes.forEach(
         (property, typeNames) ->

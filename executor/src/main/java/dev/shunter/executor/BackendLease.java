@@ -57,6 +57,7 @@ final class BackendLease {
   private @Nullable Semaphore connections;
   private @Nullable BackendSession session;
   private @Nullable String sharedSnapshotId;
+  private @Nullable String releasedSnapshotId;
   private volatile @Nullable CompletableFuture<Boolean> pendingGrant;
 
   BackendLease(
@@ -202,6 +203,11 @@ final class BackendLease {
       failure.addListener(_ -> result.complete(null));
     }
     return hasJoined;
+  }
+
+  /** Identifies the state that the rows came from, once the session is finished. */
+  synchronized @Nullable String findSnapshotId() {
+    return sharedSnapshotId != null ? sharedSnapshotId : releasedSnapshotId;
   }
 
   /** Must precede the use of a shared statement's rows. */
@@ -368,6 +374,7 @@ final class BackendLease {
 
   private synchronized void releaseSession() {
     if (session != null) {
+      releasedSnapshotId = session.findSnapshotId();
       session.close();
       session = null;
     }

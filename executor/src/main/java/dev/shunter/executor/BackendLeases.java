@@ -7,7 +7,9 @@ import dev.shunter.executor.copy.CopyRead;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.queue.SlotRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -94,6 +96,16 @@ final class BackendLeases {
 
   void finishAll() {
     leases.forEach(BackendLease::finishSession);
+  }
+
+  Map<String, String> getSnapshotIds() {
+    Map<String, String> snapshotIds = new HashMap<>();
+    for (BackendLease lease : leases) {
+      if (lease.findSnapshotId() instanceof String snapshotId) {
+        snapshotIds.put(lease.getBackend().getName(), snapshotId);
+      }
+    }
+    return snapshotIds;
   }
 
   /** Throws if the rows that caused an error came from several states of a backend. */

@@ -9,6 +9,7 @@ import dev.shunter.executor.memory.BatchBuffer;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
@@ -73,6 +74,11 @@ public final class Execution implements AutoCloseable {
   public ExecutionStatistics getStatistics() {
     PlanRun run = latestRun;
     return run == null ? ExecutionStatistics.EMPTY : run.getStatistics();
+  }
+
+  /** Returns, after a complete run, the state that it read of each backend that names states. */
+  public Map<String, String> getSnapshotIds() {
+    return leases.getSnapshotIds();
   }
 
   /**

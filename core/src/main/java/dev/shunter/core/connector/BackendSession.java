@@ -32,8 +32,8 @@ public interface BackendSession extends AutoCloseable {
 
   /**
    * Identifies the committed state that the rows so far came from: two verified sessions with equal
-   * ids saw the same data. Returns null before the first row or complete statement, and unless
-   * {@link Connector#hasSnapshotIds}.
+   * ids saw the same data. Returns null before the first row or complete statement, and may always
+   * do so unless {@link Connector#hasSnapshotIds}.
    */
   default @Nullable String findSnapshotId() {
     return null;

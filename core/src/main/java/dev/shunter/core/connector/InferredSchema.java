@@ -48,6 +48,19 @@ public final class InferredSchema {
      */
     boolean searchFractions(Table table, Set<Integer> columnIndexes, Duration timeout);
 
+    /**
+     * As {@link #searchFractions}, but in the state that {@link BackendSession#findSnapshotId}
+     * named. Only if {@link #readsPastSnapshots}.
+     */
+    default boolean searchSnapshotFractions(
+        Table table, Set<Integer> columnIndexes, Duration timeout, String snapshotId) {
+      throw new UnsupportedOperationException("table " + table + " has no past snapshots");
+    }
+
+    default boolean readsPastSnapshots() {
+      return false;
+    }
+
     /** Tests whether the facts now give other columns than those of {@code table}. */
     boolean isOutdated(Table table);
   }

@@ -16,10 +16,15 @@ import dev.shunter.server.backend.BackendRegistry;
 import dev.shunter.sql.QueryTemplate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies a {@link SchemaAssumption} before each execution of a template. Thread-safe. */
 public final class InferredColumnCheck {
@@ -38,6 +43,11 @@ public final class InferredColumnCheck {
   private final SharedCheck newRowSample = new SharedCheck();
   private final SharedCheck fractionSearch = new SharedCheck();
   private volatile boolean wasSearchComplete;
+
+  /** Concurrent scans would slow each other down until their timeout refuses the queries. */
+  private final ReentrantLock snapshotSearchLock = new ReentrantLock(true);
+
+  private @Nullable String searchedSnapshotId;
 
   InferredColumnCheck(SchemaAssumption assumption) {
     this.assumption = assumption;
@@ -69,20 +79,33 @@ public final class InferredColumnCheck {
    * Returns once the catalog has the columns that the table's current rows imply.
    *
    * @param searchesFractions false to omit the search that scans the table
+   * @param snapshotIds the states that the query has read, by backend; empty before it runs
    * @param timeout zero for none
    */
   public void updateCatalog(
       BackendRegistry backends,
       boolean searchesFractions,
+      Map<String, String> snapshotIds,
       CancellationToken cancellation,
       Duration timeout) {
     Backend backend = backends.getBackend(assumption.table().backend());
     if (!backend.isAvailable()) {
       return;
     }
-    CompletableFuture<Void> update =
-        CompletableFuture.runAsync(
-            () -> refreshAcrossPauses(backends, backend, searchesFractions),
+    CompletableFuture<Boolean> update = new CompletableFuture<>();
+    Predicate<ColumnSearch> tableSearch =
+        search ->
+            snapshotIds.get(backend.getName()) instanceof String snapshotId
+                    && hasIntegerDivision()
+                    && search.readsPastSnapshots()
+                ? searchSnapshot(search, snapshotId, update)
+                : searchTable(search, searchesFractions);
+    var _ =
+        update.completeAsync(
+            () -> {
+              refreshAcrossPauses(backends, backend, tableSearch);
+              return true;
+            },
             Thread::startVirtualThread);
     backend.failOnOutage(update);
     cancellation.addListener(update::completeExceptionally);
@@ -100,11 +123,11 @@ public final class InferredColumnCheck {
 
   /** A driver's timeout can expire while this process is paused, although the backend responds. */
   private void refreshAcrossPauses(
-      BackendRegistry backends, Backend backend, boolean searchesFractions) {
+      BackendRegistry backends, Backend backend, Predicate<ColumnSearch> tableSearch) {
     while (true) {
       long startNanos = System.nanoTime();
       try {
-        refreshIfOutdated(backends, backend, searchesFractions);
+        refreshIfOutdated(backends, backend, tableSearch);
         return;
       } catch (SqlException failure) {
         if (!backends.wasPausedSince(startNanos)) {
@@ -115,10 +138,10 @@ public final class InferredColumnCheck {
   }
 
   private void refreshIfOutdated(
-      BackendRegistry backends, Backend backend, boolean searchesFractions) {
+      BackendRegistry backends, Backend backend, Predicate<ColumnSearch> tableSearch) {
     Table table = assumption.table();
     if (backend.getConnector().findInferredSchema() instanceof InferredSchema schema
-        && searchTable(schema.getColumnSearch(), searchesFractions)) {
+        && tableSearch.test(schema.getColumnSearch())) {
       backends.refreshTables(List.of(table.backend()));
       if (backends.listTables().contains(table)) {
         throw new SnapshotChangedException(table.backend());
@@ -144,6 +167,24 @@ public final class InferredColumnCheck {
       if (!wasSearchComplete) {
         throw createRefusal();
       }
+    }
+    return search.isOutdated(table);
+  }
+
+  /** As {@link #searchTable}, but in a past state, and not once {@code update} has failed. */
+  private boolean searchSnapshot(ColumnSearch search, String snapshotId, Future<?> update) {
+    Table table = assumption.table();
+    snapshotSearchLock.lock();
+    try {
+      if (!update.isDone() && !snapshotId.equals(searchedSnapshotId)) {
+        if (!search.searchSnapshotFractions(
+            table, assumption.dividedColumnIndexes(), FRACTION_SEARCH_TIMEOUT, snapshotId)) {
+          throw createRefusal();
+        }
+        searchedSnapshotId = snapshotId;
+      }
+    } finally {
+      snapshotSearchLock.unlock();
     }
     return search.isOutdated(table);
   }

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -99,7 +100,7 @@ final class QueryHandle {
           }
           updateQuery();
           if (publishedColumns == null) {
-            checkInferredColumns(false, token);
+            checkInferredColumns(false, Map.of(), token);
           }
           return publishColumns();
         });
@@ -173,7 +174,7 @@ final class QueryHandle {
   }
 
   private QueryResult runQuery(List<@Nullable Object> parameters, CancellationToken cancellation) {
-    checkInferredColumns(true, cancellation);
+    checkInferredColumns(true, Map.of(), cancellation);
     // A writer can add a field during every run, so new fields repeat the query at most once.
     boolean checksNewFields = !PlanProperties.isVolatile(query.getTemplate().getPlan());
     while (true) {
@@ -205,7 +206,7 @@ final class QueryHandle {
     }
     boolean isWidened = true;
     try {
-      checkInferredColumns(true, cancellation);
+      checkInferredColumns(true, result.snapshotIds(), cancellation);
       isWidened = query.getTemplate().getFingerprint() != template.getFingerprint();
       return isWidened;
     } catch (ResultTypeChangedException exception) {
@@ -350,11 +351,12 @@ final class QueryHandle {
             });
   }
 
-  private void checkInferredColumns(boolean searchesFractions, CancellationToken cancellation) {
+  private void checkInferredColumns(boolean searchesFractions, Map<String, String> snapshotIds, CancellationToken cancellation) {
     for (InferredColumnCheck check : InferredColumnCheck.listChecks(query.getTemplate())) {
       check.updateCatalog(
           session.getServices().backends(),
           searchesFractions,
+          snapshotIds,
           cancellation,
           session.getStatementTimeout());
       refreshQuery();

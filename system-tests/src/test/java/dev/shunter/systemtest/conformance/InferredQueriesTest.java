@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.bson.Document;
@@ -171,6 +172,45 @@ final class InferredQueriesTest {
         answer = Queries.readValue(connection, query);
       } while (answer.endsWith("/0") && !update.isCompletedExceptionally());
       assertThat(answer).isEqualTo("5/2");
+    }
+  }
+
+  /**
+   * KA16. Each search reads the first document at its start, so the fraction is stored once the
+   * first search has run for some time, and is removed during the query's own scan. A query whose
+   * snapshot has another price does not show the race, and is repeated.
+   */
+  @Test
+  void dividesAsFloatsIfOnlyTheSnapshotHasAFraction() throws Exception {
+    String answer = "";
+    for (int attempt = 0; attempt < 20 && !answer.endsWith("/2"); attempt++) {
+      String name = createPrices(100_000);
+      String query =
+          """
+          SELECT (SELECT n / 2 * 10 FROM %1$s WHERE _id = 7)::bigint
+            || '/' || (SELECT max(price) FROM %1$s WHERE _id + _id = 0)
+          """
+              .formatted(BACKEND + "." + name);
+      assertThat(readValue("push", query)).isEqualTo("0/0");
+      FutureTask<String> read = new FutureTask<>(() -> readValue("push", query));
+      Thread.startVirtualThread(read);
+      waitForCommand(name, "$anyElementTrue", read);
+      getCollection(name).replaceOne(Filters.eq(0), new Document("price", 2).append("n", 0.5));
+      waitForCommand(name, "$max", read);
+      getCollection(name).replaceOne(Filters.eq(0), new Document("price", 3).append("n", 1));
+      answer = read.get();
+      getCollection(name).drop();
+    }
+
+    assertThat(answer).isEqualTo("5/2");
+  }
+
+  /** Returns once a command with {@code operator} runs on the collection, or {@code read} ends. */
+  private void waitForCommand(String collection, String operator, Future<?> read) {
+    Document command = new Document("currentOp", 1).append("ns", BACKEND + "." + collection);
+    while (!read.isDone()
+        && !client.getDatabase("admin").runCommand(command).toJson().contains(operator)) {
+      Thread.yield();
     }
   }
 

@@ -527,7 +527,10 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
         .longValue();
   }
 
-  /** The steps are those of a query that divides {@code n}, and reads only the second document. */
+  /**
+   * The steps are those of a query that divides {@code n}, and reads only the second document, on a
+   * server without snapshots.
+   */
   @Test
   @KnownBug(id = "KA16", symptom = "the column has widened")
   void findsAFractionThatOnlyTheSnapshotHas() {

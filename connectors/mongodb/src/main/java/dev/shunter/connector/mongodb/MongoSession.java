@@ -139,6 +139,11 @@ final class MongoSession implements BackendSession {
   }
 
   @Override
+  public @Nullable String findSnapshotId() {
+    return snapshotTime instanceof BsonTimestamp time ? Long.toString(time.getValue()) : null;
+  }
+
+  @Override
   public synchronized void cancel() {
     isCancelled = true;
     statements.forEach(MongoStatement::cancel);

@@ -218,6 +218,7 @@ public final class Attempt {
             return null;
           }
         } else if (bound == null || hasEnoughRows(bound, fetchCount, rows, execution)) {
+          trace.setSnapshotIds(execution.getSnapshotIds());
           return rows;
         } else {
           rows.close();

@@ -49,6 +49,7 @@ public final class RunTrace {
   private final List<RowSample> rowSamples = new ArrayList<>();
   private final List<WorkSample> workSamples = new ArrayList<>();
   private final Map<String, Usage> usages = new HashMap<>();
+  private Map<String, String> snapshotIds = Map.of();
   private Run lastRun;
   private int runCount;
   private long elapsedNanos;
@@ -106,6 +107,15 @@ public final class RunTrace {
     runCount++;
     elapsedNanos += activeNanos;
     return newRowSamples;
+  }
+
+  /** Returns the states that the result was read from, by backend. */
+  public Map<String, String> getSnapshotIds() {
+    return snapshotIds;
+  }
+
+  void setSnapshotIds(Map<String, String> idsByBackend) {
+    snapshotIds = idsByBackend;
   }
 
   void addRowSamples(List<RowSample> samples) {

@@ -15,6 +15,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.SharedCheck;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
+import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.bson.conversions.Bson;
@@ -176,7 +178,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
           fields,
           fields.listIntegerPaths(),
           newCount,
-          readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT);
+          readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT, null);
     }
     return isComplete;
   }
@@ -317,12 +319,37 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
 
   @Override
   public boolean searchFractions(Table table, Set<Integer> columnIndexes, Duration timeout) {
+    return searchTableFractions(table, columnIndexes, timeout, null);
+  }
+
+  @Override
+  public boolean readsPastSnapshots() {
+    return true;
+  }
+
+  /** Searches the current documents if the server has discarded the snapshot. */
+  @Override
+  public boolean searchSnapshotFractions(
+      Table table, Set<Integer> columnIndexes, Duration timeout, String snapshotId) {
+    try {
+      return searchTableFractions(
+          table, columnIndexes, timeout, new BsonTimestamp(Long.parseLong(snapshotId)));
+    } catch (SnapshotChangedException _) {
+      return searchFractions(table, columnIndexes, timeout);
+    }
+  }
+
+  private boolean searchTableFractions(
+      Table table,
+      Set<Integer> columnIndexes,
+      Duration timeout,
+      @Nullable BsonTimestamp snapshotTime) {
     CollectionHandle handle = getHandle(table);
     List<String> paths =
         columnIndexes.stream().map(index -> handle.fields().get(index).path()).toList();
     try {
       Supplier<Outcome> search =
-          () -> searchFractions(handle.name(), getFields(handle), paths, Long.MAX_VALUE, timeout);
+          () -> searchFractions(handle.name(), getFields(handle), paths, Long.MAX_VALUE, timeout, snapshotTime);
       return reader
           .repeater()
           .apply(
@@ -340,29 +367,34 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
    * Widens those of {@code candidatePaths} that hold a fraction in one of the newest {@code
    * documentCount} documents. The server searches, so only one document per widened column is
    * transferred.
+   *
+   * @param snapshotTime null for the current documents; a snapshot is searched completely
    */
   private Outcome searchFractions(
       String name,
       InferredFields fields,
       List<String> candidatePaths,
       long documentCount,
-      Duration timeout) {
+      Duration timeout,
+      @Nullable BsonTimestamp snapshotTime) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     boolean isLimited = documentCount < Long.MAX_VALUE;
     List<String> paths = new ArrayList<>(candidatePaths);
     paths.retainAll(fields.listIntegerPaths());
     while (!paths.isEmpty()) {
+      Bson filter = Filters.or(paths.stream().map(SampleFilters::selectFractions).toList());
+      Duration remainingTime = Duration.ofNanos(deadlineNanos - System.nanoTime());
       List<Bson> stages =
           List.of(
               new BsonDocument("$limit", new BsonInt64(documentCount)),
-              Aggregates.match(
-                  Filters.or(paths.stream().map(SampleFilters::selectFractions).toList())),
+              Aggregates.match(filter),
               Aggregates.limit(1));
       Shape sample = fields.createSample(List.of());
       Outcome outcome =
+          snapshotTime != null ? reader.searchSnapshot(name, remainingTime, filter, snapshotTime, sample::addDocument) :
           reader.searchDocument(
               name,
-              Duration.ofNanos(deadlineNanos - System.nanoTime()),
+              remainingTime,
               collection ->
                   collection
                       .aggregate(stages.subList(isLimited ? 0 : 1, stages.size()))

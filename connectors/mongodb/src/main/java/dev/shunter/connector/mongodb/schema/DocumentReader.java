@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.TimeLimiter;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.mongodb.MongoExecutionTimeoutException;
 import com.mongodb.MongoOperationTimeoutException;
+import com.mongodb.ReadConcern;
 import com.mongodb.client.AggregateIterable;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
@@ -13,6 +14,7 @@ import com.mongodb.client.MongoIterable;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +22,10 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.bson.BsonTimestamp;
+import org.bson.Document;
 import org.bson.RawBsonDocument;
+import org.bson.conversions.Bson;
 
 /**
  * Reads the documents of samples, within a limit of time and of bytes.
@@ -71,11 +76,51 @@ public record DocumentReader(
         search
             .apply(database.get().getCollection(name, RawBsonDocument.class))
             .maxTime(timeoutMillis, TimeUnit.MILLISECONDS);
+    return runSearch(() -> Optional.ofNullable(results.first()), timeoutMillis, consumer);
+  }
+
+  /**
+   * As {@link #searchDocument}, at {@code snapshotTime}. A find command needs no {@code getMore},
+   * which on a shard could miss a prepared transaction.
+   */
+  Outcome searchSnapshot(
+      String name,
+      Duration timeout,
+      Bson filter,
+      BsonTimestamp snapshotTime,
+      Consumer<RawBsonDocument> consumer) {
+    long timeoutMillis = Math.max(1, timeout.toMillis());
+    Document command =
+        new Document("find", name)
+            .append("filter", filter.toBsonDocument())
+            .append("limit", 1)
+            .append("singleBatch", true)
+            .append("maxTimeMS", timeoutMillis)
+            .append(
+                "readConcern",
+                ReadConcern.SNAPSHOT.asDocument().append("atClusterTime", snapshotTime));
+    return runSearch(
+        () ->
+            database
+                .get()
+                .runCommand(command, RawBsonDocument.class)
+                .getDocument("cursor")
+                .getArray("firstBatch")
+                .stream()
+                .map(RawBsonDocument.class::cast)
+                .findFirst(),
+        timeoutMillis,
+        consumer);
+  }
+
+  private Outcome runSearch(
+      Callable<Optional<RawBsonDocument>> search,
+      long timeoutMillis,
+      Consumer<RawBsonDocument> consumer) {
     try {
       Optional<RawBsonDocument> match =
           TIME_LIMITER.callUninterruptiblyWithTimeout(
-              () -> Optional.ofNullable(results.first()),
-              RESPONSE_TIMEOUT.plusMillis(timeoutMillis));
+              search, RESPONSE_TIMEOUT.plusMillis(timeoutMillis));
       Objects.requireNonNull(match).ifPresent(consumer);
       return Outcome.COMPLETE;
     } catch (TimeoutException _) {

@@ -196,7 +196,7 @@ final class InferredQueriesTest {
       Thread.startVirtualThread(read);
       waitForCommand(name, "$anyElementTrue", read);
       getCollection(name).replaceOne(Filters.eq(0), new Document("price", 2).append("n", 0.5));
-      waitForCommand(name, "$max", read);
+      waitForCommand(name, "atClusterTime", read);
       getCollection(name).replaceOne(Filters.eq(0), new Document("price", 3).append("n", 1));
       answer = read.get();
       getCollection(name).drop();
@@ -205,11 +205,11 @@ final class InferredQueriesTest {
     assertThat(answer).isEqualTo("5/2");
   }
 
-  /** Returns once a command with {@code operator} runs on the collection, or {@code read} ends. */
-  private void waitForCommand(String collection, String operator, Future<?> read) {
+  /** Returns once a command with {@code text} runs on the collection, or {@code read} ends. */
+  private void waitForCommand(String collection, String text, Future<?> read) {
     Document command = new Document("currentOp", 1).append("ns", BACKEND + "." + collection);
     while (!read.isDone()
-        && !client.getDatabase("admin").runCommand(command).toJson().contains(operator)) {
+        && !client.getDatabase("admin").runCommand(command).toJson().contains(text)) {
       Thread.yield();
     }
   }

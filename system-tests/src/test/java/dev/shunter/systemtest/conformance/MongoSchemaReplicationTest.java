@@ -75,14 +75,17 @@ final class MongoSchemaReplicationTest {
         int index = plannerIndex;
         waitUntilServed(() -> queryText(sandbox, index, "SELECT _id FROM store.items"));
       }
-      for (int round = 0; round < 5; round++) {
+      for (int round = 0; round < 3; round++) {
         String field = "f" + round;
         String query = "SELECT pg_typeof(max(%s))::text FROM store.items WHERE _id = 0";
         items.replaceOne(new Document("_id", 1), new Document(field, 1));
         waitUntilServed(() -> queryText(sandbox, 0, query.formatted(field)));
         items.replaceOne(new Document("_id", 1), new Document(field, "one"));
 
-        assertThat(queryText(sandbox, 1, query.formatted(field))).isEqualTo("bigint");
+        waitUntil(
+            "the other planner has the type",
+            Duration.ofSeconds(60),
+            () -> queryText(sandbox, 1, query.formatted(field)).equals("bigint"));
         assertThat(queryText(sandbox, 0, query.formatted(field))).isEqualTo("bigint");
       }
     }

@@ -111,18 +111,21 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   /** HIST13: the query has spent its time in the queue, behind repeats that succeed. */
   @Test
   void repeatsAReadBeyondTheTimeBudgetOnceWritersHaveStopped() throws InterruptedException {
-    RepeatTimeBudget budget = new RepeatTimeBudget();
+    RepeatTimeBudget budget = createBudget(Duration.ofHours(1));
     try (BackendSession session = openSession(harness, true, budget)) {
       readBalance(session, 1);
       runCypher("CREATE (:other)");
       readBalance(session, 2);
-      budget.startCharge();
-      Conditions.waitUntil("the budget is exhausted", Duration.ofMinutes(1), budget::isExhausted);
+      harness.getConnector().checkHealth();
+      Thread.sleep(1100);
       harness.getConnector().checkHealth();
 
       session.verifySnapshot();
 
       assertThat(session.findSnapshotId()).isNotNull();
+      assertThat(Duration.ofNanos(-budget.getRemainingNanos()))
+          .as("the time beyond the limit, which omits the wait before the pause")
+          .isLessThan(Duration.ofMinutes(30));
     }
   }
 

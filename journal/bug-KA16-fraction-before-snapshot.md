@@ -4,12 +4,19 @@
 
 **Symptom.** A query saw a write that had stored a fraction, and still divided that column as integers.
 
-**Cause.** The search for fractions ended before the query took its snapshot.
+**Cause.** The search for fractions ended before the query took its snapshot. A second search of the current rows, after the
+query, missed a fraction that had been removed again.
 
-**Fix.** The search is repeated after the query, which runs again if a column has widened. A fraction that is both stored and
-removed between the two searches, in a row that the query does not read, is still missed. Cost: a second scan for `/` on an
-inferred `bigint`.
+**Fix.** A result names the snapshots that it was read from. On a MongoDB replica set or sharded cluster, the second search
+reads that snapshot, and the query runs again if a column has widened. Executions with one snapshot share the search.
 
-**Test.** `InferredQueriesTest.dividesAsFloatsIfTheSnapshotHasAFraction`.
-`MongoChangingCollectionsTest.findsAFractionThatOnlyTheSnapshotHas` is expected to fail. Its fix, which was not built, is a
-search inside the query's own session; sessions do not know which columns their query divides.
+**Open.** A standalone server and Neo4j cannot read a past state, and neither can a replica set after its history window (300 s by
+default); there the current rows are searched. Their only proof is an interval without writes, which would have to span the scan, so
+look-ups beside writers would get 40001. That was not built. No second search follows a query that fails, as by a division by zero.
+
+**Cost.** Beside writers, one statement's searches run in turn. In single runs on a busy machine, 16 clients with a look-up
+in 100,000 documents got 17 answers per second beside a writer (18 before), and 32 without one (18 before).
+
+**Tests.** `InferredQueriesTest.dividesAsFloatsIfTheSnapshotHasAFraction` and `dividesAsFloatsIfOnlyTheSnapshotHasAFraction`, and
+`MongoShardedClusterTest.searchesTheSnapshotOfASessionForFractions`. `MongoChangingCollectionsTest.findsAFractionThatOnlyTheSnapshotHas`
+is expected to fail on a standalone server.

@@ -14,8 +14,11 @@ import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
@@ -23,6 +26,7 @@ import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -83,6 +87,38 @@ final class MongoShardedClusterTest {
   @AfterAll
   void stopCluster() {
     deployment.close();
+  }
+
+  /** KA16. The fraction is stored before the read of another document, and removed after it. */
+  @ParameterizedTest
+  @CsvSource({
+    "accounts, balance, true",
+    "late_accounts, balance, true",
+    "all_accounts, balance, true",
+    "readings, account, false",
+    "log, account, false"
+  })
+  void searchesTheSnapshotOfASessionForFractions(String name, String column, boolean hasFraction) {
+    MongoCollection<Document> accounts = router.getDatabase().getCollection("accounts");
+    try (ConnectorHarness harness = createHarness(router.getUri()).discoverTables();
+        BackendSession session = harness.openSession(false, 1)) {
+      accounts.updateOne(Filters.eq(35_000), Updates.set("balance", 0.5));
+      try {
+        harness.prepareQuery("SELECT balance FROM closed").readRows(session);
+      } finally {
+        accounts.updateOne(Filters.eq(35_000), Updates.set("balance", 1));
+      }
+      Table table = harness.getTable(name);
+      int index = table.columns().stream().map(TableColumn::name).toList().indexOf(column);
+      ColumnSearch search = harness.getConnector().findInferredSchema().getColumnSearch();
+
+      assertThat(
+              search.searchSnapshotFractions(
+                  table, Set.of(index), TIMEOUT, session.findSnapshotId()))
+          .isTrue();
+
+      assertThat(search.isOutdated(table)).isEqualTo(hasFraction);
+    }
   }
 
   /** DOC14. The transaction has committed on the first shard, and is prepared on the second. */

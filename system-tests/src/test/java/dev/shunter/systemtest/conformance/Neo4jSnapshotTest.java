@@ -20,7 +20,6 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
-import dev.shunter.systemtest.support.Conditions;
 import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;

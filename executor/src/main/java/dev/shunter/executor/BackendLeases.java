@@ -47,6 +47,7 @@ final class BackendLeases {
   private final QueryResources resources;
   private final List<BackendLease> leases = new CopyOnWriteArrayList<>();
   private final long startNanos = System.nanoTime();
+  private final Map<String, String> snapshotIds = new HashMap<>();
   private boolean isAdmitted;
 
   BackendLeases(ExecutionRequest request, CancellationToken failure, QueryResources resources) {
@@ -95,17 +96,17 @@ final class BackendLeases {
   }
 
   void finishAll() {
-    leases.forEach(BackendLease::finishSession);
-  }
-
-  Map<String, String> getSnapshotIds() {
-    Map<String, String> snapshotIds = new HashMap<>();
     for (BackendLease lease : leases) {
+      lease.finishSession();
       if (lease.findSnapshotId() instanceof String snapshotId) {
         snapshotIds.put(lease.getBackend().getName(), snapshotId);
       }
     }
-    return snapshotIds;
+  }
+
+  /** Returns the states that were read, as of the last {@link #finishAll}. */
+  Map<String, String> getSnapshotIds() {
+    return Map.copyOf(snapshotIds);
   }
 
   /** Throws if the rows that caused an error came from several states of a backend. */

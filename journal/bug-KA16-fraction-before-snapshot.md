@@ -15,7 +15,7 @@ default); there the current rows are searched. Their only proof is an interval w
 look-ups beside writers would get 40001. That was not built. No second search follows a query that fails, as by a division by zero.
 
 **Cost.** Beside writers, one statement's searches run in turn. In single runs on a busy machine, 16 clients with a look-up
-in 100,000 documents got 17 answers per second beside a writer (18 before), and 32 without one (18 before).
+in 100,000 documents got 36 answers per second beside a writer (50 before), and 110 without one (46 before).
 
 **Tests.** `InferredQueriesTest.dividesAsFloatsIfTheSnapshotHasAFraction` and `dividesAsFloatsIfOnlyTheSnapshotHasAFraction`, and
 `MongoShardedClusterTest.searchesTheSnapshotOfASessionForFractions`. `MongoChangingCollectionsTest.findsAFractionThatOnlyTheSnapshotHas`

@@ -31,7 +31,9 @@ public final class Trainer {
     Model model = stored.removeInvalidEntries();
     List<Observation> trainable =
         observations.stream().filter(observation -> !observation.isDiagnostic()).toList();
-    ModelDelta delta = ModelDelta.create(collectFacts(model.schemaFacts(), trainable, formatVersion), formatVersion);
+    ModelDelta delta =
+        ModelDelta.create(
+            collectFacts(model.schemaFacts(), trainable, formatVersion), formatVersion);
     CardinalityTrainer cardinalities = new CardinalityTrainer(model, delta.factors(), time);
     for (Observation observation : trainable) {
       long costMillis =

@@ -93,11 +93,10 @@ public final class InferredColumnCheck {
       return;
     }
     CompletableFuture<Boolean> update = new CompletableFuture<>();
+    String snapshotId = hasIntegerDivision() ? snapshotIds.get(backend.getName()) : null;
     Predicate<ColumnSearch> tableSearch =
         search ->
-            snapshotIds.get(backend.getName()) instanceof String snapshotId
-                    && hasIntegerDivision()
-                    && search.readsPastSnapshots()
+            (snapshotId != null && search.readsPastSnapshots())
                 ? searchSnapshot(search, snapshotId, update)
                 : searchTable(search, searchesFractions);
     var _ =

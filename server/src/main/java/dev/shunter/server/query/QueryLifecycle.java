@@ -112,7 +112,9 @@ final class QueryLifecycle {
     logQuery(
         request, decision, outcome, commit.recordId(), System.nanoTime() - commitStartNanos, null);
     return new Answer(
-        new QueryResult(rows, model.version(), commit.recordId(), outcome.trace().getSnapshotIds()), decision, outcome.trace());
+        new QueryResult(rows, model.version(), commit.recordId(), outcome.trace().getSnapshotIds()),
+        decision,
+        outcome.trace());
   }
 
   /** Tests whether the model permits a plan, which decides whether its version may be reported. */

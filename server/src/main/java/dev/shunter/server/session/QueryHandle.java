@@ -351,7 +351,8 @@ final class QueryHandle {
             });
   }
 
-  private void checkInferredColumns(boolean searchesFractions, Map<String, String> snapshotIds, CancellationToken cancellation) {
+  private void checkInferredColumns(
+      boolean searchesFractions, Map<String, String> snapshotIds, CancellationToken cancellation) {
     for (InferredColumnCheck check : InferredColumnCheck.listChecks(query.getTemplate())) {
       check.updateCatalog(
           session.getServices().backends(),

@@ -178,7 +178,8 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
           fields,
           fields.listIntegerPaths(),
           newCount,
-          readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT, null);
+          readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT,
+          null);
     }
     return isComplete;
   }
@@ -349,7 +350,9 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
         columnIndexes.stream().map(index -> handle.fields().get(index).path()).toList();
     try {
       Supplier<Outcome> search =
-          () -> searchFractions(handle.name(), getFields(handle), paths, Long.MAX_VALUE, timeout, snapshotTime);
+          () ->
+              searchFractions(
+                  handle.name(), getFields(handle), paths, Long.MAX_VALUE, timeout, snapshotTime);
       return reader
           .repeater()
           .apply(
@@ -391,15 +394,17 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
               Aggregates.limit(1));
       Shape sample = fields.createSample(List.of());
       Outcome outcome =
-          snapshotTime != null ? reader.searchSnapshot(name, remainingTime, filter, snapshotTime, sample::addDocument) :
-          reader.searchDocument(
-              name,
-              remainingTime,
-              collection ->
-                  collection
-                      .aggregate(stages.subList(isLimited ? 0 : 1, stages.size()))
-                      .hint(isLimited ? NEWEST_FIRST : null),
-              sample::addDocument);
+          snapshotTime != null
+              ? reader.searchSnapshot(
+                  name, remainingTime, filter, snapshotTime, sample::addDocument)
+              : reader.searchDocument(
+                  name,
+                  remainingTime,
+                  collection ->
+                      collection
+                          .aggregate(stages.subList(isLimited ? 0 : 1, stages.size()))
+                          .hint(isLimited ? NEWEST_FIRST : null),
+                  sample::addDocument);
       if (outcome != Outcome.COMPLETE) {
         return outcome;
       }

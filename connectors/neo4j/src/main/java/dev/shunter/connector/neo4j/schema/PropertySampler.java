@@ -93,7 +93,9 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
               && !property.equals(ColumnDeclaration.ELEMENT_ID)
               && (knownType != null || types.size() < MAXIMUM_PROPERTY_COUNT)) {
             schema.addAttribute(
-                type.containsKind(TypeKind.JSONB) ? InferredTypes.ZONED_TIME_PREFIX + schemaKey : schemaKey,
+                type.containsKind(TypeKind.JSONB)
+                    ? InferredTypes.ZONED_TIME_PREFIX + schemaKey
+                    : schemaKey,
                 property,
                 type.toString());
             types.put(property, type);
@@ -104,7 +106,8 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   /** Unrelated types compete only in facts that were stored in a model format below 4. */
   SortedMap<String, Type> getTypes(String schemaKey) {
     SortedMap<String, Type> types = new TreeMap<>();
-    Map<String, Set<String>> attributes = schema.getAttributes(InferredTypes.ZONED_TIME_PREFIX + schemaKey);
+    Map<String, Set<String>> attributes =
+        schema.getAttributes(InferredTypes.ZONED_TIME_PREFIX + schemaKey);
     attributes.putAll(schema.getAttributes(schemaKey));
     attributes.forEach(
         (property, typeNames) ->

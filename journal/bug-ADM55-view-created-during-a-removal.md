@@ -11,3 +11,4 @@ That took the views which the new account created before all planners had its en
 Cost: such a view fails there for about a second more.
 
 **Test.** `NameHistoryTest.disownsAViewBetweenARemovalAndAReuse` and `keepsAViewThatFollowsTheReuseOnAPeer`.
+`LdapNameHistoryTest.disownsAViewThatPrecedesTheRemovalOnAPeer` is an expected failure for the case with LDAP.

@@ -11,4 +11,4 @@ search path answered from another schema.
 
 **Cost.** Not measured.
 
-**Test.** `LayoutTest.keepsAFileTableWhileItsSiblingIsOverwritten`.
+**Test.** `LayoutTest.keepsAFileTableWhileItsSiblingIsOverwritten`. `findsAFileTableAtAStartWhileItsSiblingIsOverwritten` is an expected failure for the limit.

@@ -14,3 +14,4 @@ With replicated engines, which can deliver a lower version late, the token also 
 **Cost.** One more statement on the shards for each reading of the tokens, and one subquery per statement. Not measured.
 
 **Test.** `ClickHouseDerivedRelationTest.pinsTheVersionOfAViewOverShardsWithoutAGrantOnClusters`. `ClickHouseClusterTest.noticesAFailoverBelowAVersionedViewWithoutAGrantOnClusters` and `hidesAnInsertBelowAVersionedViewOverReplicas`.
+`ClickHouseClusterTest.noticesAReversedFailoverBelowAVersionedViewAsAReadOnlyUser` is an expected failure: two statements of one snapshot count 4 and 3 rows.

@@ -1,6 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -768,6 +769,49 @@ final class ClickHouseClusterTest {
       servers.get(1).getProcess().kill();
       assertThatThrownBy(() -> count.readRows(session))
           .isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /**
+   * The view's subquery runs between the check of the replicas and the scan. Its request renames
+   * the first replica's table, so that the scan alone reaches the lagging replica.
+   */
+  @Test
+  @KnownBug(id = "REL46", symptom = "the counts of one snapshot.*\\[\"3\"]")
+  void noticesAReversedFailoverBelowAVersionedViewAsAReadOnlyUser() throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(0, "INSERT INTO @.t VALUES (3, 3)");
+    executeOn(1, "INSERT INTO @.t VALUES (2, 2)");
+    try (DroppingProxy proxy = new DroppingProxy(servers.getFirst().getAddress().port())) {
+      executeOn(
+          0,
+          "CREATE TABLE @.ping (line String) ENGINE = URL('http://%s:%d/ping', LineAsString)"
+              .formatted(HOST, proxy.getPort()),
+          "CREATE VIEW @.delayed AS SELECT k, v FROM @.d WHERE k >= (SELECT uniqExact(line) FROM @.ping)");
+      try (ConnectorHarness own =
+              createHarness(
+                  Map.of("user", "ordered_read_only", "version_columns", Map.of("delayed", "v")));
+          BackendSession session = own.openSession(true, 1)) {
+        BoundFragment count = own.prepareQuery("SELECT count(*) FROM delayed");
+        assertThat(count.readRows(session)).containsExactly("4");
+        CompletableFuture<?> failover =
+            proxy.delayRequests(
+                "/ping",
+                () ->
+                    assertThatCode(() -> executeOn(1, "RENAME TABLE IF EXISTS @.t TO @.renamed"))
+                        .doesNotThrowAnyException());
+        Throwable failure =
+            catchThrowable(
+                () -> {
+                  List<String> rows = count.readRows(session);
+                  var _ = proxy.delayRequests("/ping", () -> {});
+                  executeOn(1, "RENAME TABLE @.renamed TO @.t");
+                  session.verifySnapshot();
+                  assertThat(rows).as("the counts of one snapshot").containsExactly("4");
+                });
+        assertThat(failover).isDone();
+        assertThat(failure).isInstanceOf(SnapshotChangedException.class);
+      }
     }
   }
 

@@ -223,6 +223,22 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     }
   }
 
+  /** No declared sum is zero, so FINAL drops no row. */
+  @Test
+  @KnownBug(id = "REL85", symptom = "materialized.* lacks the summed columns `b`")
+  void servesAMergeTableOverAMaterializedViewThatLacksASum() throws Exception {
+    createPartialSums();
+    executeStatements(
+        "INSERT INTO @.input VALUES (1, 4), (2, 2)",
+        "CREATE TABLE @.above AS @.input ENGINE = Merge(@, '^materialized$')");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .isEmpty();
+      assertThat(own.readRows("SELECT k, a FROM above ORDER BY k"))
+          .containsExactly("1|4", "2|2", "3|1");
+    }
+  }
+
   /** REL5 and REL44. */
   @ParameterizedTest
   @ValueSource(

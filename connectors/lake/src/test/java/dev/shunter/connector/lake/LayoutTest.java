@@ -398,6 +398,17 @@ final class LayoutTest {
     }
   }
 
+  /** The connector has never read the columns of the sibling. */
+  @Test
+  @KnownBug(id = "FILE54", symptom = "the tables of the first discovery.*\\[\"shop\"]")
+  void findsAFileTableAtAStartWhileItsSiblingIsOverwritten() throws Exception {
+    writeQuery(directory.resolve("shop/orders.parquet"), "SELECT 1 AS order_id");
+    Files.writeString(directory.resolve("shop/customers.parquet"), "PAR1 and no footer");
+    assertThat(connector.discoverTables().stream().map(Table::name))
+        .as("the tables of the first discovery")
+        .contains("shop_orders");
+  }
+
   /** ADM32. */
   @Test
   void keepsAnExcludedTableWithAGenericFileNameHiddenAfterARestart() throws Exception {

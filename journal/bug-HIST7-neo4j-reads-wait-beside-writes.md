@@ -36,6 +36,7 @@ once, and on a busier machine had 12 of 1,030 reads at up to 19 s; cancelled rep
 **Result and cost.** These are single runs on a shared machine with 32 cores; the load averages are in parentheses. HIST7's case passed (76), with reads of up to 9 s and 205 of 1,089 refused with 40001.
 It failed (133) with reads of up to 25 s; the traced waits of that length preceded the repeats. Without the first repeat, 53 look-ups failed there instead of none. KC3's case, which allows no error, still fails: 31 of 8,887 queries (33), 212 of 8,060 (93),
 and 161 of 3,788 (120), of which 72 had no response in 40 s. In the traced run of these, many were pushed joins or aggregates that run as one statement of 60 to 120 ms beside commits every 50 ms. Split scans might fit, but a read of up to 150 ms is promised its 30 repeats first.
+On 14 CPUs of a machine at a load of about 50, HIST7's case passed once and failed once (10.1 s), and KC3's had 167 and 244 errors. Without the 20 s after a restart it had 222 and 241.
 The first 48 concurrent reads after a start took up to 14 s, and later ones 7 s. In 2 of 8 starts on a busy machine, one of the first got 53000 or the timeout of 20 s;
 `Neo4jWriterTest` runs them as an expected failure, and then repeats them without that marker.
 

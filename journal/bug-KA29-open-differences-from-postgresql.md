@@ -12,7 +12,7 @@
 | KA39 | Huge disjunctions plan for seconds; a spilled `NOT IN` with several keys and many NULLs is quadratic | See [planning-limits](planning-limits.md) and [plan-space](plan-space.md) | None | `plansAHugeDisjunctionWithinASecond`, an expected failure |
 
 PostgreSQL's own error on an unneeded row depends on its plan, so no rule can match it (KA33): on 18.6, `WHERE 100 / (id - 300) <= 0 ORDER BY id LIMIT 1`
-over 300 rows answers with an index scan, and gets 22012 without. An unused output of a `MATERIALIZED` common table is computed if the statement reads only that table, and all of it
+over 300 rows answers with an index scan, and gets 22012 without. An unused output of a `MATERIALIZED` common table is computed if the statement reads only that table, without a condition
 (`MaterializedOutputs`, `failsOnAnOutputThatTheResultDoesNotNeed`); Shunter then computes the output itself. Below a limit or a join, the rows that PostgreSQL fetches depend on its plan.
 A split `avg` of floats also merges the minimum and the maximum, and fails if the square of their difference overflows; ClickHouse rejects a fragment with values above 10^140,
 which Shunter then computes (no test of the project covers that guard). Cost: two more partial aggregates, or one; not measured.

@@ -8,7 +8,6 @@ import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
-import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Reference;
 import dev.shunter.core.plan.PlanNode.Sort;
@@ -57,13 +56,8 @@ final class MaterializedOutputs {
     return Nodes.createProject(project.input(), project.columns(), values);
   }
 
+  /** A filter may not: PostgreSQL reads no row if it can fold the condition to false. */
   private static boolean readsWholeInput(PlanNode node) {
-    return switch (node) {
-      case Project _, Aggregate _, Sort _ -> true;
-      // PostgreSQL reads no row if a constant condition is false.
-      case Filter filter ->
-          Expressions.splitConjuncts(filter.predicate()).stream().allMatch(Constants::hasColumns);
-      default -> false;
-    };
+    return node instanceof Project || node instanceof Aggregate || node instanceof Sort;
   }
 }

@@ -945,7 +945,7 @@ class QueryLoweringTest {
         1,
         """
         WITH r AS MATERIALIZED (SELECT 1 / quantity FROM sales.orders) SELECT count(*) FROM r
-        WITH r AS MATERIALIZED (SELECT order_id, reference::integer FROM sales.orders) SELECT order_id FROM r WHERE order_id > 2 ORDER BY 1
+        WITH r AS MATERIALIZED (SELECT order_id, reference::integer FROM sales.orders) SELECT order_id FROM r ORDER BY 1
         WITH r AS MATERIALIZED (SELECT order_id, 1 / quantity FROM sales.orders WHERE quantity > 0) SELECT sum(order_id) FROM r
         WITH r AS MATERIALIZED (SELECT n, 1 / (n - 3) FROM generate_series(1, 3) n) SELECT n FROM r LIMIT 1
         WITH r AS MATERIALIZED (SELECT n, 1 / (n - 3) FROM generate_series(1, 3) n) SELECT EXISTS (SELECT FROM r)
@@ -1066,6 +1066,29 @@ class QueryLoweringTest {
         1,
         """
         WITH r AS MATERIALIZED (SELECT quantity, 1 / quantity AS share FROM sales.orders) SELECT share FROM r WHERE quantity <> 0
+        """);
+  }
+
+  @Test
+  @KnownBug(id = "KA33", symptom = "expected 22P02")
+  void failsOnAnUnusedOutputBelowACondition() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        WITH r AS MATERIALIZED (SELECT order_id, reference::integer FROM sales.orders) SELECT order_id FROM r WHERE order_id > 2 ORDER BY 1
+        """);
+  }
+
+  /** QRY91. */
+  @Test
+  void computesNoOutputBelowAContradiction() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        WITH r AS MATERIALIZED (SELECT order_id, 1 / quantity FROM sales.orders) SELECT order_id FROM r WHERE order_id = NULL
+        WITH r AS MATERIALIZED (SELECT order_id, 1 / quantity FROM sales.orders) SELECT order_id FROM r WHERE order_id = 1 AND order_id = 2
         """);
   }
 

@@ -1,4 +1,4 @@
-# KC46: a restart during `add` can wait for removed nodes that are running (open)
+# KC46: a restart during `add` waited for removed nodes that were running
 
 **Found by** the simulation, in seed 16,770 alone of the seeds 5,000 to 24,999. It was not tried on real planners.
 
@@ -7,6 +7,9 @@
 **Cause.** The election needs the added node's vote. Its configuration lists removed nodes, so it waits for their answers, as the
 [restart rule](cluster-restart-rule.md) requires. It sends no heartbeats to removed nodes, and those whose configurations do not list it send none to it.
 
-**Not fixed.** No attempt was made. By the code, deleting the removed nodes from `cluster.members` and restarting the added node ends the wait.
+**Fix.** Until it has joined, a node also sends heartbeats to the configured nodes that its disk reports as removed. They then answer.
+The rule is unchanged, so a listed node that does not run is still awaited ([ADM2](bug-ADM2-backup-of-smaller-cluster.md)). The seeds 5,000 to 16,999 pass.
 
-**Test.** `SimulationTest.recoversFromARestartDuringAnAdditionAfterAForcedRecovery`, marked as expected to fail.
+**Cost.** Those heartbeats, during a recovery; not measured.
+
+**Tests.** `PeersTest`, and `SimulationTest.recoversFromARestartDuringAnAdditionAfterAForcedRecovery`.

@@ -161,8 +161,10 @@ public final class Peers {
     return environment.getProcessRegistry().isDiskCurrent() ? Set.of() : names;
   }
 
+  /** Includes every node that a recovery may wait for, since a node answers only those it hears. */
   Set<String> listHeartbeatRecipients() {
     Set<String> names = listPossibleMembers();
+    names.addAll(listUnverifiedRemovals());
     names.addAll(lastContacts.keySet());
     names.remove(localName);
     return names;

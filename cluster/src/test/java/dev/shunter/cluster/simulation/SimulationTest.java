@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.simulation.InvariantViolation.Invariant;
 import dev.shunter.cluster.simulation.Simulation.Summary;
-import dev.shunter.testing.KnownBug;
+
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -35,9 +35,9 @@ class SimulationTest {
     assertThat(runSeed(FIRST_SEED)).isEqualTo(runSeed(FIRST_SEED));
   }
 
-  /** Intermittent, because any change of the protocol's messages can alter the seed's schedule. */
+  /** KC46: the added node waited for removed nodes, with which it exchanged no heartbeats. */
   @Test
-  @KnownBug(id = "KC46", symptom = "recovery timed out", isIntermittent = true)
+
   void recoversFromARestartDuringAnAdditionAfterAForcedRecovery() {
     assertThat(runSeed(16_770).committedCount()).isPositive();
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.simulation.InvariantViolation.Invariant;
 import dev.shunter.cluster.simulation.Simulation.Summary;
-
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -37,7 +36,6 @@ class SimulationTest {
 
   /** KC46: the added node waited for removed nodes, with which it exchanged no heartbeats. */
   @Test
-
   void recoversFromARestartDuringAnAdditionAfterAForcedRecovery() {
     assertThat(runSeed(16_770).committedCount()).isPositive();
   }

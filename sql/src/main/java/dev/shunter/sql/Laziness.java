@@ -4,6 +4,7 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.function.FailureMode;
+import java.util.List;
 
 /**
  * What a template leaves unevaluated until a row needs it. An eager plan is the fastest, but it can
@@ -22,6 +23,10 @@ public enum Laziness {
   /** Also the columns of a view's rows, which are read only after the rows prove to be visible. */
   HIDDEN_ROWS;
 
+  /** The errors of {@link FailureMode#OVERFLOW}. */
+  public static final List<SqlState> OVERFLOW_STATES =
+      List.of(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, SqlState.DATETIME_FIELD_OVERFLOW);
+
   public boolean includes(Laziness other) {
     return compareTo(other) >= 0;
   }
@@ -34,9 +39,6 @@ public enum Laziness {
 
   /** Returns the laziness that may avoid a data error of a running plan. */
   public static Laziness selectFor(SqlState error) {
-    return (error == SqlState.NUMERIC_VALUE_OUT_OF_RANGE
-            || error == SqlState.DATETIME_FIELD_OVERFLOW)
-        ? OVERFLOWS
-        : SUBQUERIES;
+    return OVERFLOW_STATES.contains(error) ? OVERFLOWS : SUBQUERIES;
   }
 }

@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** USER80. A reader's comparison enters an ordinary view. */
 class ViewLookupTest {
   private static final String JOIN = " from orders o join customers c on c.id = customer";
+  private static final String TOTALS =
+      "(select customer as id, sum(quantity * id) as n from orders group by 1) t";
 
   @ParameterizedTest
   @ValueSource(
@@ -30,11 +32,35 @@ class ViewLookupTest {
     assertThat(hasFilterAboveBarrier(definition)).isFalse();
   }
 
+  /** USER90. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "select id, sum(quantity * customer) as n from orders group by 1 having count(*) > 1",
+        "select id, n from customers join " + TOTALS + " using (id)",
+        "select id, coalesce(n, 0) as n from customers left join " + TOTALS + " using (id)"
+      })
+  void admitsAFilterAboveIntegerArithmeticInAnAggregate(String definition) {
+    assertThat(hasFilterAboveBarrier(definition)).isFalse();
+  }
+
+  /** The overflow of a hidden group cannot be postponed, so a filter would reveal that group. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "select id, n from customers join " + TOTALS + " using (id) where n > 0",
+        "select id, n from customers join " + TOTALS + " using (id) order by n",
+        "select id, sum(quantity / customer) as n from orders group by 1 having count(*) > 1",
+        "select id, sum(quantity * 2) as n from orders group by 1, quantity * 2 having count(*) > 1"
+      })
+  void admitsNoFilter(String definition) {
+    assertThat(hasFilterAboveBarrier(definition)).isTrue();
+  }
+
   @Test
   @KnownBug(id = "USER90", symptom = "the filter stays above the barrier")
-  void admitsAFilterAboveIntegerArithmeticInAnAggregate() {
-    String definition =
-        "select id, sum(quantity * customer) as n from orders group by 1 having count(*) > 1";
+  void admitsAFilterAboveADifferenceOfDatesInACondition() {
+    String definition = "select id from orders where current_date - created::date < 9000";
     assertThat(hasFilterAboveBarrier(definition))
         .as("the filter stays above the barrier")
         .isFalse();

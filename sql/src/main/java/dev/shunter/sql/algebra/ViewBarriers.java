@@ -22,12 +22,14 @@ import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.Union;
+import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.parameter.Constants;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -125,10 +127,27 @@ public final class ViewBarriers {
     return node instanceof Limit limit
         && isBarrier(limit)
         && Constants.isNullLiteral(limit.offset())
-        && !canFailOnHiddenRow(limit.input(), false);
+        && !canFailOnHiddenRow(limit.input(), false, Set.copyOf(limit.columns()));
   }
 
-  private static boolean canFailOnHiddenRow(PlanNode node, boolean isBelowCondition) {
+  /**
+   * @param outputOnlyColumns the columns that reach the barrier without a use, through operators
+   *     above which a projection is lifted
+   */
+  private static boolean canFailOnHiddenRow(
+      PlanNode node, boolean isBelowCondition, Set<Column> outputOnlyColumns) {
+    if (node instanceof Aggregate aggregate && aggregate.input() instanceof Project project) {
+      Set<Column> arguments = findDeferrableArguments(aggregate, outputOnlyColumns);
+      return (isBelowCondition
+              && project.assignments().stream()
+                  .filter(
+                      each ->
+                          !arguments.contains(each.column())
+                              || !ExpressionProperties.isSafe(each.expression()))
+                  .anyMatch(each -> canExpressionFail(each.expression())))
+          || canFailOnHiddenRow(project.input(), isBelowCondition, Set.of());
+    }
+    Set<Column> unusedColumns = removeUsedColumns(outputOnlyColumns, node);
     boolean isScalarSubquery =
         (node instanceof Join join
                 && join.kind() == JoinKind.SINGLE
@@ -144,7 +163,51 @@ public final class ViewBarriers {
         || (seesHiddenRows
             && PlanExpressions.getOwn(node).stream().anyMatch(ViewBarriers::canExpressionFail))
         || Plans.getChildren(node).stream()
-            .anyMatch(child -> canFailOnHiddenRow(child, seesHiddenRows));
+            .anyMatch(child -> canFailOnHiddenRow(child, seesHiddenRows, unusedColumns));
+  }
+
+  private static Set<Column> removeUsedColumns(Set<Column> columns, PlanNode node) {
+    List<Expression> expressions;
+    switch (node) {
+      case Project project -> expressions = List.copyOf(Nodes.getDefinitions(project).values());
+      case Filter _, Join _, Sort _, Limit _, Window _ -> expressions = PlanExpressions.getOwn(node);
+      default -> {
+        return Set.of();
+      }
+    }
+    Set<Column> remaining = new HashSet<>(columns);
+    remaining.removeAll(PlanExpressions.collectColumns(expressions));
+    ColumnMapper.getInputColumns(node).forEach(remaining::remove);
+    // The right input of a join can use the columns of the left one.
+    if (node instanceof Join join && !remaining.isEmpty()) {
+      remaining.removeAll(PlanExpressions.collectFreeColumns(join.right()));
+    }
+    return remaining;
+  }
+
+  /** Returns the arguments whose overflow the second run raises only for a visible row. */
+  private static Set<Column> findDeferrableArguments(
+      Aggregate aggregate, Set<Column> outputOnlyColumns) {
+    Set<Column> arguments = new HashSet<>();
+    List<AggregateCall> otherCalls = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      if (canDeferOverflow(call) && outputOnlyColumns.contains(call.output())) {
+        arguments.add(call.arguments().getFirst());
+      } else {
+        otherCalls.add(call);
+      }
+    }
+    ColumnMapper.getInputColumns(new Aggregate(aggregate.input(), aggregate.keys(), otherCalls))
+        .forEach(arguments::remove);
+    aggregate.calls().forEach(call -> arguments.remove(call.filter()));
+    return arguments;
+  }
+
+  /** Tests whether {@code call} has one argument, and ignores the rows in which that is NULL. */
+  public static boolean canDeferOverflow(AggregateCall call) {
+    return call.arguments().size() == 1
+        && call.ordering().isEmpty()
+        && Set.of("sum", "avg", "min", "max", "count").contains(call.function().getName());
   }
 
   /** Ignores the overflows of arithmetic on numerics and times, whose ranges no real data nears. */

@@ -46,6 +46,7 @@ public final class PlanNormalizer {
       PlanNode bound, PlanFactory factory, boolean hasFixedOffset) {
     PlanNode plan = ConstantHoister.hoistConstants(bound, factory.getParameters());
     if (factory.getLaziness().includes(Laziness.OVERFLOWS)) {
+      plan = AggregateOverflows.deferOverflows(plan, factory);
       plan = PlanExpressions.mapAll(plan, LazyEvaluation::holdOverflows);
     }
     plan = liftExpressions(new ColumnPruner(false).pruneColumns(plan), factory);

@@ -399,6 +399,41 @@ class HiddenValuesTest {
     }
   }
 
+  /** USER90. The product overflows for the salaries 90 and 40, of which only 90 is hidden. */
+  @Test
+  void revealsNoHiddenRowThroughAnOverflowInAnAggregate() throws SQLException {
+    String totals =
+        "(SELECT id, team, salary, sum(salary * 60000000) AS grades FROM sales.keyless GROUP BY 1, 2, 3) t";
+    String visibleIds = " WHERE id IN (SELECT id FROM sales.staff WHERE id < 9)";
+    String[] definitions = {
+      COLUMNS + totals + visibleIds,
+      "SELECT s.id, s.salary, t.grades FROM sales.staff s JOIN "
+          + totals
+          + " USING (id) WHERE s.team IS DISTINCT FROM 3",
+      "SELECT s.id, s.salary, t.id - s.id + coalesce(t.grades, 0) AS grades FROM sales.staff s LEFT JOIN "
+          + totals
+          + " USING (id) WHERE s.team IS DISTINCT FROM 3",
+      "SELECT id, salary, max(salary * 60000000) FILTER (WHERE id > 0) AS grades FROM sales.staff"
+          + " GROUP BY 1, 2 HAVING count(*) FILTER (WHERE team = 3) = 0",
+      "SELECT id, salary, (SELECT sum(k.salary * 60000000) FROM sales.keyless k WHERE k.id = s.id) AS grades"
+          + " FROM sales.staff s LEFT JOIN billing.teams USING (team) WHERE is_open IS NOT FALSE"
+    };
+    assertNoLeaks("product", definitions);
+    try (Connection viewer = connectViewer()) {
+      for (int index = 0; index < definitions.length; index++) {
+        String text = "SELECT id, grades FROM reports.product_" + index + " WHERE ";
+        assertThat(readOutcome(viewer, text + "id = 9")).as(text).isEqualTo("[]");
+        assertThat(readOutcome(viewer, text + "id IN (1, 9)"))
+            .as(text)
+            .isEqualTo("[[1, 600000000]]");
+        assertThat(readOutcome(viewer, text + "id IN (1, 9) AND grades > 5"))
+            .as(text)
+            .isEqualTo("[[1, 600000000]]");
+        assertThat(readOutcome(viewer, text + "id = 4")).as(text).isEqualTo("22003");
+      }
+    }
+  }
+
   @Test
   @KnownBug(id = "USER22", symptom = "the views that reveal a row")
   void revealsNoHiddenRowThroughAnErrorThatNoSecondRunAvoids() throws SQLException {

@@ -16,7 +16,9 @@ Cost: a hand-written account that is removed by mistake loses its views, and a s
 While a member runs 98c91eca, which does not answer, a start does not wait, and the records are merged in the background.
 
 **No fix is possible** if one edit gives a hand-written name to another person: the two files are those of a password change.
+In both, `ana`'s verifier changes from A to B and nothing else does. If B is her new password, 98c91eca's docs promise that she keeps her sessions; if it is her successor's, he must get nothing.
+A planner sees only the files, and a verifier does not tell who knows its password. An account from `user add` has no such ambiguity.
 
 **Test.** `AccountIdentityTest.givesANewAccountNeitherViewsNorHistory`, `givesAHandWrittenAccountNoHistory`,
 `givesAHandWrittenAccountNoViews` and `NameHistoryTest`.
-`AccountIdentityTest.givesANameThatOneEditReassignsNoHistory` is an expected failure.
+`AccountIdentityTest.givesANameThatOneEditReassignsNoHistory` is an expected failure, and `keepsTheHistoryOfAHandWrittenAccountWithANewPassword` makes the same edit with the opposite assertion.

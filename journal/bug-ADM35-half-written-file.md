@@ -13,8 +13,11 @@ because they miss the files and processes of another user. A required final line
 A `touch -m` beside a reader gives the same events and blocked all loads, so a file whose hash is that of its last complete content is loaded.
 Cost: a read of the files every 250 ms, two inotify instances per planner, and a writer that never closes the file delays it, with an error in the log.
 
-**No fix is possible** for a writer that dies: its prefix is a closed, valid file. Also undetected: a write that began
-before the planner's start, one from another NFS client, and other systems than Linux.
+**No fix is possible** for a writer that dies. One writer means to grant `sales` and exits; another is killed before `.orders`. The kernel closes the file for both, so the content
+and the events are equal, and the first file must be loaded: 98c91eca requires no end marker, final line break or rename.
+A paused writer is equal to a finished one in the same way if the planner cannot see its open file. inotify reports no write from another NFS client and none from before the planner's start,
+and leases and `/proc` need the owner's user, while docs/deployment.md gives the files to root. Other systems than Linux have no detection.
 
 **Test.** `ReloadTest.ignoresAFileThatIsStillBeingWritten` and `ignoresARecreatedConfigurationUntilItIsClosed`.
-`loadsAFileThatWasTouchedWhileAReaderHasItOpen` covers the reader. `ignoresTheFileOfAWriterThatDied` is an expected failure.
+`loadsAFileThatWasTouchedWhileAReaderHasItOpen` covers the reader. `ignoresTheFileOfAWriterThatDied` is an expected failure,
+and `loadsTheFileOfAWriterThatFinished` writes the same bytes with the opposite assertion.

@@ -9,8 +9,6 @@
 **Fix.** The change has the time of the start, unless a peer has an earlier record of it. In a rolling restart, the name thus belongs to the new account from the
 first planner's restart on. Cost: without such a peer, the account does not see its queries from before that start.
 
-**Open (ADM61).** What the earlier account does on the planners that have not restarted yet passes to the new one. No fix was tried: the first planner
-would need the latest time, and a planner that was only down the earliest; history entries and plain owners carry no account.
-`NameHistoryTest.hidesTheQueriesOfAnAccountThatARollingRestartReplaces` is an expected failure.
+[ADM61](bug-ADM61-account-replaced-on-one-planner-first.md) covers what the earlier account does on the planners that have not restarted yet.
 
 **Test.** `AccountIdentityTest.givesAnAccountThatIsRenamedAtARestartNoViews` and `NameHistoryTest.adoptsTheEarlierTimeOfAReplacement`.

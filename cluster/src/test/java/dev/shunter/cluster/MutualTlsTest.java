@@ -18,6 +18,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MutualTlsTest {
   @TempDir Path directory;
@@ -66,6 +68,21 @@ class MutualTlsTest {
           assertThatThrownBy(refused::listMembers).hasMessageContaining("no member responds");
         }
       }
+    }
+  }
+
+  /** KC22. docs/deployment.md gives all members and operators one certificate. */
+  @ParameterizedTest
+  @ValueSource(strings = {"shunter-member", "a", "operator"})
+  void acceptsASharedCertificateOfAnyName(String name) throws Exception {
+    X509Bundle authority = createAuthority("cluster");
+    List<Member> members = createMemberPair();
+    TlsFiles files = issueFiles(name, authority, authority);
+    try (var first = startNode("a", members, files);
+        var _ = startNode("b", members, files);
+        var admin = new ClusterAdmin(members, files, TIMEOUT)) {
+      assertThat(first.waitUntilReady(TIMEOUT)).isTrue();
+      assertThat(admin.listMembers()).hasSize(2);
     }
   }
 

@@ -127,11 +127,9 @@ class ReloadTest {
     waitUntil(() -> assertThat(live.getUsers().findUser("bob")).isNotNull());
   }
 
-  /** The writer is killed before it has written the rest of "sales.orders". */
-  @Test
-  @KnownBug(id = "ADM35", symptom = "truncated grant")
-  void ignoresTheFileOfAWriterThatDied() throws Exception {
-    String prefix =
+  /** Writes a grant on "sales" in place, and then ends the writer's input or kills it. */
+  private void writeSchemaGrant(boolean isKilled) throws Exception {
+    String text =
         BASE_USERS.replace("ana: {", "ana: &ana {")
             + "  bob:\n    <<: *ana\n    grants:\n    - sales";
     Process writer =
@@ -139,11 +137,29 @@ class ReloadTest {
             .directory(directory.toFile())
             .start();
     try {
-      writer.outputWriter().append(prefix).flush();
-      waitUntil(() -> assertThat(usersFile).hasContent(prefix));
+      writer.outputWriter().append(text).flush();
+      waitUntil(() -> assertThat(usersFile).hasContent(text));
+      if (!isKilled) {
+        writer.outputWriter().close();
+        assertThat(writer.waitFor()).isZero();
+      }
     } finally {
       writer.destroyForcibly().waitFor();
     }
+  }
+
+  /** ADM35. The content and the file events are those of a writer that died. */
+  @Test
+  void loadsTheFileOfAWriterThatFinished() throws Exception {
+    writeSchemaGrant(false);
+    waitUntil(() -> assertThat(live.getUsers().findUser("bob")).isNotNull());
+  }
+
+  /** The writer is killed before it has written the rest of "sales.orders". */
+  @Test
+  @KnownBug(id = "ADM35", symptom = "truncated grant")
+  void ignoresTheFileOfAWriterThatDied() throws Exception {
+    writeSchemaGrant(true);
     // The notification of the closed file is asynchronous.
     for (int index = 0; index < 100; index++) {
       var _ = live.reload();

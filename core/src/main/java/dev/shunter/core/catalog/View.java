@@ -27,6 +27,10 @@ public record View(String schema, String name, String definition, @Nullable Crea
       List<Dependency> dependencies,
       String timeZone,
       long timeMicros) {
+    public Creation withOwner(String newOwner) {
+      return new Creation(newOwner, columnNames, searchPath, dependencies, timeZone, timeMicros);
+    }
+
     public @Nullable Dependency findDependency(String schema, String name) {
       return dependencies.stream()
           .filter(each -> each.schema().equals(schema) && each.name().equals(name))

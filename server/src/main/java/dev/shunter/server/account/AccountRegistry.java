@@ -194,52 +194,51 @@ public final class AccountRegistry implements AutoCloseable {
     return revision.get();
   }
 
-  /** Returns the created view {@code view} with its owner's account instead of a plain name. */
-  public View resolveOwner(View view) {
-    return replaceOwner(view, history.resolveOwner(getOwner(view), getCreationTime(view)));
+  /** Returns {@code stored} with its owner's account instead of a plain name. */
+  public View resolveOwner(StoredView stored) {
+    View.Creation creation = stored.creation();
+    Instant time = Instant.EPOCH.plus(creation.timeMicros(), ChronoUnit.MICROS);
+    String owner =
+        stored.isOwnerExact()
+            ? history.resolveExactOwner(creation.owner(), time)
+            : history.resolveOwner(creation.owner(), time);
+    return new View(stored.schema(), stored.name(), stored.definition(), creation.withOwner(owner));
   }
 
   /**
    * Returns the form in which {@code view} is stored. Its owner is a plain name while a member
    * knows no other owners, provided that {@link #resolveOwner} restores the account.
    */
-  public View convertForStorage(View view) {
-    View plainView = replaceOwner(view, AccountId.getUserName(getOwner(view)));
-    return cluster.getWriteFormat() < PEER_CALL_FORMAT && resolveOwner(plainView).equals(view)
-        ? plainView
-        : view;
-  }
-
-  private static String getOwner(View view) {
-    return Objects.requireNonNull(view.creation()).owner();
-  }
-
-  private static Instant getCreationTime(View view) {
-    return Instant.EPOCH.plus(
-        Objects.requireNonNull(view.creation()).timeMicros(), ChronoUnit.MICROS);
-  }
-
-  private static View replaceOwner(View view, String owner) {
+  public StoredView convertForStorage(View view) {
     View.Creation creation = Objects.requireNonNull(view.creation());
-    return new View(
-        view.schema(),
-        view.name(),
-        view.definition(),
-        new View.Creation(
-            owner,
-            creation.columnNames(),
-            creation.searchPath(),
-            creation.dependencies(),
-            creation.timeZone(),
-            creation.timeMicros()));
+    String userName = AccountId.getUserName(creation.owner());
+    var plainView =
+        new StoredView(
+            view.schema(), view.name(), view.definition(), creation.withOwner(userName), false);
+    return cluster.getWriteFormat() < PEER_CALL_FORMAT
+            && !userName.equals(creation.owner())
+            && resolveOwner(plainView).equals(view)
+        ? plainView
+        : new StoredView(
+            view.schema(),
+            view.name(),
+            view.definition(),
+            creation,
+            users.get().isPasswordRequired());
   }
 
-  /** Tests whether {@code user} may see a query of its name that ended at {@code finishedAt}. */
-  public boolean canSeeQuery(User user, Instant finishedAt, double elapsedMs) {
+  /**
+   * Tests whether {@code user} may see a query of its name that ended at {@code finishedAt}.
+   *
+   * @param accountId the account that ran the query, or null if its record lacks that
+   */
+  public boolean canSeeQuery(
+      User user, @Nullable String accountId, Instant finishedAt, double elapsedMs) {
     // The removal of an account ends its running statements.
     Instant startedAt = finishedAt.minusNanos((long) (elapsedMs * 1e6));
     return user.isAdministrator()
-        || ((user.createdAt() == null || finishedAt.isAfter(user.createdAt()))
+        || (user.matchesAccountId(accountId)
+            && (user.createdAt() == null || finishedAt.isAfter(user.createdAt()))
             && !history.precedesReuse(user.name(), startedAt));
   }
 

@@ -192,17 +192,24 @@ record NameHistory(
 
   /** Returns the account that owns a view which stores {@code owner} and {@code creationTime}. */
   String resolveOwner(String owner, Instant creationTime) {
-    if (unauthenticatedUntil == null || !AccountId.getUserName(owner).equals(owner)) {
-      return owner;
-    }
-    if (removals.get(owner) instanceof Removal removal && removal.endsOwnership(creationTime)) {
-      return AccountId.formatId(owner, Instant.EPOCH);
+    String exactOwner = resolveExactOwner(owner, creationTime);
+    if (unauthenticatedUntil == null || !AccountId.getUserName(exactOwner).equals(exactOwner)) {
+      return exactOwner;
     }
     String accountId = accountIds.getOrDefault(owner, owner);
     return !accountId.equals(owner)
             && (creationTime.isBefore(unauthenticatedUntil)
                 || creationTime.isAfter(Instant.parse(accountId.substring(owner.length() + 1))))
         ? accountId
+        : owner;
+  }
+
+  /** As {@link #resolveOwner}, but a plain name never means an account with {@code created_at}. */
+  String resolveExactOwner(String owner, Instant creationTime) {
+    return unauthenticatedUntil != null
+            && removals.get(owner) instanceof Removal removal
+            && removal.endsOwnership(creationTime)
+        ? AccountId.formatId(owner, Instant.EPOCH)
         : owner;
   }
 

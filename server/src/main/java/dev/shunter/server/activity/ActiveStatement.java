@@ -10,6 +10,7 @@ import java.time.Instant;
 public record ActiveStatement(
     int processId,
     String userName,
+    String accountId,
     String text,
     Instant startTime,
     CancellationToken cancellation,
@@ -28,6 +29,7 @@ public record ActiveStatement(
         snapshot.completedStatementCount(),
         snapshot.statementCount(),
         snapshot.receivedRows(),
-        progress.isPlanVisible());
+        progress.isPlanVisible(),
+        accountId);
   }
 }

@@ -1,6 +1,7 @@
 package dev.shunter.server.activity;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.shunter.server.query.report.NoColumn;
 import dev.shunter.server.query.report.QueryRecord;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A statement as its client saw it, and a row of {@code shunter.query_history}.
  *
  * @param errorCode null if the statement succeeded
+ * @param accountId null in the entry of a release that does not record it
  */
 public record FinishedQuery(
     @JsonFormat(shape = JsonFormat.Shape.STRING) long queryId,
@@ -19,7 +21,8 @@ public record FinishedQuery(
     double elapsedMs,
     long rowCount,
     @Nullable String errorCode,
-    @Nullable String errorMessage) {
+    @Nullable String errorMessage,
+    @NoColumn @Nullable String accountId) {
   static FinishedQuery createFromRecord(QueryRecord query) {
     return new FinishedQuery(
         query.queryId(),
@@ -30,6 +33,7 @@ public record FinishedQuery(
         query.elapsedMs(),
         query.rowCount(),
         query.errorCode(),
-        null);
+        null,
+        query.accountId());
   }
 }

@@ -53,6 +53,7 @@ public final class NodeQueries implements AutoCloseable {
   /** Archives a statement if it was slow or failed; {@code entry} is null if no plan ran. */
   public void archiveStatement(
       String userName,
+      String accountId,
       String text,
       long elapsedNanos,
       long rowCount,
@@ -71,7 +72,8 @@ public final class NodeQueries implements AutoCloseable {
             elapsedNanos / 1e6,
             rowCount,
             error == null ? null : error.getState().getCode(),
-            error == null ? null : QueryLog.truncateText(String.valueOf(error.getMessage())));
+            error == null ? null : QueryLog.truncateText(String.valueOf(error.getMessage())),
+            accountId);
     archive.addEntry(
         summary,
         () -> entry == null ? new QueryDetail(summary) : describeEntry(entry, _ -> summary));

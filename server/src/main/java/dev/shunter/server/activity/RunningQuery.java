@@ -4,6 +4,7 @@ import dev.shunter.server.query.report.NoColumn;
 import dev.shunter.server.query.report.QueryProgress;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A row of {@code shunter.running_queries}; {@link QueryProgress.Snapshot} has the details. */
 public record RunningQuery(
@@ -18,4 +19,5 @@ public record RunningQuery(
     int completedStatementCount,
     int statementCount,
     long receivedRows,
-    @NoColumn boolean isPlanVisible) {}
+    @NoColumn boolean isPlanVisible,
+    @NoColumn @Nullable String accountId) {}

@@ -63,6 +63,11 @@ public record User(
     return AccountId.formatId(name, createdAt);
   }
 
+  /** Tests the account id of a record of this name; a record of an earlier release has none. */
+  public boolean matchesAccountId(@Nullable String accountId) {
+    return accountId == null || accountId.equals(getAccountId());
+  }
+
   /** Tests whether {@code other}, which has this name, is a later state of this account. */
   public boolean isSameAccount(User other) {
     return Objects.equals(createdAt, other.createdAt)

@@ -59,7 +59,7 @@ final class ClientSession implements Session, SessionContext {
   final SessionViews views;
   final ActivityTracker activity;
   final SessionAnalysis analysis;
-  final SessionProfile profile = new SessionProfile();
+  final SessionProfile profile;
 
   private final SessionManager manager;
   private final NodeServices services;
@@ -84,6 +84,7 @@ final class ClientSession implements Session, SessionContext {
     this.services = services;
     this.connection = connection;
     this.user = user;
+    profile = new SessionProfile(user.getAccountId());
     views = new SessionViews(manager.viewStore);
     settings = new SessionSettings(defaults, connection.getStartupParameters(), user);
     transaction = new Transaction(settings, views, connection);
@@ -175,6 +176,7 @@ final class ClientSession implements Session, SessionContext {
         new ActiveStatement(
             getProcessId(),
             user.name(),
+            profile.getAccountId(),
             statement.getText(),
             Instant.now(),
             token,

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions of all nodes. Behind a load balancer, a query of pg_stat_activity or a call of
@@ -25,7 +26,13 @@ import java.util.stream.Stream;
 final class ClusterSessions implements ActivityDirectory {
 
   private record Request(
-      UUID id, String sender, String user, boolean isAdministrator, Action action, int processId) {}
+      UUID id,
+      String sender,
+      String user,
+      @Nullable String accountId,
+      boolean isAdministrator,
+      Action action,
+      int processId) {}
 
   /** A part of one node's response; a large response is split to bound the message size. */
   private record Response(UUID id, List<SessionActivity> sessions, int partCount, String sender) {}
@@ -57,6 +64,7 @@ final class ClusterSessions implements ActivityDirectory {
             UUID.randomUUID(),
             services.nodeName(),
             user.name(),
+            user.getAccountId(),
             user.isAdministrator(),
             action,
             processId);
@@ -102,7 +110,9 @@ final class ClusterSessions implements ActivityDirectory {
     List<SessionActivity> activities = new ArrayList<>();
     for (ClientSession session : candidates.toList()) {
       String owner = session.getUser().name();
-      if (request.isAdministrator() || request.user().equals(owner)) {
+      if (request.isAdministrator()
+          || (request.user().equals(owner)
+              && session.getUser().matchesAccountId(request.accountId()))) {
         activities.add(session.activity.describeActivity(owner));
         switch (request.action()) {
           case LIST -> {}

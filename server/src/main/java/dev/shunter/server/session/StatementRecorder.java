@@ -86,7 +86,13 @@ final class StatementRecorder {
         .queries()
         .getLocal()
         .archiveStatement(
-            outcome.user(), text, outcome.elapsedNanos(), rowCount, error, progress.getLogEntry());
+            outcome.user(),
+            session.profile.getAccountId(),
+            text,
+            outcome.elapsedNanos(),
+            rowCount,
+            error,
+            progress.getLogEntry());
     try {
       manager.publishOutcome(outcome);
     } catch (SqlException auditFailure) {

@@ -40,7 +40,7 @@ final class QueryRows {
                 session
                     .getServices()
                     .accounts()
-                    .canSeeQuery(user, query.finishedAt(), query.elapsedMs()))
+                    .canSeeQuery(user, query.accountId(), query.finishedAt(), query.elapsedMs()))
         .filter(
             query ->
                 user.isAdministrator()
@@ -50,7 +50,9 @@ final class QueryRows {
   }
 
   static Stream<Row> createRunningRows(User user, List<RunningQuery> queries) {
-    return queries.stream().map(query -> createRow(user, query, query.isPlanVisible()));
+    return queries.stream()
+        .filter(query -> user.isAdministrator() || user.matchesAccountId(query.accountId()))
+        .map(query -> createRow(user, query, query.isPlanVisible()));
   }
 
   private static Row createRow(User user, Record query, boolean isPlanVisible) {

@@ -69,7 +69,10 @@ final class ShunterTables {
                                 .getServices()
                                 .accounts()
                                 .canSeeQuery(
-                                    session.getUser(), query.finishedAt(), query.elapsedMs()))
+                                    session.getUser(),
+                                    query.accountId(),
+                                    query.finishedAt(),
+                                    query.elapsedMs()))
                     .toList()),
         createTable("plans", 14_002, PlanRow.class, node -> node.engine().listPlans()),
         createTable("costs", 14_003, CostRow.class, node -> node.engine().listCosts()),

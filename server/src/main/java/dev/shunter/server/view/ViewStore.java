@@ -8,6 +8,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.server.account.AccountRegistry;
+import dev.shunter.server.account.StoredView;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.peer.Json;
 import dev.shunter.sql.RelationName;
@@ -115,7 +116,7 @@ public final class ViewStore {
       Definitions definitions = store.getDefinitions();
       Map<RelationName, View> views = new HashMap<>();
       for (byte[] value : definitions.values().values()) {
-        View view = accounts.resolveOwner(Json.decodeValue(value, View.class));
+        View view = accounts.resolveOwner(Json.decodeValue(value, StoredView.class));
         views.put(new RelationName(view.schema(), view.name()), view);
       }
       CatalogSnapshot base = baseCatalog.get();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.account.NameHistory.Period;
 import dev.shunter.server.account.NameHistory.Removal;
-import dev.shunter.testing.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -68,19 +67,6 @@ class NameHistoryTest {
   @Test
   void disownsAViewBetweenARemovalAndAReuse() {
     assertThat(PEER_HISTORY.resolveOwner("ana", Instant.ofEpochSecond(25))).isNotEqualTo("ana");
-  }
-
-  /** The planner served the earlier account until 45, long after its peer had replaced it. */
-  @Test
-  @KnownBug(id = "ADM61", symptom = "the earlier account's query")
-  void hidesTheQueriesOfAnAccountThatARollingRestartReplaces() {
-    Instant startTime = Instant.ofEpochSecond(50);
-    NameHistory merged =
-        createHistory(Map.of("ana", new Removal(startTime, startTime)))
-            .mergeHistory(PEER_HISTORY, startTime, false);
-    assertThat(merged.precedesReuse("ana", Instant.ofEpochSecond(45)))
-        .as("the earlier account's query")
-        .isTrue();
   }
 
   /** ADM62. The peer loaded the file with the returning name first. */

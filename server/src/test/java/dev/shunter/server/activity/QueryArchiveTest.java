@@ -61,7 +61,8 @@ class QueryArchiveTest {
 
   @Test
   void keepsEveryEntryIfOnePlanCannotBeDescribed() {
-    var summary = new FinishedQuery(1, "planner1", Instant.now(), "ana", "deep", 1, 0, null, null);
+    var summary =
+        new FinishedQuery(1, "planner1", Instant.now(), "ana", "deep", 1, 0, null, null, "ana");
     archive.addEntry(
         summary,
         () -> {
@@ -74,7 +75,8 @@ class QueryArchiveTest {
   /** KC28. */
   @Test
   void keepsAnEntryAcrossACrash() {
-    var summary = new FinishedQuery(1, "planner1", Instant.now(), "ana", "last", 1, 0, null, null);
+    var summary =
+        new FinishedQuery(1, "planner1", Instant.now(), "ana", "last", 1, 0, null, null, "ana");
     archive.addEntry(summary, () -> new QueryDetail(summary));
     assertThat(new QueryArchive(directory, Duration.ofDays(1)).searchEntries(ALL).toList())
         .as("the entries after a crash")
@@ -83,7 +85,8 @@ class QueryArchiveTest {
 
   private void addEntry(Instant time, String text) {
     long queryId = new QueryIds(0, () -> time).createId();
-    var summary = new FinishedQuery(queryId, "planner1", time, "ana", text, 1, 0, null, null);
+    var summary =
+        new FinishedQuery(queryId, "planner1", time, "ana", text, 1, 0, null, null, "ana");
     archive.addEntry(summary, () -> new QueryDetail(summary));
     archive.flushEntries();
   }

@@ -71,6 +71,7 @@ class TemplateHistoryTest {
         0,
         null,
         "planner1",
-        true);
+        true,
+        "ana");
   }
 }

@@ -6,6 +6,7 @@ import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.cluster.DefinitionStore;
 import dev.shunter.core.catalog.View;
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.MemoryBackend;
@@ -19,8 +20,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,16 +83,76 @@ class AccountIdentityTest {
   /** USER27. A planner of 98c91eca stores a plain name as owner. */
   @Test
   void readsAViewThatAnEarlierReleaseCreatedForANewAccount() throws Exception {
-    Path usersFile = directory.resolve("users.yaml");
-    String content = Files.readString(usersFile);
-    node.writeUsers(content.replaceAll("created_at=[^Z]+Z", "sales.orders"));
-    runSql(administrator, "SELECT pg_reload_conf()");
-    try (Connection session = node.connect("max")) {
-      runSql(session, "CREATE VIEW team.sums AS TABLE sales.orders");
+    String users = Files.readString(directory.resolve("users.yaml"));
+    try (MixedCluster cluster = new MixedCluster(directory);
+        Connection session = cluster.current.connect("admin")) {
+      loadUsers(cluster.current, users);
+      long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+      var dependency = new View.Dependency("sales", "orders", List.of("id"));
+      var creation =
+          new View.Creation(
+              "max", List.of("id"), List.of("sales"), List.of(dependency), "UTC", timeMicros);
+      View view = new View("team", "sums", "SELECT id FROM sales.orders", creation);
+      DefinitionStore store = cluster.earlier.getDefinitionStore();
+      waitUntil(() -> assertThat(store.isWritable()).isTrue());
+      assertThat(
+              store.changeDefinitions(
+                  store.getDefinitions().getRevision(),
+                  Map.of("team.sums", Json.encodeValue(view))))
+          .isTrue();
+      waitUntil(() -> assertThat(catchState(session, "TABLE team.sums")).isNull());
+      assertThat(runSql(session, "TABLE team.sums")).hasSize(10);
     }
-    node.writeUsers(content);
-    runSql(administrator, "SELECT pg_reload_conf()");
-    assertThat(runSql(administrator, "TABLE team.sums")).hasSize(10);
+  }
+
+  /** ADM61. The second planner serves the earlier account after the first has replaced it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesANewAccountNothingFromAPlannerWithTheEarlierFile(boolean isRestart) throws Exception {
+    String users =
+        TestNode.BASE_USERS.replace("[analysts]}", "[analysts], grants: ['team:create']}");
+    String nextUsers = users.replace("'team:create'", "'created_at=" + Instant.now() + "'");
+    List<TestNode> nodes =
+        new ArrayList<>(
+            TestCluster.startNodes(directory, TestNode.BASE_CONFIGURATION, "first", "second"));
+    try {
+      loadUsers(nodes.getFirst(), nextUsers);
+      loadUsers(nodes.getLast(), users);
+      try (Connection earlier = nodes.getLast().connect("ana");
+          Connection successor = nodes.getFirst().connect("ana")) {
+        runSql(earlier, "CREATE VIEW team.sums AS TABLE sales.orders");
+        catchState(earlier, "SELECT 'confidential'::int");
+        runSql(earlier, "SELECT id AS confidential FROM sales.orders");
+        for (String view : new String[] {"queries", "query_history"}) {
+          assertThat(runSql(successor, HISTORY_QUERY.formatted(view))).as(view).isEmpty();
+        }
+        for (String view : new String[] {"pg_stat_activity", "shunter.running_queries"}) {
+          assertThat(runSql(successor, "SELECT pid FROM " + view)).as(view).hasSize(1);
+        }
+        assertThat(runSql(earlier, HISTORY_QUERY.formatted("query_history"))).hasSize(1);
+      }
+      if (isRestart) {
+        nodes.getLast().close();
+        Path nodeDirectory = directory.resolve("second");
+        Files.writeString(nodeDirectory.resolve("next.yaml"), nextUsers);
+        String configuration =
+            Files.readString(nodeDirectory.resolve("shunter.yaml"))
+                .replace("users.yaml", "next.yaml");
+        nodes.set(1, new TestNode(nodeDirectory, configuration, new MemoryBackend()));
+      } else {
+        loadUsers(nodes.getLast(), nextUsers);
+      }
+      for (TestNode member : nodes) {
+        try (Connection successor = member.connect("ana")) {
+          assertThat(runSql(successor, HISTORY_QUERY.formatted("query_history"))).isEmpty();
+          waitUntil(() -> assertThat(catchState(successor, "TABLE team.sums")).isEqualTo("42501"));
+        }
+      }
+    } finally {
+      for (TestNode member : nodes) {
+        member.close();
+      }
+    }
   }
 
   /** USER27. A planner of 98c91eca refuses a view whose stored owner is not a plain name. */
@@ -293,10 +357,20 @@ class AccountIdentityTest {
     }
   }
 
-  /** The entry of the other person has another verifier and other grants. */
+  /** The operator means the new verifier for another person. */
   @Test
   @KnownBug(id = "ADM17", symptom = "inherited history.*confidential")
   void givesANameThatOneEditReassignsNoHistory() throws Exception {
+    assertThat(readHistoryAfterNewVerifier()).as("inherited history").isEmpty();
+  }
+
+  /** ADM17. The same edit, which the operator means as a change of the password. */
+  @Test
+  void keepsTheHistoryOfAHandWrittenAccountWithANewPassword() throws Exception {
+    assertThat(readHistoryAfterNewVerifier()).hasSize(1);
+  }
+
+  private List<String> readHistoryAfterNewVerifier() throws Exception {
     try (Connection session = node.connect("ana")) {
       catchState(session, "SELECT 'confidential'::int");
     }
@@ -306,9 +380,7 @@ class AccountIdentityTest {
                 .formatted(ScramVerifier.createFromPassword(PASSWORD).format()));
     runSql(administrator, "SELECT pg_reload_conf()");
     try (Connection session = node.connect("ana")) {
-      assertThat(runSql(session, HISTORY_QUERY.formatted("query_history")))
-          .as("inherited history")
-          .isEmpty();
+      return runSql(session, HISTORY_QUERY.formatted("query_history"));
     }
   }
 

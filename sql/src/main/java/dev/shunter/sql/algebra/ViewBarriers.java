@@ -170,7 +170,8 @@ public final class ViewBarriers {
     List<Expression> expressions;
     switch (node) {
       case Project project -> expressions = List.copyOf(Nodes.getDefinitions(project).values());
-      case Filter _, Join _, Sort _, Limit _, Window _ -> expressions = PlanExpressions.getOwn(node);
+      case Filter _, Join _, Sort _, Limit _, Window _ ->
+          expressions = PlanExpressions.getOwn(node);
       default -> {
         return Set.of();
       }

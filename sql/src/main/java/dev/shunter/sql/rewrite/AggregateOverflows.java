@@ -87,7 +87,12 @@ final class AggregateOverflows {
       arguments.add(new Assignment(value, createTrial(argument, null)));
       calls.add(
           new AggregateCall(
-              output, call.function(), List.of(value), call.isDistinct(), call.filter(), List.of()));
+              output,
+              call.function(),
+              List.of(value),
+              call.isDistinct(),
+              call.filter(),
+              List.of()));
       operands.add(new ColumnReference(output));
       results.add(new Assignment(call.output(), new Coalesce(operands, output.type())));
     }
@@ -95,7 +100,8 @@ final class AggregateOverflows {
       return aggregate;
     }
     Project input = (Project) aggregate.input();
-    Project extended = new Project(input.input(), Nodes.concatenate(input.assignments(), arguments));
+    Project extended =
+        new Project(input.input(), Nodes.concatenate(input.assignments(), arguments));
     return Plans.selectColumns(
         Nodes.addColumns(new Aggregate(extended, aggregate.keys(), calls), results),
         aggregate.columns());
@@ -147,7 +153,8 @@ final class AggregateOverflows {
     @Override
     public @Nullable Object apply(@Nullable Object[] arguments, EvaluationContext context) {
       try {
-        Object value = ExpressionCompiler.evaluateConstant(bindInputs(expression, arguments), context);
+        Object value =
+            ExpressionCompiler.evaluateConstant(bindInputs(expression, arguments), context);
         return testedState == null ? value : null;
       } catch (SqlException error) {
         if (!Laziness.OVERFLOW_STATES.contains(error.getState())) {

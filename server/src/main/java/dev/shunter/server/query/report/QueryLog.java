@@ -46,6 +46,7 @@ public final class QueryLog {
       long queryId,
       long finishTime,
       String user,
+      String accountId,
       boolean isPlanVisible,
       String text,
       String policy,
@@ -115,6 +116,7 @@ public final class QueryLog {
               ids.createId(),
               System.currentTimeMillis(),
               request.user(),
+              request.session().getAccountId(),
               request.isPlanVisible(),
               text,
               policy,
@@ -218,6 +220,7 @@ public final class QueryLog {
         Math.max(0, entry.runCount() - 1),
         completion.error() == null ? null : completion.error().getCode(),
         nodeName,
-        entry.isPlanVisible());
+        entry.isPlanVisible(),
+        entry.accountId());
   }
 }

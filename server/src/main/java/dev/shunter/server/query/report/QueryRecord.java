@@ -41,4 +41,5 @@ public record QueryRecord(
     int replanCount,
     @Nullable String errorCode,
     String node,
-    @NoColumn boolean isPlanVisible) {}
+    @NoColumn boolean isPlanVisible,
+    @NoColumn @Nullable String accountId) {}

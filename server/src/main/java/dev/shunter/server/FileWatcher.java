@@ -46,9 +46,13 @@ final class FileWatcher implements AutoCloseable {
     polledStates = loadedStates;
   }
 
-  void startWatching() {
+  /** Returns after loading the files that have changed, unless they are still being written. */
+  void startWatching() throws InterruptedException {
     writers.startWatching();
-    writers.findOpenFile(files.get());
+    if (pollFiles()) {
+      Thread.sleep(QUIET_PERIOD);
+      pollFiles();
+    }
     task.start(POLL_INTERVAL, this::pollFiles);
   }
 
@@ -91,8 +95,12 @@ final class FileWatcher implements AutoCloseable {
     }
   }
 
-  /** A load can fail for a cause outside the files, such as a backend's state, so it is retried. */
-  private synchronized void pollFiles() {
+  /**
+   * A load can fail for a cause outside the files, such as a backend's state, so it is retried.
+   *
+   * @return whether a change waits for the end of its quiet period
+   */
+  private synchronized boolean pollFiles() {
     Map<Path, Map<String, Object>> states = readStates();
     long nowNanos = System.nanoTime();
     if (!states.equals(polledStates)) {
@@ -108,7 +116,9 @@ final class FileWatcher implements AutoCloseable {
     if (nowNanos - changeNanos >= QUIET_PERIOD.toNanos()
         && (isRetryDue || !states.equals(loadedStates))) {
       loadFiles();
+      return false;
     }
+    return !states.equals(loadedStates);
   }
 
   private static @Nullable Path findChangeInPlace(

@@ -93,11 +93,15 @@ public final class LiveConfiguration implements AutoCloseable {
     userListeners.add(listener);
   }
 
-  /** Reloads a file whenever it has changed. */
-  public void startWatching() {
+  /** Reloads the users if their file has changed, and from then on whenever it changes. */
+  public void startWatchingUsers() throws InterruptedException {
     usersWatcher.startWatching();
-    configurationWatcher.startWatching();
     groupTask.start(GROUP_REFRESH_INTERVAL, this::refreshGroups);
+  }
+
+  /** As {@link #startWatchingUsers}, for the configuration file. */
+  public void startWatchingConfiguration() throws InterruptedException {
+    configurationWatcher.startWatching();
   }
 
   /** Reads both files and the LDAP groups again, and returns the files' problems or null. */

@@ -27,6 +27,7 @@ import dev.shunter.server.query.QueryEngine;
 import dev.shunter.server.query.report.BackendMetrics;
 import dev.shunter.server.query.report.QueryIds;
 import dev.shunter.server.query.report.QueryLog;
+import dev.shunter.server.security.GrantCheck;
 import dev.shunter.server.security.LdapUsers;
 import dev.shunter.server.security.TlsContexts;
 import dev.shunter.server.session.SessionManager;
@@ -96,7 +97,12 @@ public final class PlannerNode implements AutoCloseable {
     }
     SessionManager sessions = own(new SessionManager(services, outcomeListener));
     metrics.trackSessions(sessions);
-    services.backends().setCreatedViews(sessions::listCreatedViews);
+    services
+        .backends()
+        .setCreatedViews(
+            sessions::listCreatedViews,
+            (template, catalog) ->
+                GrantCheck.requireOwnerGrants(template, catalog, live.getUsers()));
     if (live.getLdapUsers() instanceof LdapUsers ldapUsers) {
       Path file = root.node().dataDirectory().resolve("view-owner-groups.json");
       own(new ViewOwnerGroups(file, ldapUsers, services, sessions::listCreatedViews));
@@ -107,6 +113,7 @@ public final class PlannerNode implements AutoCloseable {
           .start(CERTIFICATE_CHECK_INTERVAL, () -> logMemberTlsProblem(memberTls));
     }
 
+    own(live).startWatchingUsers();
     InetSocketAddress consoleAddress = root.console().getAddress();
     console =
         own(
@@ -120,12 +127,12 @@ public final class PlannerNode implements AutoCloseable {
     services.cluster().waitUntilReady(READINESS_TIMEOUT);
     services.backends().loadInferredSchemas();
     services.accounts().waitForPeerHistories();
+    live.startWatchingConfiguration();
     PgServerOptions options = createSqlOptions(root.listen(), tlsContext);
     sqlServer = own(bindPort("listen", options.address(), () -> PgServer.start(options, sessions)));
     sessions.receiveCancelRequests(sqlServer::cancelStatement);
     services.cluster().setDrainHandler(this::drainConnections);
     console.setAcceptingConnections(true);
-    own(live).startWatching();
     LOGGER.info(
         "Node {} listens for SQL on {}:{}, with its console at {}://{}:{}/",
         services.nodeName(),

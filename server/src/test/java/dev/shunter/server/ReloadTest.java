@@ -32,7 +32,8 @@ class ReloadTest {
     live =
         new LiveConfiguration(
             new ConfigurationLoader(configurationFile, List.of(new MemoryBackend())));
-    live.startWatching();
+    live.startWatchingUsers();
+    live.startWatchingConfiguration();
   }
 
   @AfterEach

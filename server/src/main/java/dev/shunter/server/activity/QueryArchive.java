@@ -98,7 +98,7 @@ final class QueryArchive {
   void deleteExpiredFiles() {
     Path oldestFile = getFile(Instant.now().minus(retention));
     for (Path file : listFiles()) {
-      if (file.compareTo(oldestFile) < 0 && !file.toFile().delete()) {
+      if ((!retention.isPositive() || file.compareTo(oldestFile) < 0) && !file.toFile().delete()) {
         LOGGER.warn("Cannot delete {}", file);
       }
     }
@@ -110,6 +110,7 @@ final class QueryArchive {
     return FluentIterable.from(listFiles())
         .transformAndConcat(file -> readLines(file).reversed())
         .transformAndConcat(line -> parseField(line, 0, FinishedQuery.class).toList())
+        .filter(this::isRetained)
         .filter(
             query ->
                 filter.matchesQuery(
@@ -126,8 +127,13 @@ final class QueryArchive {
         .flatMap(file -> readLines(file).stream())
         .filter(line -> line.contains(Long.toString(queryId)))
         .flatMap(line -> parseField(line, 1, QueryDetail.class))
-        .filter(detail -> detail.summary().queryId() == queryId)
+        .filter(detail -> detail.summary().queryId() == queryId && isRetained(detail.summary()))
         .findFirst();
+  }
+
+  /** A file is deleted only when its last entry has expired. */
+  private boolean isRetained(FinishedQuery query) {
+    return query.finishedAt().isAfter(Instant.now().minus(retention));
   }
 
   /** Plans may fill half of a file, which leaves room for many more entries without one. */

@@ -14,16 +14,13 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentDistributor;
 import dev.shunter.core.connector.SplittingConnector;
-import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.Backend;
 import dev.shunter.server.PeriodicTask;
 import dev.shunter.server.catalog.CatalogSnapshot;
-import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.configuration.BackendConfiguration;
 import dev.shunter.server.query.BackendDirectory;
-import dev.shunter.server.system.SystemFunctions;
+import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
-import dev.shunter.sql.StatementAnalyzer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,6 +32,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -67,6 +65,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private @Nullable FragmentDistributor distributor;
   private List<View> views = List.of();
   private volatile Supplier<Collection<View>> createdViews = List::of;
+  private volatile BiConsumer<QueryTemplate, CatalogSnapshot> ownerGrantCheck = (_, _) -> {};
 
   public BackendRegistry(Connector systemConnector, SchemaFactStore factStore) {
     this.factStore = factStore;
@@ -147,8 +146,14 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     distributor = newDistributor;
   }
 
-  /** Makes later configurations keep the views of {@code source} working. */
-  public void setCreatedViews(Supplier<Collection<View>> source) {
+  /**
+   * Makes later configurations keep the views of {@code source} working.
+   *
+   * @param grantCheck throws unless the owners of a template's views may read their relations
+   */
+  public void setCreatedViews(
+      Supplier<Collection<View>> source, BiConsumer<QueryTemplate, CatalogSnapshot> grantCheck) {
+    ownerGrantCheck = grantCheck;
     createdViews = source;
   }
 
@@ -309,38 +314,14 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
           }
         });
     Collection<View> created = createdViews.get();
-    CatalogSnapshot currentCatalog = catalog.withCreatedViews(created);
-    CatalogSnapshot nextCatalog = createCatalog(next, newViews).withCreatedViews(created);
-    for (View view : created) {
-      if (view.equals(currentCatalog.findView(view.schema(), view.name()))) {
-        String failure =
-            view.equals(nextCatalog.findView(view.schema(), view.name()))
-                ? findViewFailure(nextCatalog, view)
-                : "a table or a configured view would take its name";
-        if (failure != null && findViewFailure(currentCatalog, view) == null) {
-          throw new ReloadRejectedException(
-              "created view " + view.schema() + "." + view.name(),
-              failure + "; drop or replace the view first");
-        }
-      }
-    }
-    for (View view : newViews) {
-      if (currentCatalog.findView(view.schema(), view.name()) instanceof View current
-          && findViewFailure(nextCatalog, view) instanceof String failure
-          && findViewFailure(currentCatalog, current) == null) {
-        throw new ReloadRejectedException("views." + view.schema() + "." + view.name(), failure);
-      }
-    }
-  }
-
-  private static @Nullable String findViewFailure(CatalogSnapshot catalog, View view) {
-    try {
-      ViewColumns.deriveColumns(
-          new StatementAnalyzer(SystemFunctions.createRegistry()), catalog, view);
-      return null;
-    } catch (SqlException exception) {
-      return exception.getMessage();
-    }
+    new ViewRegressionCheck(
+            catalog.withCreatedViews(created),
+            createCatalog(next, newViews).withCreatedViews(created),
+            name ->
+                backends.get(name) instanceof ManagedBackend current
+                    && current.findQueryFailure() != null,
+            ownerGrantCheck)
+        .rejectRegressions(created, newViews);
   }
 
   /** A candidate's discovery changes nothing, and a new catalog would discard all cached plans. */

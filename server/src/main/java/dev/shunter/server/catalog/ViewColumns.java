@@ -20,15 +20,7 @@ public final class ViewColumns {
   /** Analyzes a view, or throws the {@code SqlException} that a query of it would get. */
   public static List<TableColumn> deriveColumns(
       StatementAnalyzer analyzer, Catalog catalog, View view) {
-    String text =
-        "TABLE "
-            + Quoting.quoteIdentifier(view.schema())
-            + "."
-            + Quoting.quoteIdentifier(view.name());
-    AnalysisContext context = new AnalysisContext(catalog, List.of(), ZoneOffset.UTC, List.of());
-    Statement.Query statement =
-        (Statement.Query) analyzer.analyze(new StatementText(text), context);
-    QueryTemplate template = statement.query().getTemplate();
+    QueryTemplate template = analyzeView(analyzer, catalog, view);
     return IntStream.range(0, template.getOutputNames().size())
         .mapToObj(
             index ->
@@ -37,5 +29,18 @@ public final class ViewColumns {
                     template.getOutputTypes().get(index),
                     true))
         .toList();
+  }
+
+  /** Returns the template of a query that reads all of {@code view}. */
+  public static QueryTemplate analyzeView(StatementAnalyzer analyzer, Catalog catalog, View view) {
+    String text =
+        "TABLE "
+            + Quoting.quoteIdentifier(view.schema())
+            + "."
+            + Quoting.quoteIdentifier(view.name());
+    AnalysisContext context = new AnalysisContext(catalog, List.of(), ZoneOffset.UTC, List.of());
+    Statement.Query statement =
+        (Statement.Query) analyzer.analyze(new StatementText(text), context);
+    return statement.query().getTemplate();
   }
 }

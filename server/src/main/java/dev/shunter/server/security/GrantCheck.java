@@ -22,14 +22,18 @@ public final class GrantCheck {
       String ownerId = use.viewOwner();
       if (ownerId == null || ownerId.equals(user.getAccountId())) {
         requireGrant(user, use, catalog, "");
-      } else if (users.findViewOwner(ownerId) instanceof User owner) {
-        requireGrant(
-            owner.withOwnedViews(catalog), use, catalog, " to view owner \"" + owner.name() + "\"");
       } else {
-        throw new SqlException(
-                SqlState.INSUFFICIENT_PRIVILEGE,
-                "view owner \"" + AccountId.getUserName(ownerId) + "\" no longer exists")
-            .withHint("An administrator can take the view over with CREATE OR REPLACE VIEW.");
+        requireOwnerGrant(ownerId, use, catalog, users);
+      }
+    }
+  }
+
+  /** Throws 42501 unless each view's owner may read what that view names. */
+  public static void requireOwnerGrants(
+      QueryTemplate template, CatalogSnapshot catalog, UserDirectory users) {
+    for (RelationUse use : template.getRelationUses()) {
+      if (use.viewOwner() instanceof String ownerId) {
+        requireOwnerGrant(ownerId, use, catalog, users);
       }
     }
   }
@@ -56,6 +60,18 @@ public final class GrantCheck {
       }
     }
     return false;
+  }
+
+  private static void requireOwnerGrant(
+      String ownerId, RelationUse use, CatalogSnapshot catalog, UserDirectory users) {
+    if (!(users.findViewOwner(ownerId) instanceof User owner)) {
+      throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "view owner \"" + AccountId.getUserName(ownerId) + "\" no longer exists")
+          .withHint("An administrator can take the view over with CREATE OR REPLACE VIEW.");
+    }
+    requireGrant(
+        owner.withOwnedViews(catalog), use, catalog, " to view owner \"" + owner.name() + "\"");
   }
 
   private static void requireGrant(

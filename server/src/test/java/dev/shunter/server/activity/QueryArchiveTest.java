@@ -33,6 +33,20 @@ class QueryArchiveTest {
     assertThat(listTexts()).containsExactly("retained");
   }
 
+  /** ADM91. */
+  @Test
+  void appliesAShorterRetentionToTheCurrentFile() {
+    addEntry(Instant.now().minusSeconds(2), "expired");
+    long queryId = archive.searchEntries(ALL).get(0).queryId();
+
+    var shortArchive = new QueryArchive(directory, Duration.ofSeconds(1));
+    assertThat(shortArchive.searchEntries(ALL).toList()).isEmpty();
+    assertThat(shortArchive.findEntry(queryId)).isEmpty();
+
+    new QueryArchive(directory, Duration.ZERO).deleteExpiredFiles();
+    assertThat(directory).isEmptyDirectory();
+  }
+
   @Test
   void skipsAnEntryThatACrashTruncated() throws IOException {
     Instant time = Instant.now();

@@ -6,15 +6,22 @@ import static dev.shunter.server.TestNode.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.server.LiveConfiguration;
 import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.PlannerNode;
 import dev.shunter.server.TestNode;
+import dev.shunter.server.configuration.ConfigurationLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a reload or a start must keep working. */
 class BackendReloadTest {
@@ -39,6 +46,68 @@ class BackendReloadTest {
       }
       runSql(connection, "DROP VIEW team.orders");
       assertThat(runSql(connection, "SELECT pg_reload_conf()", "TABLE team.orders")).hasSize(10);
+    }
+  }
+
+  /** ADM90. */
+  @ParameterizedTest
+  @CsvSource({"'  ana:', '  ben:'", "'sales.orders, ', ''"})
+  void excludesTheTableOfAViewWhoseOwnerCannotReadIt(String oldText, String newText)
+      throws Exception {
+    String users = TestNode.BASE_USERS.replace("reports]", "'team:create']");
+    try (TestNode node = new TestNode(directory);
+        Connection admin = node.connect("admin")) {
+      node.writeUsers(users);
+      runSql(admin, "SELECT pg_reload_conf()");
+      try (Connection owner = node.connect("ana")) {
+        runSql(owner, "CREATE VIEW team.orders AS TABLE sales.orders");
+      }
+      node.writeConfiguration(BASE_CONFIGURATION.replace("memory,", "memory, exclude: [orders],"));
+      assertThatThrownBy(() -> runSql(admin, "SELECT pg_reload_conf()"))
+          .hasMessageContaining("created view team.orders");
+
+      node.writeUsers(users.replace(oldText, newText));
+      runSql(admin, "SELECT pg_reload_conf()");
+      assertThat(catchState(admin, "TABLE sales.orders")).isEqualTo("42P01");
+    }
+  }
+
+  /** ADM93. */
+  @Test
+  void changesAnUnreachableBackendThatViewsRead() throws Exception {
+    String configuration =
+        BASE_CONFIGURATION.replace(
+            "sum(amount) AS total FROM sales.salaries", "1 FROM sales.orders");
+    try (TestNode node = new TestNode(directory, configuration, new MemoryBackend());
+        Connection connection = node.connect("admin")) {
+      runSql(connection, "CREATE VIEW team.orders AS SELECT count(*) FROM sales.orders");
+      node.backend.isDown = true;
+      node.writeConfiguration(configuration.replace("memory,", "memory, exclude: [salaries],"));
+      runSql(connection, "SELECT pg_reload_conf()");
+
+      node.backend.isDown = false;
+      TestNode.waitUntil(
+          () -> assertThat(runSql(connection, "TABLE team.orders")).containsExactly("10"));
+      assertThat(catchState(connection, "TABLE sales.salaries")).isEqualTo("42P01");
+    }
+  }
+
+  /** HIST50. */
+  @Test
+  void appliesFilesThatChangedDuringTheStartBeforeItListens() throws Exception {
+    Path configurationFile = directory.resolve("shunter.yaml");
+    Path usersFile = directory.resolve("users.yaml");
+    Files.writeString(configurationFile, BASE_CONFIGURATION);
+    Files.writeString(usersFile, TestNode.BASE_USERS);
+    var live =
+        new LiveConfiguration(
+            new ConfigurationLoader(configurationFile, List.of(new MemoryBackend())));
+    Files.writeString(configurationFile, BASE_CONFIGURATION + "  archive: {type: memory}\n");
+    Files.writeString(usersFile, TestNode.BASE_USERS.replace("  ana:", "  other:"));
+
+    try (var _ = PlannerNode.start(live, Instant.now())) {
+      assertThat(live.getUsers().findUser("ana")).isNull();
+      assertThat(live.getConfiguration().backends()).containsKey("archive");
     }
   }
 

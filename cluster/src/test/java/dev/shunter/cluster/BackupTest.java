@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,36 @@ class BackupTest {
       assertThat(cluster.getNode(0).beginStatement().finish().version())
           .as("version after the restore")
           .isGreaterThanOrEqualTo(lastVersion);
+    }
+  }
+
+  /** CORE50. The third and fourth restores use a backup from just after a forced recovery. */
+  @Test
+  void restoresOneBackupRepeatedlyWithoutLoweringTheVersion(@TempDir Path directory)
+      throws Exception {
+    try (var cluster = new LocalCluster(directory, 2);
+        var admin = cluster.connectAdmin()) {
+      cluster.startAndWait(0, 1);
+      long lastVersion = 0;
+      for (int index = 0; index < 4; index++) {
+        cluster.close();
+        if (index % 2 == 0) {
+          cluster.backUpDisk(0);
+        }
+        cluster.wipeDisk(1);
+        cluster.restoreDisk(0);
+        cluster.startNode(0);
+        cluster.waitForRefusal(0, "waits for node1");
+        admin.forceRecovery(Set.of("node1"));
+
+        assertThat(cluster.getNode(0).beginStatement().finish().version())
+            .isGreaterThan(lastVersion);
+        cluster.startNode(1);
+        admin.addMember(cluster.getMembers().get(1));
+        assertThat(cluster.getNode(0).waitUntilReady(TIMEOUT)).isTrue();
+        storeDefinition(cluster.getNode(0), "view" + index, 10);
+        lastVersion = cluster.getNode(0).beginStatement().finish().version();
+      }
     }
   }
 

@@ -24,15 +24,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's connection to a cluster. Each operation retries until it succeeds or times out. */
 public final class ClusterAdmin implements AutoCloseable {
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
-
-  private static final Instant FIRST_GENERATION_TIME = Instant.parse("2026-01-01T00:00:00Z");
 
   private final List<Member> contacts;
   private final Duration timeout;
@@ -138,10 +135,7 @@ public final class ClusterAdmin implements AutoCloseable {
             .orElseThrow(() -> new IOException("no member is reachable"))
             .member();
     // The time only orders this recovery after any other of which no reachable member knows.
-    long minutes = Duration.between(FIRST_GENERATION_TIME, Instant.now()).toMinutes();
-    var request =
-        new ForceRecovery(
-            lostNames, new Generation(minutes, ThreadLocalRandom.current().nextLong()));
+    var request = new ForceRecovery(lostNames, Generation.createForTime(Instant.now()));
     checkRefusal(waitForResponse(startCall(resolveContact(contact), request, timeout)));
     retryAttempt(
         () -> {

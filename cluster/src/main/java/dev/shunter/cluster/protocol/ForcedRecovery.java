@@ -49,9 +49,12 @@ public record ForcedRecovery(String coordinator, View view) {
     List<Member> members =
         view.members().stream().filter(member -> logs.containsKey(member.name())).toList();
     long counter = generation.getFirstCounter();
+    // Two restores of one backup can get the same generation number, so the time orders their
+    // versions, unless the clock is behind that of an earlier recovery.
+    long version = proposed.getTimeCounter() > view.version() ? proposed.getTimeCounter() : counter;
     return new ForcedRecovery(
         longest.getKey(),
-        new View(view.clusterId(), counter, counter, members, formerMembers, generation));
+        new View(view.clusterId(), counter, version, members, formerMembers, generation));
   }
 
   private static void checkRequest(String localName, ReplicaStatus status, Set<String> lostNames) {

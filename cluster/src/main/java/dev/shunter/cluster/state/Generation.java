@@ -1,9 +1,12 @@
 package dev.shunter.cluster.state;
 
+import java.time.Duration;
+import java.time.Instant;
+
 /**
  * One Raft log of a cluster. A forced recovery begins the next, which supersedes all lower ones.
  *
- * @param id random; orders two recoveries that did not know of each other
+ * @param id orders two recoveries that did not know of each other
  */
 public record Generation(long number, long id) implements Comparable<Generation> {
   public static final Generation FIRST = new Generation(0, 0);
@@ -11,7 +14,21 @@ public record Generation(long number, long id) implements Comparable<Generation>
   /** The versions, epochs and terms of one generation: 15 years at two versions per second. */
   public static final long COUNTER_RANGE = 1_000_000_000;
 
-  /** Returns the first version, epoch and term. */
+  private static final Instant FIRST_TIME = Instant.parse("2026-01-01T00:00:00Z");
+  private static final Duration COUNTER_UNIT = Duration.ofMinutes(1).dividedBy(COUNTER_RANGE);
+
+  /** Returns a generation whose number is the minute of {@code time}, and whose id is the rest. */
+  public static Generation createForTime(Instant time) {
+    long counter = Duration.between(FIRST_TIME, time).dividedBy(COUNTER_UNIT);
+    return new Generation(counter / COUNTER_RANGE, counter % COUNTER_RANGE);
+  }
+
+  /** Returns the time of {@link #createForTime}, which grows far faster than versions do. */
+  public long getTimeCounter() {
+    return getFirstCounter() + id % COUNTER_RANGE;
+  }
+
+  /** Returns the first epoch and term. */
   public long getFirstCounter() {
     return number * COUNTER_RANGE;
   }

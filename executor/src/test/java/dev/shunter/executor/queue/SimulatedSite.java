@@ -20,6 +20,10 @@ final class SimulatedSite {
     double latencyMillis = Double.POSITIVE_INFINITY;
     boolean isRefused;
     int requeueCount;
+
+    /** The time until which the statement waits for a lock. */
+    int lockEndMillis;
+
     private double workMillis;
     private double remainingMillis;
     private CompletableFuture<Boolean> grant;
@@ -155,7 +159,7 @@ final class SimulatedSite {
   }
 
   private boolean tryFinish(Query query, double progressMillis) {
-    query.remainingMillis -= progressMillis;
+    query.remainingMillis -= nowMillis < query.lockEndMillis ? 0 : progressMillis;
     if (query.remainingMillis > 0) {
       return false;
     }

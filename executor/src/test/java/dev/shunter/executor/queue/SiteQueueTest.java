@@ -175,6 +175,18 @@ class SiteQueueTest {
   }
 
   @Test
+  @KnownBug(id = "HIST51", symptom = "latency of the look-up")
+  void lookupThatWaitedForALockDoesNotWaitForLongStatements() {
+    for (int index = 0; index < 4; index++) {
+      site.addQuery(new SlotRequest("pool", 100 + index, true, false), 20_000);
+    }
+    Query lookup = site.addQuery("pool", OTHER_FLOW, LOOKUP_MILLIS);
+    lookup.lockEndMillis = lookup.arrivalMillis + 500;
+    site.runSeconds(5, () -> site.addArrivals("pool", 0, 100, LOOKUP_MILLIS));
+    assertThat(lookup.latencyMillis).as("latency of the look-up").isLessThan(1500);
+  }
+
+  @Test
   void recoveryToleratesASteadyBacklogOnlyForAWhile() {
     site.clients.startRecovery();
     site.runSeconds(2, () -> site.addArrivals("pool", 0, 200, 80));

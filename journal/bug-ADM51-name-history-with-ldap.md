@@ -13,7 +13,7 @@ time that is only the planner's start yields to a peer's earlier record of the s
 
 If only one planner loaded a file without a hand-written name, its views failed there, and on the planners that started later. When the name
 returns, `AccountRegistry` reverts the removal if a peer has had it with that verifier all the time; also if the removal was found at a start (ADM60). The verifier alone
-was rejected as proof, since operators copy one between accounts. The removal stays if the planner restarts again before the name returns, or no such peer is reachable.
+was rejected as proof, since operators copy one between accounts. [ADM92](bug-ADM92-account-returns-with-a-restart.md) and [ADM94](bug-ADM94-account-returns-without-a-peer.md) cover a second restart and an unreachable peer.
 
 **Test.** `LdapTest.keepsTheViewsOfAnLdapUserAfterTemporaryEntriesInTheUsersFile`, `NameHistoryTest.adoptsTheEarlierTimeOfAReuse` and
 `AccountIdentityTest.keepsTheViewsOfANameThatOnlyOnePlannerRemoved` and `keepsTheViewsOfANameThatOnePlannerLackedAtItsStart`.

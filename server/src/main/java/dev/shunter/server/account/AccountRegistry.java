@@ -5,19 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
 import dev.shunter.cluster.ClusterNode;
-import dev.shunter.cluster.storage.DurableFiles;
 import dev.shunter.core.catalog.View;
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.PeriodicTask;
 import dev.shunter.server.activity.ClusterCall;
 import dev.shunter.server.catalog.AccountId;
-import dev.shunter.server.peer.Json;
 import dev.shunter.server.security.User;
 import dev.shunter.server.security.UserDirectory;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,19 +48,29 @@ public final class AccountRegistry implements AutoCloseable {
   record Credential(String name, String digest, Instant since) {}
 
   /**
-   * A hand-written account that left the users file, with its name's removal before that.
+   * An account that left the users file, with its name's removal before that.
    *
+   * @param digest that of its {@link Credential}, or null if this planner did not know one
    * @param removedAt the earliest time that the history has had for the removal
    * @param recordedAt the time that it has, which a merge can replace with a peer's
    */
-  private record RemovedAccount(
-      Instant removedAt, Instant recordedAt, NameHistory.@Nullable Removal earlierRemoval) {
+  record RemovedAccount(
+      String accountId,
+      @Nullable String digest,
+      Instant removedAt,
+      Instant recordedAt,
+      NameHistory.@Nullable Removal earlierRemoval) {
     RemovedAccount replaceTime(Instant time) {
-      return new RemovedAccount(Comparators.min(removedAt, time), time, earlierRemoval);
+      return new RemovedAccount(
+          accountId, digest, Comparators.min(removedAt, time), time, earlierRemoval);
     }
   }
 
-  private final Path file;
+  record RemovedAccounts(Map<String, RemovedAccount> accountsByName) {}
+
+  private final JsonFile<NameHistory> historyFile;
+  private final JsonFile<RemovedAccounts> removedAccountsFile;
+  private final boolean startsWithoutHistory;
   private final Supplier<UserDirectory> users;
   private final ClusterNode<?> cluster;
   private final ClusterCall<String, NameHistory> peerCall;
@@ -80,23 +85,24 @@ public final class AccountRegistry implements AutoCloseable {
   private final PeriodicTask task = new PeriodicTask("user-names");
   private volatile NameHistory history = NameHistory.EMPTY;
   private final AtomicLong revision = new AtomicLong();
-  private NameHistory storedHistory = NameHistory.EMPTY;
+  private final AtomicInteger memberCount = new AtomicInteger();
   private final AtomicBoolean hasNewRecord = new AtomicBoolean();
   private Set<String> queriedPeers = Set.of();
 
   public AccountRegistry(
       Path file, Supplier<UserDirectory> users, ClusterNode<?> cluster, String nodeName) {
-    this.file = file;
     this.users = users;
     this.cluster = cluster;
-    try {
-      if (Files.exists(file)) {
-        storedHistory = Json.decodeValue(Files.readAllBytes(file), NameHistory.class);
-      }
-    } catch (IOException | UncheckedIOException exception) {
-      LOGGER.warn("Cannot read {}: {}", file, exception.getMessage());
-    }
-    history = storedHistory;
+    cluster.addMemberCountListener(memberCount::set);
+    historyFile = new JsonFile<>(file, NameHistory.class, NameHistory.EMPTY);
+    removedAccountsFile =
+        new JsonFile<>(
+            file.resolveSibling("removed-accounts.json"),
+            RemovedAccounts.class,
+            new RemovedAccounts(Map.of()));
+    history = historyFile.getValue();
+    startsWithoutHistory = history.equals(NameHistory.EMPTY);
+    removedAccounts.putAll(removedAccountsFile.getValue().accountsByName());
     applyUsers(startTime);
     peerCall =
         new ClusterCall<>(
@@ -122,6 +128,9 @@ public final class AccountRegistry implements AutoCloseable {
     task.start(
         Duration.ofSeconds(1),
         () -> {
+          if (hasEarlierMember()) {
+            discardAdditions();
+          }
           restoreAccounts();
           mergePeerHistories();
         });
@@ -147,40 +156,72 @@ public final class AccountRegistry implements AutoCloseable {
       }
     }
     NameHistory previous = history;
-    setHistory(previous.applyUsers(directory, now));
+    NameHistory next = previous.applyUsers(directory, now);
+    for (Map.Entry<String, String> entry : previous.accountIds().entrySet()) {
+      String name = entry.getKey();
+      if (!next.accountIds().containsKey(name)) {
+        String digest = credentialsByName.get(name) instanceof Credential own ? own.digest() : null;
+        removedAccounts.put(
+            name,
+            new RemovedAccount(entry.getValue(), digest, now, now, previous.removals().get(name)));
+      }
+    }
+    for (User user : directory.getUsers()) {
+      // An account with created_at needs no peer's confirmation.
+      if (removedAccounts.get(user.name()) instanceof RemovedAccount account
+          && (user.createdAt() != null || !account.accountId().equals(user.name()))) {
+        removedAccounts.remove(user.name());
+        if (account.accountId().equals(user.getAccountId())) {
+          next = next.restoreAccount(user.name(), account.recordedAt(), account.earlierRemoval());
+        }
+      }
+    }
+    setHistory(next);
     credentialsByName = credentials;
-    if (!history.removals().equals(previous.removals())) {
+    if (!next.removals().equals(previous.removals())
+        || !next.additions().equals(previous.additions())) {
       hasNewRecord.set(true);
     }
-    previous
-        .accountIds()
-        .forEach(
-            (name, accountId) -> {
-              if (name.equals(accountId) && !history.accountIds().containsKey(name)) {
-                removedAccounts.put(
-                    name, new RemovedAccount(now, now, previous.removals().get(name)));
-              }
-            });
+  }
+
+  /** Tests whether a member runs a release for which a name is the whole identity of an account. */
+  private boolean hasEarlierMember() {
+    return memberCount.get() > 1
+        && cluster.isReady()
+        && cluster.getWriteFormat() < PEER_CALL_FORMAT;
+  }
+
+  /** Such a member may have had the names earlier, and cannot say so. */
+  private synchronized void discardAdditions() {
+    setHistory(history.withAdditions(Map.of()));
   }
 
   /**
    * Reverts the removal of each account that has returned with a verifier which a peer has accepted
-   * all the time: the account then never ended in the cluster.
+   * all the time: the account then never ended in the cluster. An unchanged verifier suffices if a
+   * member cannot be asked because of its release. An unreachable member is asked later.
    */
   private void restoreAccounts() {
     removedAccounts.forEach(
         (name, account) -> {
-          if (credentialsByName.get(name) instanceof Credential credential) {
+          if (!(credentialsByName.get(name) instanceof Credential credential)) {
+            return;
+          }
+          if (hasEarlierMember() && credential.digest().equals(account.digest())) {
+            revertRemoval(name, account, account.removedAt());
+          } else {
+            List<String> peers = cluster.listReachablePeers();
             List<String> warnings = new ArrayList<>();
             var request = new Credential(name, credential.digest(), account.removedAt());
             List<Credential> peerCredentials = continuityCall.gatherRows(request, warnings::add);
             if (!peerCredentials.isEmpty()) {
               revertRemoval(name, account, peerCredentials.getFirst().since());
-            } else if (!warnings.isEmpty()) {
+            } else if (!warnings.isEmpty() || peers.size() + 1 != memberCount.get()) {
               return;
             }
-            removedAccounts.remove(name, account);
           }
+          removedAccounts.remove(name, account);
+          writeFiles();
         });
   }
 
@@ -237,8 +278,10 @@ public final class AccountRegistry implements AutoCloseable {
     // The removal of an account ends its running statements.
     Instant startedAt = finishedAt.minusNanos((long) (elapsedMs * 1e6));
     return user.isAdministrator()
+        || (user.createdAt() != null && user.getAccountId().equals(accountId))
         || (user.matchesAccountId(accountId)
             && (user.createdAt() == null || finishedAt.isAfter(user.createdAt()))
+            && (accountId != null || !history.precedesAddition(user.name(), startedAt))
             && !history.precedesReuse(user.name(), startedAt));
   }
 
@@ -271,14 +314,15 @@ public final class AccountRegistry implements AutoCloseable {
     NameHistory previous = history;
     // A peer may not yet have reverted a removal that this planner has reverted.
     NameHistory validHistory = peerHistory.omitRemovals(continuityStarts, startTime);
-    setHistory(previous.mergeHistory(validHistory, startTime, users.get().hasLdap()));
+    NameHistory next = previous.mergeHistory(validHistory, startTime, users.get().hasLdap());
     removedAccounts.replaceAll(
         (name, account) ->
             previous.removals().get(name) instanceof NameHistory.Removal own
                     && own.removedAt().equals(account.recordedAt())
-                    && history.removals().get(name) instanceof NameHistory.Removal merged
+                    && next.removals().get(name) instanceof NameHistory.Removal merged
                 ? account.replaceTime(merged.removedAt())
                 : account);
+    setHistory(startsWithoutHistory ? next.adoptAdditions(peerHistory, startTime) : next);
   }
 
   private synchronized void setHistory(NameHistory next) {
@@ -286,14 +330,12 @@ public final class AccountRegistry implements AutoCloseable {
       history = next;
       revision.incrementAndGet();
     }
-    try {
-      if (!next.equals(storedHistory)) {
-        DurableFiles.writeFile(file, ByteBuffer.wrap(Json.encodeValue(next)));
-        storedHistory = next;
-      }
-    } catch (IOException exception) {
-      LOGGER.warn("Cannot write {}: {}", file, exception.getMessage());
-    }
+    writeFiles();
+  }
+
+  private synchronized void writeFiles() {
+    historyFile.writeValue(history);
+    removedAccountsFile.writeValue(new RemovedAccounts(Map.copyOf(removedAccounts)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.shunter.server.account;
 
+import com.google.common.collect.Maps;
 import dev.shunter.server.catalog.AccountId;
 import dev.shunter.server.security.User;
 import dev.shunter.server.security.UserDirectory;
@@ -19,12 +20,28 @@ import org.jspecify.annotations.Nullable;
  * @param removals the latest removal of each name from the users file
  * @param unauthenticatedUntil the end of the latest period without a users file: {@link
  *     Instant#EPOCH} if there was none, and null during it
+ * @param additions when each hand-written account without a known predecessor entered the file
+ * @param firstLoadTime when the first users file of this history was loaded
  */
 record NameHistory(
     Map<String, String> accountIds,
     Map<String, Removal> removals,
-    @Nullable Instant unauthenticatedUntil) {
+    @Nullable Instant unauthenticatedUntil,
+    Map<String, Instant> additions,
+    Instant firstLoadTime) {
   static final NameHistory EMPTY = new NameHistory(Map.of(), Map.of(), Instant.EPOCH);
+
+  NameHistory {
+    additions = Objects.requireNonNullElse(additions, Map.of());
+    firstLoadTime = Objects.requireNonNullElse(firstLoadTime, Instant.EPOCH);
+  }
+
+  NameHistory(
+      Map<String, String> accountIds,
+      Map<String, Removal> removals,
+      @Nullable Instant unauthenticatedUntil) {
+    this(accountIds, removals, unauthenticatedUntil, Map.of(), Instant.EPOCH);
+  }
 
   /**
    * @param reusedAt when the name returned to the users file, or null if it has not
@@ -66,7 +83,7 @@ record NameHistory(
    */
   NameHistory applyUsers(UserDirectory users, Instant now) {
     if (!users.isPasswordRequired()) {
-      return new NameHistory(accountIds, removals, null);
+      return new NameHistory(accountIds, removals, null, additions, firstLoadTime);
     }
     Map<String, String> nextIds =
         users.getUsers().stream().collect(Collectors.toMap(User::name, User::getAccountId));
@@ -76,6 +93,7 @@ record NameHistory(
         nextRemovals.put(name, new Removal(now, null, listLdapPeriods(name)));
       }
     }
+    Map<String, Instant> nextAdditions = new HashMap<>(additions);
     for (User user : users.getUsers()) {
       String previousId = accountIds.get(user.name());
       if (previousId == null) {
@@ -84,13 +102,19 @@ record NameHistory(
         } else if (!accountIds.isEmpty() && users.hasLdap()) {
           // The name may have been an LDAP user's, whose views stay with it.
           nextRemovals.put(user.name(), new Removal(Instant.EPOCH, null).recordReuse(now, true));
+        } else if (!accountIds.isEmpty() && user.createdAt() == null) {
+          nextAdditions.put(user.name(), now);
         }
       } else if (!previousId.equals(user.getAccountId()) && !isRestored(user)) {
         nextRemovals.put(user.name(), new Removal(now, now, listLdapPeriods(user.name())));
       }
     }
     return new NameHistory(
-        nextIds, nextRemovals, Objects.requireNonNullElse(unauthenticatedUntil, now));
+        nextIds,
+        nextRemovals,
+        Objects.requireNonNullElse(unauthenticatedUntil, now),
+        nextAdditions,
+        accountIds.isEmpty() ? now : firstLoadTime);
   }
 
   private List<Period> listLdapPeriods(String name) {
@@ -129,7 +153,34 @@ record NameHistory(
     boolean adoptsPeriod =
         Instant.EPOCH.equals(unauthenticatedUntil) && peer.unauthenticatedUntil != null;
     return new NameHistory(
-        accountIds, nextRemovals, adoptsPeriod ? peer.unauthenticatedUntil : unauthenticatedUntil);
+        accountIds,
+        nextRemovals,
+        adoptsPeriod ? peer.unauthenticatedUntil : unauthenticatedUntil,
+        Map.copyOf(
+            Maps.filterEntries(
+                additions, entry -> !peer.hasOriginalAccount(entry.getKey(), entry.getValue()))),
+        firstLoadTime);
+  }
+
+  /** Tests whether every users file has had {@code name}, and the first precedes {@code time}. */
+  private boolean hasOriginalAccount(String name, Instant time) {
+    return name.equals(accountIds.get(name))
+        && !additions.containsKey(name)
+        && !removals.containsKey(name)
+        && firstLoadTime.isBefore(time);
+  }
+
+  /** Adds the additions of {@code peer} that precede {@code startTime}. */
+  NameHistory adoptAdditions(NameHistory peer, Instant startTime) {
+    Map<String, Instant> nextAdditions =
+        new HashMap<>(Maps.filterValues(peer.additions, startTime::isAfter));
+    nextAdditions.putAll(additions);
+    return withAdditions(nextAdditions);
+  }
+
+  NameHistory withAdditions(Map<String, Instant> nextAdditions) {
+    return new NameHistory(
+        accountIds, removals, unauthenticatedUntil, nextAdditions, firstLoadTime);
   }
 
   /**
@@ -173,7 +224,21 @@ record NameHistory(
     Map<String, Removal> nextRemovals = new HashMap<>(removals);
     nextRemovals.computeIfPresent(
         name, (_, removal) -> removal.removedAt().equals(removedAt) ? earlierRemoval : removal);
-    return new NameHistory(accountIds, nextRemovals, unauthenticatedUntil);
+    return new NameHistory(
+        accountIds, nextRemovals, unauthenticatedUntil, additions, firstLoadTime);
+  }
+
+  /** As {@link #revertRemoval}, but an LDAP user of {@code name} keeps their periods. */
+  NameHistory restoreAccount(String name, Instant removedAt, @Nullable Removal earlierRemoval) {
+    List<Period> periods = listLdapPeriods(name);
+    Removal earlier =
+        Objects.requireNonNullElse(earlierRemoval, new Removal(Instant.EPOCH, Instant.EPOCH));
+    return revertRemoval(
+        name,
+        removedAt,
+        periods.isEmpty()
+            ? earlierRemoval
+            : new Removal(earlier.removedAt(), earlier.reusedAt(), periods));
   }
 
   /** Omits each name's removal between its time in {@code startsByName} and {@code end}. */
@@ -187,7 +252,8 @@ record NameHistory(
                     removal.removedAt().isAfter(start) && removal.removedAt().isBefore(end)
                         ? null
                         : removal));
-    return new NameHistory(accountIds, nextRemovals, unauthenticatedUntil);
+    return new NameHistory(
+        accountIds, nextRemovals, unauthenticatedUntil, additions, firstLoadTime);
   }
 
   /** Returns the account that owns a view which stores {@code owner} and {@code creationTime}. */
@@ -197,6 +263,9 @@ record NameHistory(
       return exactOwner;
     }
     String accountId = accountIds.getOrDefault(owner, owner);
+    if (precedesAddition(owner, creationTime) && !creationTime.isBefore(unauthenticatedUntil)) {
+      return AccountId.formatId(owner, Instant.EPOCH);
+    }
     return !accountId.equals(owner)
             && (creationTime.isBefore(unauthenticatedUntil)
                 || creationTime.isAfter(Instant.parse(accountId.substring(owner.length() + 1))))
@@ -211,6 +280,14 @@ record NameHistory(
             && removal.endsOwnership(creationTime)
         ? AccountId.formatId(owner, Instant.EPOCH)
         : owner;
+  }
+
+  /**
+   * Tests whether a record of an earlier release from {@code time} is that of an account which was
+   * removed before this history began.
+   */
+  boolean precedesAddition(String userName, Instant time) {
+    return additions.get(userName) instanceof Instant addedAt && time.isBefore(addedAt);
   }
 
   /** Tests whether a query that began at {@code startedAt} may be one of an earlier account. */

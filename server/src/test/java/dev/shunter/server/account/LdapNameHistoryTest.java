@@ -28,6 +28,15 @@ class LdapNameHistoryTest {
         .isNotEqualTo("ana");
   }
 
+  @Test
+  void keepsTheViewsOfAnLdapUserAfterAnAccountReturns() {
+    Instant removedAt = Instant.ofEpochSecond(20);
+    NameHistory restored = createHistory(removedAt).restoreAccount("ana", removedAt, null);
+    assertThat(restored.precedesReuse("ana", Instant.ofEpochSecond(10))).isFalse();
+    assertThat(restored.removals().get("ana").ldapPeriods())
+        .containsExactly(new Period(removedAt, REUSE_TIME));
+  }
+
   private static NameHistory createHistory(Instant removedAt) {
     Removal removal =
         new Removal(removedAt, REUSE_TIME, List.of(new Period(removedAt, REUSE_TIME)));

@@ -11,6 +11,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,6 +32,14 @@ public final class TimeZones {
       ZoneId.getAvailableZoneIds().stream().collect(Collectors.toMap(Texts::toLowerCase, id -> id));
 
   private TimeZones() {}
+
+  /** Returns the sorted names of the included database's zones that {@code java.time} resolves. */
+  public static List<String> listNames() {
+    return IDS_BY_LOWER_CASE.values().stream()
+        .filter(id -> ZoneDatabase.Archive.findZone(id) != null)
+        .sorted()
+        .toList();
+  }
 
   /** Parses a value of the TimeZone setting, where a bare number means hours east of UTC. */
   public static ZoneId parse(String name) {
@@ -139,12 +148,18 @@ public final class TimeZones {
   }
 
   /** Returns the zone database's abbreviation at a finite instant. */
-  static String getAbbreviation(long instant, ZoneId zone) {
+  public static String getAbbreviation(long instant, ZoneId zone) {
     ZoneFile file = ZoneDatabase.Archive.findZone(zone.getId());
     if (file == null) {
       throw SqlException.createUnsupported("the abbreviation of time zone \"%s\"".formatted(zone))
           .withHint("Use OF in place of TZ.");
     }
     return file.getAbbreviation(Math.floorDiv(instant, MICROSECONDS_PER_SECOND));
+  }
+
+  /** Tests whether the zone database has a daylight saving time at a finite instant. */
+  public static boolean isDaylightSaving(long instant, ZoneId zone) {
+    ZoneFile file = ZoneDatabase.Archive.findZone(zone.getId());
+    return file != null && file.isDaylightSaving(Math.floorDiv(instant, MICROSECONDS_PER_SECOND));
   }
 }

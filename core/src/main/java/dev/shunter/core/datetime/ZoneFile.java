@@ -36,11 +36,11 @@ final class ZoneFile {
   private static final Pattern YEARLY_RULES =
       Pattern.compile(NAME + "(" + TIME + ")" + NAME + "(" + TIME + ")?" + RULE + RULE);
 
-  private record Period(ZoneOffset offset, String abbreviation) {}
+  private record Period(ZoneOffset offset, String abbreviation, boolean isDaylightSaving) {}
 
   private final NavigableMap<Long, Period> periodsByStartSecond = new TreeMap<>();
   private final List<ZoneOffsetTransitionRule> yearlyRules = new ArrayList<>();
-  private final Map<ZoneOffset, String> yearlyAbbreviations = new HashMap<>();
+  private final Map<ZoneOffset, Period> yearlyPeriods = new HashMap<>();
   private final ZoneRules rules;
 
   ZoneFile(byte[] bytes) {
@@ -60,10 +60,18 @@ final class ZoneFile {
   }
 
   String getAbbreviation(long epochSecond) {
+    return getPeriod(epochSecond).abbreviation();
+  }
+
+  boolean isDaylightSaving(long epochSecond) {
+    return getPeriod(epochSecond).isDaylightSaving();
+  }
+
+  private Period getPeriod(long epochSecond) {
     return (!yearlyRules.isEmpty() && epochSecond > periodsByStartSecond.lastKey())
         ? Objects.requireNonNull(
-            yearlyAbbreviations.get(rules.getOffset(Instant.ofEpochSecond(epochSecond))))
-        : periodsByStartSecond.floorEntry(epochSecond).getValue().abbreviation();
+            yearlyPeriods.get(rules.getOffset(Instant.ofEpochSecond(epochSecond))))
+        : periodsByStartSecond.floorEntry(epochSecond).getValue();
   }
 
   /** Reads a header and its data block, whose times have {@code timeSize} bytes. */
@@ -84,9 +92,10 @@ final class ZoneFile {
     List<Period> types = new ArrayList<>();
     for (int index = 0; index < typeCount; index++) {
       ZoneOffset offset = ZoneOffset.ofTotalSeconds(input.getInt());
-      // The byte before the name's index tells whether the type is a daylight saving time.
-      int nameStart = input.getShort() & 0xFF;
-      types.add(new Period(offset, names.substring(nameStart, names.indexOf('\0', nameStart))));
+      boolean isDaylightSaving = input.get() != 0;
+      int nameStart = Byte.toUnsignedInt(input.get());
+      String abbreviation = names.substring(nameStart, names.indexOf('\0', nameStart));
+      types.add(new Period(offset, abbreviation, isDaylightSaving));
     }
     input.position(
         input.position()
@@ -111,8 +120,8 @@ final class ZoneFile {
             matcher.group(4) == null
                 ? standard.getTotalSeconds() + 3600
                 : -parseSeconds(matcher.group(4)));
-    yearlyAbbreviations.put(standard, matcher.group(1));
-    yearlyAbbreviations.put(daylight, matcher.group(3));
+    yearlyPeriods.put(standard, new Period(standard, matcher.group(1), false));
+    yearlyPeriods.put(daylight, new Period(daylight, matcher.group(3), true));
     yearlyRules.add(createRule(matcher, 5, standard, daylight));
     yearlyRules.add(createRule(matcher, 9, daylight, standard));
     yearlyRules.sort(Comparator.comparing(ZoneOffsetTransitionRule::getMonth));
@@ -124,9 +133,8 @@ final class ZoneFile {
       for (ZoneOffsetTransitionRule rule : yearlyRules) {
         long start = rule.createTransition(year).toEpochSecond();
         if (start > lastStart) {
-          ZoneOffset offset = rule.getOffsetAfter();
           periodsByStartSecond.put(
-              start, new Period(offset, Objects.requireNonNull(yearlyAbbreviations.get(offset))));
+              start, Objects.requireNonNull(yearlyPeriods.get(rule.getOffsetAfter())));
         }
       }
     }

@@ -1,5 +1,8 @@
 package dev.shunter.server.system;
 
+import dev.shunter.core.datetime.DateTimes;
+import dev.shunter.core.datetime.TimeZones;
+import dev.shunter.core.type.Interval;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.configuration.Durations;
 import dev.shunter.server.security.User;
@@ -36,7 +39,7 @@ final class ServerTables {
         createEntry("pg_user", ServerTables::listLoginRoles),
         createEntry("pg_settings", ServerTables::listSettings),
         createEntry("pg_stat_activity", ServerTables::listActivity),
-        createEntry("pg_timezone_names", _ -> listNames(ZoneId.getAvailableZoneIds())),
+        createEntry("pg_timezone_names", _ -> listTimeZones()),
         createEntry("pg_cursors", session -> listNames(session.getRegistry().listPortalNames())),
         createEntry(
             "pg_prepared_statements",
@@ -49,6 +52,21 @@ final class ServerTables {
 
   private static Stream<Row> listNames(Collection<String> names) {
     return names.stream().sorted().map(name -> new Row().set("name", name));
+  }
+
+  private static Stream<Row> listTimeZones() {
+    long now = DateTimes.readClock();
+    return TimeZones.listNames().stream().map(name -> describeTimeZone(name, now));
+  }
+
+  private static Row describeTimeZone(String name, long instant) {
+    ZoneId zone = ZoneId.of(name);
+    long offset = TimeZones.getOffsetSeconds(instant, zone) * DateTimes.MICROSECONDS_PER_SECOND;
+    return new Row()
+        .set("name", name)
+        .set("abbrev", TimeZones.getAbbreviation(instant, zone))
+        .set("utc_offset", new Interval(0, 0, offset))
+        .set("is_dst", TimeZones.isDaylightSaving(instant, zone));
   }
 
   static long getRoleOid(String name) {

@@ -3,6 +3,7 @@ package dev.shunter.server.system;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.conversion.TextCodec;
+import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.ZeroBasedList;
@@ -153,6 +154,7 @@ final class SystemTable implements FixedOid {
       case Number number when type.kind().getStorage() == TypeKind.Storage.DOUBLE ->
           number.doubleValue();
       case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
+      case Interval interval -> interval;
       case ZeroBasedList vector -> vector;
       case Collection<?> elements ->
           elements.stream().map(element -> boxValue(type.getElementType(), element)).toList();

@@ -39,8 +39,6 @@ public final class LazyEvaluation {
     DEFER,
     /** The identity. It counts as able to fail, so that it stays above the joins of its block. */
     HOLD,
-    /** The identity. It counts as volatile, so that it is evaluated although nothing uses it. */
-    FORCE,
     /** True for a row count of at most 1, and otherwise an error. */
     REQUIRE_ONE_ROW;
 
@@ -56,7 +54,7 @@ public final class LazyEvaluation {
 
     @Override
     public Volatility getVolatility() {
-      return this == DEFER || this == FORCE ? Volatility.VOLATILE : Volatility.IMMUTABLE;
+      return this == DEFER ? Volatility.VOLATILE : Volatility.IMMUTABLE;
     }
 
     @Override
@@ -81,11 +79,6 @@ public final class LazyEvaluation {
   /** Returns {@code constant} in a form that is evaluated for each row that needs it. */
   public static Expression deferConstant(Expression constant) {
     return new Call(LazyFunction.DEFER, List.of(constant), constant.type());
-  }
-
-  /** Returns {@code value} in a form that no rewrite removes as unused. */
-  public static Expression forceValue(Expression value) {
-    return new Call(LazyFunction.FORCE, List.of(value), value.type());
   }
 
   /** Makes the values in {@code expression} that can overflow see only rows that pass the joins. */

@@ -31,7 +31,7 @@ import java.util.function.Function;
 
 /** Binds one WITH clause. A common table is inlined unless it is reused or volatile. */
 final class CommonTableBinder {
-  private record Definition(int relationId, PlanNode plan, CommonTable table) {}
+  private record Definition(int relationId, PlanNode plan, boolean isNeverMaterialized) {}
 
   private final BindingContext context;
   private final PlanFactory factory;
@@ -67,18 +67,7 @@ final class CommonTableBinder {
     BoundQuery body = bodyBinder.apply(scope);
     PlanNode plan = body.input();
     for (Definition definition : definitions.reversed()) {
-      boolean forcesOutputs =
-          definition.table().isAlwaysMaterialized()
-              && outer.parent() == null
-              && !context.isInView();
-      plan =
-          addDefinition(
-              definition,
-              forcesOutputs
-                  ? MaterializedOutputs.forceUnusedOutputs(
-                      definition.plan(), definition.relationId(), body)
-                  : definition.plan(),
-              plan);
+      plan = addDefinition(definition, plan);
     }
     return new BoundQuery(plan, body.names(), body.outputs());
   }
@@ -108,7 +97,7 @@ final class CommonTableBinder {
           "SEARCH and CYCLE need a recursive query without a WITH clause of its own");
     }
     OrderedPlan ordered = OrderedPlan.exposeOrder(query.projectOutputs(context), factory);
-    Definition definition = new Definition(factory.createRelationId(), ordered.plan(), table);
+    Definition definition = new Definition(factory.createRelationId(), ordered.plan(), table.isNeverMaterialized());
     if (PlanProperties.hasExactlyOneRow(definition.plan())) {
       context.recordOneRowRelation(definition.relationId());
     }
@@ -123,11 +112,12 @@ final class CommonTableBinder {
     return binding;
   }
 
-  private PlanNode addDefinition(Definition definition, PlanNode plan, PlanNode body) {
+  private PlanNode addDefinition(Definition definition, PlanNode body) {
+    PlanNode plan = definition.plan();
     int useCount = CommonTables.findReferences(body, definition.relationId()).size();
     boolean isWorthSharing =
         useCount > 1
-            && !(definition.table().isNeverMaterialized()
+            && !(definition.isNeverMaterialized()
                 && !PlanProperties.readsComputedRows(plan))
             && !(plan instanceof Project project && project.input().equals(Nodes.ONE_ROW))
             && !(PlanProperties.isRepeatable(plan)

@@ -118,21 +118,13 @@ public final class QueryParser {
     String name = cursor.parseName();
     List<String> columnNames = cursor.parseOptionalNames();
     cursor.expect("as");
-    boolean isAlwaysMaterialized = cursor.accept("materialized");
-    boolean isNeverMaterialized = !isAlwaysMaterialized && cursor.accept("not", "materialized");
+    boolean isNeverMaterialized =
+        !cursor.accept("materialized") && cursor.accept("not", "materialized");
     Query query = parseParenthesizedQuery();
     Query.SearchClause search = cursor.accept("search") ? parseSearch() : null;
     Query.CycleClause cycle = cursor.accept("cycle") ? parseCycle() : null;
     return new CommonTable(
-        name,
-        columnNames,
-        query,
-        isRecursive,
-        isAlwaysMaterialized,
-        isNeverMaterialized,
-        search,
-        cycle,
-        offset);
+        name, columnNames, query, isRecursive, isNeverMaterialized, search, cycle, offset);
   }
 
   private Query.SearchClause parseSearch() {

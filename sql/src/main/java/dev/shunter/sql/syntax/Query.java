@@ -21,7 +21,6 @@ public record Query(
       List<String> columnNames,
       Query query,
       boolean isRecursive,
-      boolean isAlwaysMaterialized,
       boolean isNeverMaterialized,
       @Nullable SearchClause search,
       @Nullable CycleClause cycle,

@@ -7,6 +7,7 @@ import static dev.shunter.connector.mongodb.pipeline.UnsupportedException.requir
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.Field.Encoding;
 import dev.shunter.core.expression.Column;
+import dev.shunter.core.number.Floats;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.type.Type;
@@ -14,6 +15,7 @@ import dev.shunter.core.type.TypeKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.bson.BsonDouble;
 
 /** Translates one aggregation to a {@code $group} stage. */
 final class GroupTranslator {
@@ -148,7 +150,15 @@ final class GroupTranslator {
     if (argument.getType().kind() == TypeKind.DOUBLE) {
       // Unlike $avg, a sum and a count can be merged across the parts of a split command.
       Template count = countValues(argument);
-      Template mean = createCall("$divide", sumValues(argument), count);
+      Template value =
+          NumberFunctions.requireValue(
+              createCall("$toDouble", argument.getValue()),
+              each ->
+                  createCall(
+                      "$lte",
+                      createCall("$abs", each),
+                      new BsonDouble(Floats.SAFE_AVERAGE_MAGNITUDE)));
+      Template mean = createCall("$divide", addAccumulator("$sum", value), count);
       return Operand.createComputed(
           createCall("$cond", createCall("$gt", count, 0), mean, Template.NULL), Type.DOUBLE, true);
     }

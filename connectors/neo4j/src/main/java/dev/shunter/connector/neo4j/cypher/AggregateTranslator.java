@@ -3,6 +3,7 @@ package dev.shunter.connector.neo4j.cypher;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
 import dev.shunter.connector.sql.UnsupportedPushdownException;
+import dev.shunter.core.number.Floats;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
@@ -68,7 +69,13 @@ final class AggregateTranslator {
             isFloat
                 ? Guards.checkRange(sum, type)
                 : Guards.checkValue(sum, "%1$s IS :: INTEGER", "%1$s");
-        String result = name.equals("avg") ? checkedSum + " / " + count : checkedSum;
+        String result =
+            name.equals("avg")
+                ? Guards.checkValue(
+                    addItem("max(abs(" + value + "))"),
+                    "%1$s <= " + Floats.SAFE_AVERAGE_MAGNITUDE,
+                    checkedSum + " / " + count)
+                : checkedSum;
         yield new Term(
             type, "CASE WHEN " + count + " > 0 THEN " + result + " END", argument.scale());
       }

@@ -1147,9 +1147,36 @@ class QueryLoweringTest {
     }
   }
 
+  /** QRY84. */
   @Test
-  @KnownBug(id = "QRY84", symptom = "the plan of seed", isIntermittent = true)
-  void sendsNoTableForANullSafeJoin() throws SQLException {
+  void comparesNullSafeKeysOfEachType() throws SQLException {
+    for (String key :
+        List.of(
+            "nullif(quantity, 2)",
+            "nullif(quantity, 2)::smallint",
+            "round(nullif(region, 3), quantity)",
+            "CASE quantity WHEN 0 THEN 'NaN'::float8 WHEN 2 THEN '-0' WHEN 5 THEN 0 END",
+            "nullif(reference, '2')",
+            "nullif(reference, '2')::varchar(1)",
+            "(nullif(region, 3) || repeat(' ', quantity))::bpchar",
+            "nullif(ordered_on, '2024-03-02')",
+            "nullif(ordered_at, '2024-03-01 10:00Z')",
+            "CASE quantity WHEN 0 THEN interval '1 day' WHEN 2 THEN '24 hours' END",
+            "nullif(items, '{nut}')")) {
+      assertSameOutcomes(
+          "UTC",
+          1,
+          """
+          SELECT a.order_id, b.order_id FROM %1$s a JOIN %1$s b ON a.k IS NOT DISTINCT FROM b.k
+          SELECT a.order_id, b.order_id, a.k IS NOT DISTINCT FROM b.k FROM %1$s a LEFT JOIN %1$s b ON a.order_id < b.order_id
+          """
+              .formatted("(SELECT order_id, " + key + " AS k FROM sales.orders)"));
+    }
+  }
+
+  /** QRY84. */
+  @Test
+  void sendsANullSafeJoinInAHashableForm() throws SQLException {
     String text = "SELECT reference FROM sales.orders EXCEPT SELECT status FROM billing.invoices";
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       for (int seed = 1; seed <= 40; seed++) {

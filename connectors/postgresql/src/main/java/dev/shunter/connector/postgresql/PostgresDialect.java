@@ -50,6 +50,10 @@ final class PostgresDialect extends SqlDialect {
           TypeKind.INET,
           TypeKind.CIDR);
 
+  /** The built-in types whose arrays PostgreSQL can hash. */
+  private static final Set<TypeKind> HASHED_ELEMENT_KINDS =
+      EnumSet.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.BPCHAR, TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL, TypeKind.UUID, TypeKind.BYTEA, TypeKind.INET, TypeKind.CIDR, TypeKind.JSONB);
+
   private static final int AMBIGUOUS_OID = 0;
 
   private final DatabaseProfile profile;
@@ -191,6 +195,19 @@ final class PostgresDialect extends SqlDialect {
   protected SqlExpression translateComparison(
       ComparisonOperator operator, SqlExpression left, SqlExpression right) {
     checkComparison(operator, left.type());
+    if (operator == ComparisonOperator.NOT_DISTINCT
+        && left.constant() == null
+        && right.constant() == null
+        && left.getKind() == right.getKind()
+        && HASHED_ELEMENT_KINDS.contains(left.getKind())) {
+      // IS NOT DISTINCT FROM joins by a nested loop. Arrays are hashed, and their NULLs are equal.
+      Type type = Type.createArray(left.type().withoutModifiers());
+      return formatOperation(
+          ComparisonOperator.EQUAL,
+          type,
+          translateArray(List.of(left), type).text(),
+          translateArray(List.of(right), type).text());
+    }
     boolean isStored = operator == ComparisonOperator.EQUAL && hasCommonCollation(left, right);
     SqlExpression comparison =
         formatOperation(

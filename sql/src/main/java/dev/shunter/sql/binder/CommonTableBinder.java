@@ -97,7 +97,8 @@ final class CommonTableBinder {
           "SEARCH and CYCLE need a recursive query without a WITH clause of its own");
     }
     OrderedPlan ordered = OrderedPlan.exposeOrder(query.projectOutputs(context), factory);
-    Definition definition = new Definition(factory.createRelationId(), ordered.plan(), table.isNeverMaterialized());
+    Definition definition =
+        new Definition(factory.createRelationId(), ordered.plan(), table.isNeverMaterialized());
     if (PlanProperties.hasExactlyOneRow(definition.plan())) {
       context.recordOneRowRelation(definition.relationId());
     }
@@ -117,8 +118,7 @@ final class CommonTableBinder {
     int useCount = CommonTables.findReferences(body, definition.relationId()).size();
     boolean isWorthSharing =
         useCount > 1
-            && !(definition.isNeverMaterialized()
-                && !PlanProperties.readsComputedRows(plan))
+            && !(definition.isNeverMaterialized() && !PlanProperties.readsComputedRows(plan))
             && !(plan instanceof Project project && project.input().equals(Nodes.ONE_ROW))
             && !(PlanProperties.isRepeatable(plan)
                 && !PlanExpressions.collectFreeColumns(plan).isEmpty());

@@ -52,7 +52,26 @@ final class PostgresDialect extends SqlDialect {
 
   /** The built-in types whose arrays PostgreSQL can hash. */
   private static final Set<TypeKind> HASHED_ELEMENT_KINDS =
-      EnumSet.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.BPCHAR, TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL, TypeKind.UUID, TypeKind.BYTEA, TypeKind.INET, TypeKind.CIDR, TypeKind.JSONB);
+      EnumSet.of(
+          TypeKind.SMALLINT,
+          TypeKind.INTEGER,
+          TypeKind.BIGINT,
+          TypeKind.NUMERIC,
+          TypeKind.REAL,
+          TypeKind.DOUBLE,
+          TypeKind.TEXT,
+          TypeKind.VARCHAR,
+          TypeKind.BPCHAR,
+          TypeKind.DATE,
+          TypeKind.TIME,
+          TypeKind.TIMESTAMP,
+          TypeKind.TIMESTAMPTZ,
+          TypeKind.INTERVAL,
+          TypeKind.UUID,
+          TypeKind.BYTEA,
+          TypeKind.INET,
+          TypeKind.CIDR,
+          TypeKind.JSONB);
 
   private static final int AMBIGUOUS_OID = 0;
 

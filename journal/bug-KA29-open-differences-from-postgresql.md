@@ -12,13 +12,13 @@
 | KA39 | Huge disjunctions plan for seconds; a spilled `NOT IN` with several keys and many NULLs is quadratic | See [planning-limits](planning-limits.md) and [plan-space](plan-space.md) | None | `plansAHugeDisjunctionWithinASecond`, an expected failure |
 
 PostgreSQL's own error on an unneeded row depends on its plan, so no rule can match it (KA33): on 18.6, `WHERE 100 / (id - 300) <= 0 ORDER BY id LIMIT 1`
-over 300 rows answers with an index scan, and gets 22012 without. An unused output of a `MATERIALIZED` common table is computed if the statement reads only that table, without a condition
-(`MaterializedOutputs`, `failsOnAnOutputThatTheResultDoesNotNeed`); Shunter then computes the output itself. Below a limit or a join, the rows that PostgreSQL fetches depend on its plan.
-A split `avg` of floats also merges the minimum and the maximum, and fails if the square of their difference overflows; ClickHouse rejects a fragment with values above 10^140,
-which Shunter then computes (no test of the project covers that guard). Cost: two more partial aggregates, or one; not measured.
+over 300 rows answers with an index scan, and gets 22012 without. Computing the unused outputs of a `MATERIALIZED` common table was tried and reverted,
+because it raised errors that PostgreSQL does not ([QRY100](bug-QRY100-unused-materialized-outputs.md)).
+A split `avg` of floats also merges the minimum and the maximum, and fails if the square of their difference overflows; ClickHouse, MongoDB and Neo4j reject a fragment with values above 10^140,
+which Shunter then computes. The KA33 lines of the conformance suite's `cases.txt` test these guards. Cost: two more partial aggregates, or one; not measured.
 
-**Open.** KA30: unusual date input can get another SQLSTATE, or be valid in only one of the two. KA33: a query can succeed where PostgreSQL fails on a row that the
-result does not need, or in an `avg` that MongoDB or Neo4j computes, or whose overflow depends on the order of its rows. KA35: one of several such columns that
+**Open.** KA30: unusual date input can get another SQLSTATE, or be valid in only one of the two. KA33: a query can succeed where PostgreSQL fails on a row or output that the
+result does not need, or in an `avg` whose overflow depends on the order of its rows. KA35: one of several such columns that
 passed through a subquery. KA37: a row is `record` on the wire and has no row in `pg_type`; a backend's composite types have no name;
 type modifiers, comments, defaults and foreign keys are missing. The expected failures are `rejectsAMalformedDateWithTheSameState`, `comparesOneOfSeveralCollatedColumnsAboveASubquery`,
-`failsOnARowThatTheResultDoesNotNeed` and `listsTheRowTypeOfATable`.
+`failsOnARowThatTheResultDoesNotNeed`, `failsOnAnOutputThatTheResultDoesNotNeed` and `listsTheRowTypeOfATable`.

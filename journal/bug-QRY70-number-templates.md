@@ -11,6 +11,7 @@ were written, and `to_number` read a comma under `FM`. `to_char` is pushed, so t
 **Fix.** They follow PostgreSQL's results. With `PR` before `MI` or `SG`, the closing bracket was dropped under `FM` also if the value's text has no point.
 None of 6,000 random calls with such templates differs. Cost: none.
 
-**Open.** `pg_timezone_names` has only `name` (QRY57).
+`pg_timezone_names` had only `name` (QRY57). It now takes the zones, `abbrev`, `utc_offset` and `is_dst` from the included zone database;
+all of its 598 rows equalled those of PostgreSQL 18.6. Cost: names that only the JDK has, such as `SystemV/EST5`, are not listed.
 
-**Tests.** `QueryLoweringTest.followsUnusualNumberTemplates`, `closesTheBracketOfATemplateWithTwoSigns` and `acceptsTheRarerFormsOfListedFunctions`; `listsTheOffsetsOfTimeZones` is expected to fail.
+**Tests.** `QueryLoweringTest.followsUnusualNumberTemplates`, `closesTheBracketOfATemplateWithTwoSigns`, `acceptsTheRarerFormsOfListedFunctions` and `listsTheOffsetsOfTimeZones`.

@@ -6,6 +6,7 @@
 
 **Cause.** The output was computed below every condition that has a column, but PostgreSQL folds some of those to false, and then reads nothing.
 
-**Fix.** It is computed only if the statement has no condition. Cost: below a condition, the query succeeds where PostgreSQL fails (KA33).
+**Fix.** Computing it only in a statement without a condition did not suffice, so it is not computed at all ([QRY100](bug-QRY100-unused-materialized-outputs.md)).
+Cost: the query succeeds where PostgreSQL fails (KA33).
 
 **Tests.** `QueryLoweringTest.computesNoOutputBelowAContradiction`; `failsOnAnUnusedOutputBelowACondition` is expected to fail.

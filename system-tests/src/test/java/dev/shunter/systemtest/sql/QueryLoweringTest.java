@@ -1178,14 +1178,19 @@ class QueryLoweringTest {
   @Test
   void sendsANullSafeJoinInAHashableForm() throws SQLException {
     String text = "SELECT reference FROM sales.orders EXCEPT SELECT status FROM billing.invoices";
+    List<String> planLines = new ArrayList<>();
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       for (int seed = 1; seed <= 40; seed++) {
         Sql.executeStatement(connection, "SET shunter.policy = 'random:" + seed + "'");
-        assertThat(Queries.readRows(connection, "EXPLAIN " + text).toString())
-            .as("the plan of seed %d", seed)
-            .doesNotContain("IS NOT DISTINCT FROM");
+        Queries.readRows(connection, "EXPLAIN " + text).forEach(planLines::addAll);
       }
     }
+
+    assertThat(planLines)
+        .filteredOn(line -> line.strip().startsWith("|"))
+        .as("the statements that the backends get")
+        .noneMatch(line -> line.contains("IS NOT DISTINCT FROM"))
+        .anyMatch(line -> line.contains(") = (ARRAY["));
   }
 
   /** QRY40. */

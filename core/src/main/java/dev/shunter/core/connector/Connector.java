@@ -60,6 +60,14 @@ public interface Connector extends AutoCloseable {
   }
 
   /**
+   * Returns the current state of {@code tables}, which includes every acknowledged write, or null
+   * if the backend cannot read a past state.
+   */
+  default @Nullable PinnedSnapshot pinSnapshot(List<Table> tables) {
+    return null;
+  }
+
+  /**
    * Translates a fragment, or returns null unless the backend can evaluate all of it with exactly
    * PostgreSQL's semantics. This is the only declaration of capabilities: the planner probes with
    * candidate fragments, so the method does no I/O and takes microseconds.

@@ -1,11 +1,11 @@
 package dev.shunter.core.connector;
 
 /**
- * Results that a failed attempt read from one state of a backend. That state existed while the
- * query ran, so only a retry of the same query may use them. Holds no connection.
+ * One state of a backend: a {@link PinnedSnapshot}, or the results that a failed attempt read. Only
+ * a query during which that state existed may use it. Holds no connection.
  */
 @FunctionalInterface
 public interface RetainedSnapshot {
-  /** As {@link Connector#openSession}, but known statements return their retained results. */
+  /** As {@link Connector#openSession}, but the session reads that state. */
   BackendSession openSession(SessionOptions options);
 }

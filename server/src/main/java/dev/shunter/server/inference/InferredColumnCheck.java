@@ -5,8 +5,10 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Throwables;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.InferredSchema.ColumnSearch;
+import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -17,18 +19,18 @@ import dev.shunter.sql.QueryTemplate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** Verifies a {@link SchemaAssumption} before each execution of a template. Thread-safe. */
+/**
+ * Verifies a template's {@link SchemaAssumption}s about one backend, for each execution.
+ * Thread-safe.
+ */
 public final class InferredColumnCheck {
-  private static final Duration FRACTION_SEARCH_TIMEOUT = Duration.ofSeconds(5);
   private static final LoadingCache<QueryTemplate, List<InferredColumnCheck>> CHECKS_BY_TEMPLATE =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -36,21 +38,19 @@ public final class InferredColumnCheck {
           .build(
               template ->
                   SchemaAssumption.listAssumptions(template.getPlan()).stream()
+                      .collect(Collectors.groupingBy(one -> one.table().backend()))
+                      .values()
+                      .stream()
                       .map(InferredColumnCheck::new)
                       .toList());
 
-  private final SchemaAssumption assumption;
+  private final List<SchemaAssumption> assumptions;
   private final SharedCheck newRowSample = new SharedCheck();
-  private final SharedCheck fractionSearch = new SharedCheck();
-  private volatile boolean wasSearchComplete;
+  private final FractionSearch fractionSearch;
 
-  /** Concurrent scans would slow each other down until their timeout refuses the queries. */
-  private final ReentrantLock snapshotSearchLock = new ReentrantLock(true);
-
-  private @Nullable String searchedSnapshotId;
-
-  InferredColumnCheck(SchemaAssumption assumption) {
-    this.assumption = assumption;
+  private InferredColumnCheck(List<SchemaAssumption> assumptions) {
+    this.assumptions = assumptions;
+    fractionSearch = new FractionSearch(assumptions);
   }
 
   public static List<InferredColumnCheck> listChecks(QueryTemplate template) {
@@ -62,54 +62,68 @@ public final class InferredColumnCheck {
     return List.of();
   }
 
-  /** Tests whether one fraction in the table would change an operator of the query. */
+  public String getBackendName() {
+    return assumptions.getFirst().table().backend();
+  }
+
+  /** Tests whether one fraction in a table would change an operator of the query. */
   public boolean hasIntegerDivision() {
-    return !assumption.dividedColumnIndexes().isEmpty();
+    return !fractionSearch.isEmpty();
   }
 
   /** Tests whether the facts, which a query's reads can extend, imply other columns. */
   public boolean isOutdated(BackendRegistry backends) {
-    Table table = assumption.table();
-    return backends.getBackend(table.backend()).getConnector().findInferredSchema()
+    return backends.getBackend(getBackendName()).getConnector().findInferredSchema()
             instanceof InferredSchema schema
-        && schema.getColumnSearch().isOutdated(table);
+        && !listOutdatedTables(schema.getColumnSearch()).isEmpty();
   }
 
   /**
-   * Returns once the catalog has the columns that the table's current rows imply.
+   * Returns once the catalog has the columns that the tables' current rows imply.
    *
-   * @param searchesFractions false to omit the search that scans the table
+   * @param searchesFractions false to omit the search that scans the tables
    * @param snapshotIds the states that the query has read, by backend; empty before it runs
    * @param timeout zero for none
+   * @return a state that the query can read without another search for fractions
    */
-  public void updateCatalog(
+  public Optional<PinnedSnapshot> updateCatalog(
       BackendRegistry backends,
       boolean searchesFractions,
       Map<String, String> snapshotIds,
       CancellationToken cancellation,
       Duration timeout) {
-    Backend backend = backends.getBackend(assumption.table().backend());
-    if (!backend.isAvailable()) {
-      return;
+    Backend backend = backends.getBackend(getBackendName());
+    Connector connector = backend.getConnector();
+    if (!backend.isAvailable()
+        || !(connector.findInferredSchema() instanceof InferredSchema schema)) {
+      return Optional.empty();
     }
-    CompletableFuture<Boolean> update = new CompletableFuture<>();
+    ColumnSearch search = schema.getColumnSearch();
+    CompletableFuture<Optional<PinnedSnapshot>> update = new CompletableFuture<>();
     String snapshotId = hasIntegerDivision() ? snapshotIds.get(backend.getName()) : null;
-    Predicate<ColumnSearch> tableSearch =
-        search ->
-            (snapshotId != null && search.readsPastSnapshots())
-                ? searchSnapshot(search, snapshotId, update)
-                : searchTable(search, searchesFractions);
+    Supplier<Optional<PinnedSnapshot>> check =
+        () -> {
+          Optional<PinnedSnapshot> snapshot = Optional.empty();
+          if (snapshotId != null && search.readsPastSnapshots()) {
+            fractionSearch.searchSnapshot(search, snapshotId, update::isDone);
+          } else {
+            SharedCheck.Reading reading = new SharedCheck.Reading(null, System.nanoTime());
+            sampleNewRows(search, reading);
+            if (searchesFractions && hasIntegerDivision()) {
+              snapshot = fractionSearch.searchCurrentState(search, connector::pinSnapshot, reading);
+            }
+          }
+          refreshIfOutdated(backends, search);
+          return snapshot;
+        };
     var _ =
-        update.completeAsync(
-            () -> {
-              refreshAcrossPauses(backends, backend, tableSearch);
-              return true;
-            },
-            Thread::startVirtualThread);
+        update.completeAsync(() -> runAcrossPauses(backends, check), Thread::startVirtualThread);
     backend.failOnOutage(update);
     cancellation.addListener(update::completeExceptionally);
     try {
-      (timeout.isZero() ? update : update.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS))
+      return (timeout.isZero()
+              ? update
+              : update.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS))
           .join();
     } catch (CompletionException exception) {
       if (exception.getCause() instanceof Throwable cause) {
@@ -121,13 +135,11 @@ public final class InferredColumnCheck {
   }
 
   /** A driver's timeout can expire while this process is paused, although the backend responds. */
-  private void refreshAcrossPauses(
-      BackendRegistry backends, Backend backend, Predicate<ColumnSearch> tableSearch) {
+  private static <T> T runAcrossPauses(BackendRegistry backends, Supplier<T> check) {
     while (true) {
       long startNanos = System.nanoTime();
       try {
-        refreshIfOutdated(backends, backend, tableSearch);
-        return;
+        return check.get();
       } catch (SqlException failure) {
         if (!backends.wasPausedSince(startNanos)) {
           throw failure;
@@ -136,68 +148,28 @@ public final class InferredColumnCheck {
     }
   }
 
-  private void refreshIfOutdated(
-      BackendRegistry backends, Backend backend, Predicate<ColumnSearch> tableSearch) {
-    Table table = assumption.table();
-    if (backend.getConnector().findInferredSchema() instanceof InferredSchema schema
-        && tableSearch.test(schema.getColumnSearch())) {
-      backends.refreshTables(List.of(table.backend()));
-      if (backends.listTables().contains(table)) {
-        throw new SnapshotChangedException(table.backend());
+  private void sampleNewRows(ColumnSearch search, SharedCheck.Reading reading) {
+    List<Table> tables =
+        assumptions.stream()
+            .filter(SchemaAssumption::dependsOnNewRows)
+            .map(SchemaAssumption::table)
+            .toList();
+    if (!tables.isEmpty()) {
+      newRowSample.runUnlessCovered(reading, () -> {}, () -> tables.forEach(search::sampleNewRows));
+    }
+  }
+
+  private void refreshIfOutdated(BackendRegistry backends, ColumnSearch search) {
+    List<Table> tables = listOutdatedTables(search);
+    if (!tables.isEmpty()) {
+      backends.refreshTables(List.of(getBackendName()));
+      if (tables.stream().anyMatch(backends.listTables()::contains)) {
+        throw new SnapshotChangedException(getBackendName());
       }
     }
   }
 
-  /** Returns whether the table's columns have changed. */
-  boolean searchTable(ColumnSearch search, boolean searchesFractions) {
-    Table table = assumption.table();
-    SharedCheck.Reading reading = new SharedCheck.Reading(null, System.nanoTime());
-    if (assumption.dependsOnNewRows()) {
-      newRowSample.runUnlessCovered(reading, () -> {}, () -> search.sampleNewRows(table));
-    }
-    if (searchesFractions && hasIntegerDivision()) {
-      fractionSearch.runUnlessCovered(
-          reading,
-          () -> {},
-          () ->
-              wasSearchComplete =
-                  search.searchFractions(
-                      table, assumption.dividedColumnIndexes(), FRACTION_SEARCH_TIMEOUT));
-      if (!wasSearchComplete) {
-        throw createRefusal();
-      }
-    }
-    return search.isOutdated(table);
-  }
-
-  /** As {@link #searchTable}, but in a past state, and not once {@code update} has failed. */
-  private boolean searchSnapshot(ColumnSearch search, String snapshotId, Future<?> update) {
-    Table table = assumption.table();
-    snapshotSearchLock.lock();
-    try {
-      if (!update.isDone() && !snapshotId.equals(searchedSnapshotId)) {
-        if (!search.searchSnapshotFractions(
-            table, assumption.dividedColumnIndexes(), FRACTION_SEARCH_TIMEOUT, snapshotId)) {
-          throw createRefusal();
-        }
-        searchedSnapshotId = snapshotId;
-      }
-    } finally {
-      snapshotSearchLock.unlock();
-    }
-    return search.isOutdated(table);
-  }
-
-  private SqlException createRefusal() {
-    String names =
-        assumption.dividedColumnIndexes().stream()
-            .map(index -> '"' + assumption.table().columns().get(index).name() + '"')
-            .collect(Collectors.joining(", "));
-    return new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "cannot tell whether / on inferred column %s is integer division: searching table \"%s\" for a fraction takes over %d s"
-                .formatted(names, assumption.table(), FRACTION_SEARCH_TIMEOUT.toSeconds()))
-        .withHint(
-            "Write div(x, y) for integer division or x::numeric / y for a fraction, or declare the table's columns.");
+  private List<Table> listOutdatedTables(ColumnSearch search) {
+    return assumptions.stream().map(SchemaAssumption::table).filter(search::isOutdated).toList();
   }
 }

@@ -86,7 +86,10 @@ final class QueryLifecycle {
                 decision,
                 repeatBudget,
                 admittedBackends,
-                requests.getProgress()::startAttempt);
+                attempt -> {
+                  attempt.setPinnedSnapshots(request.pinnedSnapshots());
+                  requests.getProgress().startAttempt(attempt);
+                });
     if (outcome.failure() instanceof SqlException error) {
       logQuery(request, decision, outcome, null, 0, error.getState());
     }

@@ -2,6 +2,7 @@ package dev.shunter.server.session;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.error.OpaqueTypeException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -24,6 +25,7 @@ import dev.shunter.sql.Statement;
 import dev.shunter.sql.algebra.PlanProperties;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -174,18 +176,23 @@ final class QueryHandle {
   }
 
   private QueryResult runQuery(List<@Nullable Object> parameters, CancellationToken cancellation) {
-    checkInferredColumns(true, Map.of(), cancellation);
+    Map<String, PinnedSnapshot> pinnedSnapshots =
+        checkInferredColumns(true, Map.of(), cancellation);
     // A writer can add a field during every run, so new fields repeat the query at most once.
     boolean checksNewFields = !PlanProperties.isVolatile(query.getTemplate().getPlan());
     while (true) {
+      Map<String, PinnedSnapshot> snapshots = pinnedSnapshots;
       QueryResult result =
           session.runCounted(
               this,
-              engine -> engine.execute(new QueryRetries(session, this, parameters, cancellation)));
+              engine ->
+                  engine.execute(
+                      new QueryRetries(session, this, parameters, snapshots, cancellation)));
       if (!discardIfWidened(result, checksNewFields, cancellation)) {
         return result;
       }
       checksNewFields = false;
+      pinnedSnapshots = Map.of();
     }
   }
 
@@ -259,7 +266,9 @@ final class QueryHandle {
             this,
             engine ->
                 engine.explain(
-                    new QueryRetries(session, this, parameters, cancellation), isAnalyze, isJson));
+                    new QueryRetries(session, this, parameters, Map.of(), cancellation),
+                    isAnalyze,
+                    isJson));
     session.recordResult(result);
     return new StatementResult.Rows("EXPLAIN", getExplainColumns(isJson), result.rows());
   }
@@ -351,17 +360,23 @@ final class QueryHandle {
             });
   }
 
-  private void checkInferredColumns(
+  /** Returns the snapshots that were searched, unless the query's tables have changed since. */
+  private Map<String, PinnedSnapshot> checkInferredColumns(
       boolean searchesFractions, Map<String, String> snapshotIds, CancellationToken cancellation) {
-    for (InferredColumnCheck check : InferredColumnCheck.listChecks(query.getTemplate())) {
-      check.updateCatalog(
-          session.getServices().backends(),
-          searchesFractions,
-          snapshotIds,
-          cancellation,
-          session.getStatementTimeout());
+    QueryTemplate template = query.getTemplate();
+    Map<String, PinnedSnapshot> snapshots = new HashMap<>();
+    for (InferredColumnCheck check : InferredColumnCheck.listChecks(template)) {
+      check
+          .updateCatalog(
+              session.getServices().backends(),
+              searchesFractions,
+              snapshotIds,
+              cancellation,
+              session.getStatementTimeout())
+          .ifPresent(snapshot -> snapshots.put(check.getBackendName(), snapshot));
       refreshQuery();
     }
+    return query.getTemplate().getTables().equals(template.getTables()) ? snapshots : Map.of();
   }
 
   private void requireGrants(QueryTemplate template) {

@@ -2,6 +2,7 @@ package dev.shunter.server.session;
 
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -17,6 +18,7 @@ import dev.shunter.sql.PreparedQuery;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ final class QueryRetries implements RequestSource {
   private final CancellationToken cancellation;
   private final QueryProgress progress;
   private final long deadlineNanos;
+  private Map<String, PinnedSnapshot> pinnedSnapshots;
   private @Nullable PreparedQuery variant;
   private Laziness laziness = Laziness.NONE;
   private long catalogVersion;
@@ -62,7 +65,9 @@ final class QueryRetries implements RequestSource {
       ClientSession session,
       QueryHandle handle,
       List<@Nullable Object> parameters,
+      Map<String, PinnedSnapshot> pinnedSnapshots,
       CancellationToken cancellation) {
+    this.pinnedSnapshots = pinnedSnapshots;
     this.session = session;
     this.handle = handle;
     this.parameters = parameters;
@@ -102,7 +107,8 @@ final class QueryRetries implements RequestSource {
         session.profile,
         settings.getPolicy(),
         deadlineNanos,
-        cancellation);
+        cancellation,
+        pinnedSnapshots);
   }
 
   @Override
@@ -112,6 +118,8 @@ final class QueryRetries implements RequestSource {
 
   @Override
   public void prepareRetry(SqlException error) {
+    // The retry may use tables that were discovered after these snapshots.
+    pinnedSnapshots = Map.of();
     if (error instanceof SnapshotChangedException change && !change.isRetryable()) {
       throw error;
     }

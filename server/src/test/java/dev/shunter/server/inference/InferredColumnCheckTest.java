@@ -2,11 +2,14 @@ package dev.shunter.server.inference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.PinnedSnapshot;
+import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
 import dev.shunter.server.catalog.CatalogSnapshot;
@@ -17,6 +20,7 @@ import dev.shunter.sql.StatementAnalyzer;
 import dev.shunter.sql.StatementText;
 import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +41,7 @@ final class InferredColumnCheckTest {
           List.of(),
           (InferredSchema.Handle) () -> "key");
 
-  private static final class TimedOutSearch implements InferredSchema.ColumnSearch {
+  private static class TimedOutSearch implements InferredSchema.ColumnSearch {
     @Override
     public void searchColumn(Table table, String columnName, long deadlineNanos) {}
 
@@ -92,12 +96,39 @@ final class InferredColumnCheckTest {
 
   @Test
   void refusesADivisionWhoseSearchTimesOut() {
-    InferredColumnCheck check =
-        new InferredColumnCheck(listAssumptions("SELECT a / 2 FROM t").getFirst());
+    FractionSearch search = new FractionSearch(listAssumptions("SELECT a / 2 FROM t"));
+    SharedCheck.Reading reading = new SharedCheck.Reading(null, System.nanoTime());
 
-    assertThatThrownBy(() -> check.searchTable(new TimedOutSearch(), true))
+    assertThatThrownBy(() -> search.searchCurrentState(new TimedOutSearch(), _ -> null, reading))
         .hasFieldOrPropertyWithValue("state", SqlState.FEATURE_NOT_SUPPORTED)
         .hasMessageContaining("column \"a\"");
+  }
+
+  /** DOC70 and KA16. A retry reads another snapshot than the pinned one. */
+  @Test
+  void searchesEachSnapshotOnce() {
+    List<String> searchedIds = new ArrayList<>();
+    var columnSearch =
+        new TimedOutSearch() {
+          @Override
+          public boolean searchSnapshotFractions(
+              Table table, Set<Integer> columnIndexes, Duration timeout, String snapshotId) {
+            return searchedIds.add(snapshotId);
+          }
+        };
+    FractionSearch search = new FractionSearch(listAssumptions("SELECT a / 2 FROM t"));
+    for (String id : List.of("first", "second")) {
+      var snapshot = new PinnedSnapshot(id, _ -> fail("a search opened a session"));
+      var reading = new SharedCheck.Reading(null, System.nanoTime());
+      assertThat(search.searchCurrentState(columnSearch, _ -> snapshot, reading))
+          .contains(snapshot);
+    }
+
+    for (String id : List.of("first", "retry", "second", "retry")) {
+      search.searchSnapshot(columnSearch, id, () -> false);
+    }
+
+    assertThat(searchedIds).containsExactly("first", "second", "retry");
   }
 
   private static List<SchemaAssumption> listAssumptions(String query) {

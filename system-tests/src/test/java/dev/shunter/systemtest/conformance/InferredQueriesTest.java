@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.mongodb.MongoNamespace;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Indexes;
 import com.mongodb.client.model.Updates;
@@ -27,6 +28,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
@@ -204,6 +207,61 @@ final class InferredQueriesTest {
     }
   }
 
+  /**
+   * DOC70. Beside a writer, a query that took its own snapshot would need a second search, which it
+   * could not share. Each answer must include the writes from before its query.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void searchesEachTableOnceBesideAWriter(int tableCount) throws Exception {
+    List<String> names = new ArrayList<>();
+    for (int index = 0; index < tableCount; index++) {
+      names.add(createPrices(10));
+    }
+    String query =
+        names.stream()
+            .map(name -> "(SELECT price / 2 FROM store.%s WHERE _id = 7)".formatted(name))
+            .collect(Collectors.joining(" + ", "SELECT ", ""));
+    MongoDatabase database = client.getDatabase(BACKEND);
+    AtomicBoolean isWriting = new AtomicBoolean(true);
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> writer =
+          executor.submit(
+              () -> {
+                while (isWriting.get()) {
+                  client.getDatabase("other").getCollection("log").insertOne(new Document());
+                }
+              });
+      try {
+        database.runCommand(
+            new Document("profile", 1)
+                .append(
+                    "filter",
+                    Filters.in("ns", names.stream().map(name -> BACKEND + "." + name).toList())));
+        for (int round = 1; round <= 5; round++) {
+          for (String name : names) {
+            getCollection(name).updateOne(Filters.eq(7), Updates.set("price", 2 * round + 1));
+          }
+          assertThat(readValue("push", query)).isEqualTo(Integer.toString(round * tableCount));
+        }
+      } finally {
+        isWriting.set(false);
+        database.runCommand(new Document("profile", 0).append("filter", "unset"));
+      }
+      writer.get();
+
+      // A change of the catalog during a query repeats its search.
+      for (String name : names) {
+        assertThat(getCollection("system.profile").find(Filters.eq("ns", BACKEND + "." + name)))
+            .filteredOn(entry -> entry.toJson().contains("$anyElementTrue"))
+            .as("the searches for fractions in %s", name)
+            .hasSizeBetween(5, 6);
+      }
+    } finally {
+      getCollection("system.profile").drop();
+    }
+  }
+
   /** Returns once a command with {@code text} runs on the collection, or {@code read} ends. */
   private void waitForCommand(String collection, String text, Future<?> read) {
     Document command = new Document("currentOp", 1).append("ns", BACKEND + "." + collection);
@@ -341,10 +399,13 @@ final class InferredQueriesTest {
     }
   }
 
-  /** KA15. The client has the columns before the query meets the field, which changes no value. */
+  /**
+   * KA15. The client has the columns before the query meets the field, which changes no value. No
+   * sample reaches its document, since one that is repeated reads only the newest 100,000.
+   */
   @Test
   void answersADescribedQueryThatMeetsARareField() throws Exception {
-    String name = createPrices(3000);
+    String name = createPrices(102_000);
     getCollection(name).updateOne(Filters.eq(1500), Updates.set("rare", "x"));
 
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0);

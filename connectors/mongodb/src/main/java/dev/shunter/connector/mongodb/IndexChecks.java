@@ -16,6 +16,8 @@ import dev.shunter.connector.mongodb.schema.IndexAssumption.SourceIdentities;
 import dev.shunter.connector.mongodb.schema.IndexAssumption.UniqueKey;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -103,12 +105,19 @@ final class IndexChecks {
             .append(
                 "readConcern",
                 ReadConcern.MAJORITY.asDocument().append("afterClusterTime", snapshotTime));
-    BoundedRead.runAttempts(
-        backend,
-        "a current snapshot of \"%s\", which needs a majority of each of its shards,"
-            .formatted(name),
-        cancellationCheck,
-        () -> client.getDatabase(BoundedRead.TIMEOUT).runCommand(command));
+    try {
+      BoundedRead.runAttempts(
+          backend,
+          "a current snapshot of \"%s\", which needs a majority of each of its shards,"
+              .formatted(name),
+          cancellationCheck,
+          () -> client.getDatabase(BoundedRead.TIMEOUT).runCommand(command));
+    } catch (SqlException exception) {
+      // The user may be allowed to read only a view of this collection.
+      if (exception.getState() != SqlState.FDW_ERROR) {
+        throw exception;
+      }
+    }
   }
 
   private static List<BsonDocument> readFirstId(

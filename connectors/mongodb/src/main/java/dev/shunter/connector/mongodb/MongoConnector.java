@@ -14,9 +14,11 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.text.Texts;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.bson.BsonTimestamp;
 import org.jspecify.annotations.Nullable;
 
 /** One database of a MongoDB deployment. */
@@ -66,6 +69,32 @@ final class MongoConnector implements Connector {
   @Override
   public InferredSchema findInferredSchema() {
     return sampler.getSchema();
+  }
+
+  @Override
+  public @Nullable PinnedSnapshot pinSnapshot(List<Table> tables) {
+    List<CollectionHandle> collections =
+        tables.stream()
+            .map(table -> (CollectionHandle) Objects.requireNonNull(table.handle()))
+            .toList();
+    if (!collections.getFirst().supportsSnapshots()) {
+      return null;
+    }
+    BsonTimestamp time;
+    try {
+      time = clock.readTime(client::getClient, System.nanoTime(), () -> {});
+    } catch (SnapshotChangedException _) {
+      // The server has left its replica set. The query's own session starts the discovery.
+      return null;
+    }
+    // A search of a snapshot that no majority has would time out, as if the table were too large.
+    collections.stream()
+        .flatMap(collection -> collection.sourceNames().stream())
+        .distinct()
+        .forEach(name -> sharedState.indexChecks().waitForSnapshot(name, time, () -> {}));
+    return new PinnedSnapshot(
+        MongoSession.formatSnapshotId(time),
+        options -> new MongoSession(sharedState, options, time));
   }
 
   @Override
@@ -130,7 +159,7 @@ final class MongoConnector implements Connector {
 
   @Override
   public BackendSession openSession(SessionOptions options) {
-    return new MongoSession(sharedState, options);
+    return new MongoSession(sharedState, options, null);
   }
 
   @Override

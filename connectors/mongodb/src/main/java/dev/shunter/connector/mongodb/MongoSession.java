@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The commands of one attempt. On a replica set they all read at one time, which is not before the
- * primary's latest write at the session's start. A standalone server has no snapshots; there, the
+ * primary's latest write at the query's start. A standalone server has no snapshots; there, the
  * commands are verified by their collections' write counters.
  *
  * <p>On a sharded cluster, a {@code getMore} outside a transaction does not wait for a prepared
@@ -77,7 +77,9 @@ final class MongoSession implements BackendSession {
   private volatile @Nullable BsonTimestamp snapshotTime;
   private boolean isCancelled;
 
-  MongoSession(MongoBackend backend, SessionOptions options) {
+  /** With a null {@code snapshotTime}, the first command determines the time. */
+  MongoSession(MongoBackend backend, SessionOptions options, @Nullable BsonTimestamp snapshotTime) {
+    this.snapshotTime = snapshotTime;
     this.backend = backend;
     this.options = options;
     writeCounters = new WriteCounters(backend.name(), backend.client());
@@ -140,7 +142,11 @@ final class MongoSession implements BackendSession {
 
   @Override
   public @Nullable String findSnapshotId() {
-    return snapshotTime instanceof BsonTimestamp time ? Long.toString(time.getValue()) : null;
+    return snapshotTime instanceof BsonTimestamp time ? formatSnapshotId(time) : null;
+  }
+
+  static String formatSnapshotId(BsonTimestamp time) {
+    return Long.toString(time.getValue());
   }
 
   @Override
@@ -369,14 +375,7 @@ final class MongoSession implements BackendSession {
     if (snapshotTime instanceof BsonTimestamp time && backend.client().usesRouters()) {
       for (CollectionHandle collection : collections) {
         for (String name : Sets.difference(collection.sourceNames(), replicatedCollections)) {
-          try {
-            backend.indexChecks().waitForSnapshot(name, time, this::throwIfCancelled);
-          } catch (SqlException exception) {
-            // The user may be allowed to read only a view of this collection.
-            if (exception.getState() != SqlState.FDW_ERROR) {
-              throw exception;
-            }
-          }
+          backend.indexChecks().waitForSnapshot(name, time, this::throwIfCancelled);
           replicatedCollections.add(name);
         }
       }

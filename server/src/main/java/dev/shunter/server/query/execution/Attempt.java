@@ -2,6 +2,7 @@ package dev.shunter.server.query.execution;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RangeCopies;
 import dev.shunter.core.connector.RepeatTimeBudget;
@@ -84,6 +85,7 @@ public final class Attempt {
   private final RunTrace trace;
   private final List<Retry> retries = new ArrayList<>();
   private final Map<String, RetainedSnapshot> retainedSnapshots = new HashMap<>();
+  private final Map<String, RetainedSnapshot> pinnedSnapshots = new HashMap<>();
   private final long creationNanos = System.nanoTime();
   private PhysicalPlan plan;
   private MeasuredRows measured;
@@ -125,6 +127,12 @@ public final class Attempt {
   /** Keeps the plans that replace the first one from using {@code stalls}. */
   public void avoidStalls(StallSet stalls) {
     restrictions = restrictions.withStalls(stalls);
+  }
+
+  /** Makes the attempt read {@code snapshots}, by backend name, each until it is lost. */
+  public void setPinnedSnapshots(Map<String, PinnedSnapshot> snapshots) {
+    snapshots.forEach(
+        (backend, snapshot) -> pinnedSnapshots.put(backend, snapshot.sessionFactory()));
   }
 
   /** Lists the statements that the attempt is waiting for. Callable from any thread. */
@@ -209,8 +217,10 @@ public final class Attempt {
     long fetchCount = bound == null ? 0 : getFetchCount(bound);
     EvaluationContext extended =
         bound == null ? context : addParameter(bound.parameterIndex(), fetchCount);
+    Map<String, RetainedSnapshot> snapshots = new HashMap<>(pinnedSnapshots);
+    snapshots.putAll(retainedSnapshots);
     try (Execution execution =
-        runner.createExecution(extended, limits, Map.copyOf(retainedSnapshots), this::allowsCopy)) {
+        runner.createExecution(extended, limits, Map.copyOf(snapshots), this::allowsCopy)) {
       while (true) {
         BatchSource rows = runPlan(execution);
         if (rows == null) {
@@ -296,6 +306,7 @@ public final class Attempt {
   }
 
   private void prepareSnapshotRetry(SnapshotChangedException change) {
+    pinnedSnapshots.remove(change.getBackend());
     if (change.isPreemption()) {
       return;
     }

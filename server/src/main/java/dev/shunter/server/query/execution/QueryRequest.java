@@ -1,9 +1,11 @@
 package dev.shunter.server.query.execution;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.planner.Policy;
 import dev.shunter.sql.QueryTemplate;
+import java.util.Map;
 
 /**
  * One execution of a query.
@@ -11,6 +13,7 @@ import dev.shunter.sql.QueryTemplate;
  * @param context holds the value of every parameter of the template
  * @param isPlanVisible whether {@code user} may read every table, and so may learn about the plan
  * @param deadlineNanos the {@link System#nanoTime} at which the statement times out
+ * @param pinnedSnapshots by backend name, the states that the query should read
  */
 public record QueryRequest(
     QueryTemplate template,
@@ -21,4 +24,5 @@ public record QueryRequest(
     SessionProfile session,
     Policy policy,
     long deadlineNanos,
-    CancellationToken cancellation) {}
+    CancellationToken cancellation,
+    Map<String, PinnedSnapshot> pinnedSnapshots) {}

@@ -16,4 +16,4 @@ A type that it serves then can still be replaced by the stored one. The stored t
 **Cost.** A discovery that finds a new or wider type waits for a training round, of which there are two per second; not measured.
 
 **Tests.** `MongoSchemaReplicationTest.keepsTheTypeThatOnePlannerHasServed`, `SchemaReplicaTest` and
-`SchemaFactTrainingTest.storesOnlyTheFirstOfUnrelatedTypes`.
+`SchemaFactTrainingTest.storesOnlyTheFirstOfUnrelatedTypes`. `SchemaReplicaTest.servesOnlyTheTypeThatTheModelStores` is expected to fail in both remaining cases.

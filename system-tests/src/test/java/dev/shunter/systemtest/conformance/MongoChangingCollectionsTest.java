@@ -527,25 +527,31 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
         .longValue();
   }
 
-  /**
-   * The steps are those of a query that divides {@code n}, and reads only the second document, on a
-   * server without snapshots.
-   */
+  /** The two queries and their searches read the same values and count the same writes. */
   @Test
   @KnownBug(id = "KA16", symptom = "the column has widened")
   void findsAFractionThatOnlyTheSnapshotHas() {
     server.insertDocuments("items", "{_id: 1, n: 1}", "{_id: 2, n: 7}");
+
+    assertThat(widensColumnFor("2.0")).as("the column is wider without a fraction").isFalse();
+    assertThat(widensColumnFor("0.5")).as("the column has widened").isTrue();
+  }
+
+  /**
+   * Takes the steps of a query that divides {@code n} on a server without snapshots. The document
+   * that it does not read has {@code transientValue} only between the two searches.
+   */
+  private boolean widensColumnFor(String transientValue) {
     Table table = harness.discoverTables().getTable("items");
     ColumnSearch search = getSchema().getColumnSearch();
     String update = "{update: 'items', updates: [{q: {_id: 1}, u: {n: %s}}]}";
 
     search.searchFractions(table, Set.of(1), Duration.ofMinutes(1));
-    server.runCommand(update.formatted("0.5"));
+    server.runCommand(update.formatted(transientValue));
     harness.readRows("SELECT n / 2 FROM items WHERE _id = 2");
     server.runCommand(update.formatted("1"));
     search.searchFractions(table, Set.of(1), Duration.ofMinutes(1));
-
-    assertThat(search.isOutdated(table)).as("the column has widened").isTrue();
+    return search.isOutdated(table);
   }
 
   /** USER20. */

@@ -17,9 +17,9 @@ default), which matters only for a retried query; there the current rows are sea
 and an update restores `n`. Had the first update stored 2, both searches and the query would read the same documents, and the write counters would be the same,
 but `7 / 2` must be 3.5 in one case and 3 in the other. Only an interval without writes that spans a scan and the query tells them apart.
 
-**Failed attempt.** The write counters of a standalone server were read before the search and verified after the query, and both ran up to nine times.
-That is exact, but refuses what 98c91eca serves. With 500,000 documents and five updates per second, none of which stored a fraction, all 6 look-ups got 40001,
-after a median of 3.7 s; 98c91eca answered all 39, in 0.55 s. With one update per second, both answered all. It was reverted.
+A standalone server has no oplog, change stream or snapshot read from which to recover the overwritten value, and a reader cannot block writers for a scan.
+The remaining choice is 40001 for every such query during whose scan of the whole table a write occurs, with or without a fraction.
+That would refuse look-ups that 98c91eca answers correctly, so the query is answered.
 
 **Tests.** `InferredQueriesTest.dividesAsFloatsIfTheSnapshotHasAFraction` and `dividesAsFloatsIfOnlyTheSnapshotHasAFraction`, and
 `MongoShardedClusterTest.searchesTheSnapshotOfASessionForFractions`. `MongoChangingCollectionsTest.findsAFractionThatOnlyTheSnapshotHas`

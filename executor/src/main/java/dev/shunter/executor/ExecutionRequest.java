@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * @param deadlineNanos the {@link System#nanoTime} at which the attempt fails with 57014
  * @param resultByteLimit the estimated result size above which the attempt fails with 54000
  * @param isBackground whether the attempt fails with 53000 instead of waiting for a connection slot
- * @param retainedSnapshots by backend name, from an earlier attempt of the same query
+ * @param retainedSnapshots by backend name, pinned for the query or from its earlier attempt
  * @param user the user whose share of each queue the attempt takes
  * @param copyFilter selects the tables that may be read from validated copies
  * @param repeatBudget shared by all attempts of the query

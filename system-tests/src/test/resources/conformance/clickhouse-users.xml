@@ -41,6 +41,16 @@
     <nonstandard><password/><profile>nonstandard</profile></nonstandard>
     <read_only_nonstandard><password/><profile>read_only_nonstandard</profile></read_only_nonstandard>
     <read_only_cached><password/><profile>read_only_cached</profile></read_only_cached>
+    <read_only_view_policy>
+      <password/><profile>read_only</profile>
+      <grants><query>GRANT SELECT ON reports.*</query><query>GRANT SELECT ON system.row_policies</query></grants>
+      <databases><reports><viewed><filter>k = 2</filter></viewed></reports></databases>
+    </read_only_view_policy>
+    <read_only_unlisted_view_policy>
+      <password/><profile>read_only</profile>
+      <grants><query>GRANT SELECT ON reports.*</query></grants>
+      <databases><reports><viewed><filter>k = 2</filter></viewed></reports></databases>
+    </read_only_unlisted_view_policy>
     <unlisted_policy>
       <password/><profile>default</profile>
       <grants><query>GRANT SELECT ON unlisted.*</query><query>GRANT SELECT ON system.parts</query></grants>

@@ -42,6 +42,12 @@ public final class ReplicatedPostgres implements AutoCloseable {
       PostgresAccount.releaseDataDirectory(dataDirectory);
     }
 
+    /** Stops the server without a checkpoint, so that its next start runs crash recovery. */
+    public void crash() {
+      process.stop("QUIT");
+      PostgresAccount.releaseDataDirectory(dataDirectory);
+    }
+
     private List<String> createCommand(String program, Object... arguments) {
       return PostgresAccount.createCommand(
           PostgresAccount.installPrograms().resolve(program),

@@ -516,14 +516,69 @@ final class ClickHouseClusterTest {
     }
   }
 
+  /** REL83. The last read shows that the pin has left nothing in the query condition cache. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "SELECT * FROM @.d2; 2; 6",
+        "SELECT k, v FROM @.d2 WHERE v = 1 OR v = 2; 2; 6",
+        "SELECT k + 1, e.v, m FROM @.d2 AS e WHERE k >= 0 ORDER BY k LIMIT 3; 2; 4",
+        "SELECT k, sum(v) AS v FROM @.d2 GROUP BY k HAVING v > 0; 2; 6",
+        "SELECT count() AS v FROM @.d2; 2; 4",
+        "SELECT max(k) AS v FROM @.d2; 1; 2",
+        "SELECT DISTINCT v FROM @.d; 1; 3"
+      })
+  void readsAViewOverShardsBesideInsertsAsAReadOnlyUser(
+      String definition, String pinnedSum, String laterSum) throws Exception {
+    executeOnAll(
+        "ALTER TABLE @.t ADD COLUMN m Int32 MATERIALIZED k",
+        "SYSTEM STOP MERGES @.t",
+        "INSERT INTO @.t VALUES (1, 1)");
+    executeOn(
+        0,
+        "CREATE TABLE @.d2 AS @.t ENGINE = Distributed(remote, @, t)",
+        "CREATE VIEW @.report AS " + definition);
+    try (ConnectorHarness own = createHarness("ordered_read_only");
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment sum = own.prepareQuery("SELECT sum(v) FROM report");
+      assertThat(sum.readRows(session)).containsExactly(pinnedSum);
+      executeOnAll("INSERT INTO @.t VALUES (2, 2)");
+      assertThat(sum.readRows(session)).containsExactly(pinnedSum);
+      session.verifySnapshot();
+      assertThat(own.readRows("SELECT sum(v) FROM report")).containsExactly(laterSum);
+      assertThat(servers.getFirst().executeStatement("SELECT sum(v) FROM " + database + ".report"))
+          .isEqualToIgnoringNewLines(laterSum);
+    }
+  }
+
+  /** REL83: the views' queries alone would give other rows, or do not allow PREWHERE. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(v Int32) AS SELECT v + 0.5 AS v FROM @.d",
+        "AS SELECT v, 'a' AS _part FROM @.d",
+        "AS SELECT v, ' FROM @.d WHERE ' AS text FROM @.d",
+        "AS SELECT v FROM @.d PREWHERE k = 1",
+        "AS SELECT v FROM @.d ARRAY JOIN [1] AS element",
+        "AS SELECT v FROM @.d WHERE k > 0 SETTINGS max_threads = 1"
+      })
+  void readsOtherViewsOverShardsByNameAsAReadOnlyUser(String definition) throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    executeOn(0, "CREATE VIEW @.report " + definition);
+    try (ConnectorHarness own = createHarness("ordered_read_only")) {
+      assertThat(own.readRows("SELECT sum(v) FROM report")).containsExactly("2");
+    }
+  }
+
   /** The inserts follow the statement's last read, so its answer is that of one moment. */
   @Test
   @KnownBug(id = "REL83", symptom = "SnapshotChangedException")
-  void readsAViewOverShardsBesideInsertsAsAReadOnlyUser() throws Exception {
+  void readsANestedViewOverShardsBesideInsertsAsAReadOnlyUser() throws Exception {
     executeOn(
         0,
         "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(remote, @, t)",
-        "CREATE VIEW @.report AS SELECT k, v FROM @.d2");
+        "CREATE VIEW @.report AS SELECT k, v FROM (SELECT * FROM @.d2)");
     executeOnAll("SYSTEM STOP MERGES @.t", "INSERT INTO @.t VALUES (1, 1)");
     try (ConnectorHarness own = createHarness("read_only");
         BackendSession session = own.openSession(false, 1)) {

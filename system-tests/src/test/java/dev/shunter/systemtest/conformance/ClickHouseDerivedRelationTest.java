@@ -223,19 +223,62 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     }
   }
 
-  /** No declared sum is zero, so FINAL drops no row. */
-  @Test
-  @KnownBug(id = "REL85", symptom = "materialized.* lacks the summed columns `b`")
-  void servesAMergeTableOverAMaterializedViewThatLacksASum() throws Exception {
+  /** REL85: only the sums of the key 2 are all zero. */
+  @ParameterizedTest
+  @CsvSource({
+    "default, input, materialized",
+    "read_only, input, materialized",
+    "unprivileged, input, materialized",
+    "default, t, materialized",
+    "default, input, merged",
+    "read_only, t, merged",
+    "default, input, nested"
+  })
+  void servesAMergeTableOverARelationThatLacksASum(String user, String layout, String target)
+      throws Exception {
     createPartialSums();
+    executeStatement(
+        "CREATE TABLE @.above AS @.%s ENGINE = Merge(@, '^%s$')".formatted(layout, target));
+    try (ConnectorHarness own = createHarness(Map.of("user", user));
+        BackendSession session = own.openSession(true, 1)) {
+      BoundFragment query = own.prepareQuery("SELECT DISTINCT k, a FROM above ORDER BY k");
+      assertThat(query.readRows(session)).containsExactly("1|0", "3|1");
+      assertThat(query.readRows(session)).containsExactly("1|0", "3|1");
+      session.verifySnapshot();
+    }
+  }
+
+  /** REL85: the user has a row policy on "merged", which scans of its tables would omit. */
+  @ParameterizedTest
+  @ValueSource(strings = {"merge_policy", "unlisted_merge_policy"})
+  void refusesAMergeTableOverARelationThatLacksASumAndHasARowPolicy(String user) throws Exception {
     executeStatements(
-        "INSERT INTO @.input VALUES (1, 4), (2, 2)",
-        "CREATE TABLE @.above AS @.input ENGINE = Merge(@, '^materialized$')");
-    try (ConnectorHarness own = createHarness(Map.of())) {
+        "DROP DATABASE IF EXISTS guarded SYNC",
+        "CREATE DATABASE guarded ENGINE = Atomic",
+        "CREATE TABLE guarded.t (k Int32, a Int32) ENGINE = SummingMergeTree ORDER BY k AS SELECT 1, 1",
+        "CREATE TABLE guarded.merged (k Int32) ENGINE = Merge(guarded, '^t$')",
+        "CREATE TABLE guarded.above (k Int32) ENGINE = Merge(guarded, '^merged$')");
+    try (ConnectorHarness own = createHarness(Map.of("user", user, "database", "guarded"))) {
       assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
-          .isEmpty();
-      assertThat(own.readRows("SELECT k, a FROM above ORDER BY k"))
-          .containsExactly("1|4", "2|2", "3|1");
+          .allMatch(relation -> relation.toString().contains("row policy"))
+          .extracting(UnservedRelation::name)
+          .containsExactly("above", "merged");
+    } finally {
+      executeStatement("DROP DATABASE guarded SYNC");
+    }
+  }
+
+  /** REL83: the user has a row policy on the view, which the view's query would omit. */
+  @ParameterizedTest
+  @ValueSource(strings = {"read_only_view_policy", "read_only_unlisted_view_policy"})
+  void appliesTheRowPolicyOfAViewOverShards(String user) throws Exception {
+    executeStatements(
+        "CREATE DATABASE IF NOT EXISTS reports ENGINE = Atomic",
+        "CREATE OR REPLACE TABLE reports.t (k Int32) ORDER BY k AS SELECT * FROM values(1, 2)",
+        "CREATE OR REPLACE TABLE reports.d AS reports.t ENGINE = Distributed(local_shards, reports, t)",
+        "CREATE OR REPLACE VIEW reports.viewed AS SELECT k FROM reports.d");
+    try (ConnectorHarness own = createHarness(Map.of("user", user, "database", "reports"))) {
+      assertThat(own.readRows("SELECT k FROM viewed")).containsExactly("2", "2");
     }
   }
 

@@ -186,15 +186,70 @@ final class PostgresStandbyTest {
     }
   }
 
+  /** REL91. The copy has replayed a commit of the running primary, or was started after it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsThePrimaryBesideAPromotedCopy(boolean isCopyOlder) throws Exception {
+    if (isCopyOlder) {
+      servers.primary.stop();
+      servers.primary.start();
+      executeOn(servers.primary, "CREATE TABLE replayed ()");
+      waitForStandby("pg_class WHERE relname = 'replayed'");
+    } else {
+      executeOn(servers.primary, "CHECKPOINT");
+      servers.standby.stop();
+      servers.standby.start();
+    }
+    executeOn(servers.standby, "SELECT pg_promote()");
+    executeOn(servers.primary, "UPDATE balances SET amount = 2");
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      assertThat(harness.readRows(BALANCE)).containsExactly("2");
+      servers.standby.stop();
+      harness.getConnector().checkNewConnection();
+      assertThat(harness.readRows(BALANCE)).containsExactly("2");
+    }
+  }
+
+  /** REL91. Crash recovery also leaves a replay position, and a start after the primary's. */
+  @Test
+  void movesToASuccessorThatHasRecoveredFromACrash() throws Exception {
+    servers.primary.stop();
+    executeOn(servers.standby, "SELECT pg_promote()");
+    servers.primary.start();
+    executeOn(servers.standby, "CREATE TABLE later AS SELECT generate_series(1, 100000)");
+    executeOn(servers.standby, "UPDATE balances SET amount = 3");
+    servers.standby.crash();
+    servers.standby.start();
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      assertThat(harness.readRows(BALANCE)).containsExactly("3");
+    }
+  }
+
+  /** The servers' states are those of {@link #returnsToASuccessorThatWasDown}. */
   @Test
   @KnownBug(id = "REL91", symptom = "is a former primary")
-  void returnsToThePrimaryAfterAPromotedCopyStops() throws Exception {
+  void returnsToThePrimaryAfterARestartedCopyStops() throws Exception {
     executeOn(servers.standby, "SELECT pg_promote()");
+    servers.standby.stop();
+    servers.standby.start();
     executeOn(servers.primary, "UPDATE balances SET amount = 2");
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
       servers.standby.stop();
       harness.getConnector().checkNewConnection();
       assertThat(harness.readRows(BALANCE)).containsExactly("2");
+    }
+  }
+
+  /** The servers' states are those of {@link #keepsThePrimaryBesideAPromotedCopy}. */
+  @Test
+  @KnownBug(id = "HIST11", symptom = "the balance beside the successor")
+  void leavesAFormerPrimaryThatHasNeverStopped() throws Exception {
+    executeOn(servers.standby, "SELECT pg_promote()");
+    executeOn(servers.standby, "UPDATE balances SET amount = 3");
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      assertThat(harness.readRows(BALANCE))
+          .as("the balance beside the successor")
+          .containsExactly("3");
     }
   }
 

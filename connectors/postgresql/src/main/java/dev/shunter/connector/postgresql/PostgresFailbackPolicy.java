@@ -30,7 +30,7 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
 
   private final Set<Connector> comparedHosts = ConcurrentHashMap.newKeySet();
 
-  /** The state with the latest timeline that any host has reported. */
+  /** The state with the latest timeline that any host has reported, other than a promoted copy. */
   private final Map<Long, ReplicationState> latestStatesBySystemId = new ConcurrentHashMap<>();
 
   @Override
@@ -41,7 +41,7 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
   @Override
   public boolean isFormerPrimary(Connector candidate) {
     return findState(candidate) instanceof ReplicationState state
-        && !state.isStandby()
+        && !recordState(state).isStandby()
         && latestStatesBySystemId.getOrDefault(state.systemId(), state).succeeds(state);
   }
 
@@ -76,14 +76,24 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
             || currentState.walPosition() >= returnPosition;
     return hasOnlyWalOfFirstHost
         && firstState.canBePrimaryOf(currentState)
-        && findSuccessor(first, others) == null;
+        && findSuccessor(first, others, true) == null;
   }
 
-  /** Prefers the latest timeline, and on it the primary. */
   @Override
   public @Nullable Connector findSuccessor(Connector candidate, List<Connector> others) {
+    return findSuccessor(candidate, others, false);
+  }
+
+  /**
+   * Prefers the latest timeline, and on it the primary.
+   *
+   * @param hasFailed whether {@code candidate} is known to have failed; if not, a server that was
+   *     promoted while it ran is a copy, and no successor
+   */
+  private @Nullable Connector findSuccessor(
+      Connector candidate, List<Connector> others, boolean hasFailed) {
     ReplicationState former = others.isEmpty() ? null : findState(candidate);
-    if (former == null || former.isStandby()) {
+    if (former == null || recordState(former).isStandby()) {
       return null;
     }
     Map<Connector, ReplicationState> states = new ConcurrentHashMap<>();
@@ -93,8 +103,8 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
             () -> {
               if (findState(other) instanceof ReplicationState state) {
                 comparedHosts.add(other);
-                if (state.succeeds(former)) {
-                  states.put(other, state);
+                if (state.succeeds(former) && (hasFailed || !state.wasPromotedBeside(former))) {
+                  states.put(other, recordState(state));
                 }
               }
             });
@@ -112,7 +122,7 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
   private @Nullable ReplicationState findState(Connector connector) {
     try {
       connector.checkHealth();
-      return readState(connector);
+      return ((PostgresConnector) connector).readReplicationState();
     } catch (SqlException failure) {
       LOGGER.debug("Could not read the replication state of a host", failure);
       return null;
@@ -120,7 +130,10 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
   }
 
   private ReplicationState readState(Connector connector) {
-    ReplicationState state = ((PostgresConnector) connector).readReplicationState();
+    return recordState(((PostgresConnector) connector).readReplicationState());
+  }
+
+  private ReplicationState recordState(ReplicationState state) {
     latestStatesBySystemId.merge(
         state.systemId(), state, (latest, next) -> next.succeeds(latest) ? next : latest);
     return state;

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads the tables of a database, with their sort keys and partition keys. */
 public final class ClickHouseCatalog {
@@ -51,12 +52,14 @@ public final class ClickHouseCatalog {
   private final LoadingCache<String, QueryReferences> referencesByQuery;
   private final ShardTableReader<ShardTables> shardReader;
   private final ShardTableReader<Boolean> probeReader;
+  private final ViewQueryFinder viewQueries;
 
   public ClickHouseCatalog(ClickHouseClient client, Declarations declarations) {
     this.client = client;
     this.declarations = declarations;
     shardReader = new ShardTableReader<>(client);
     probeReader = new ShardTableReader<>(client);
+    viewQueries = new ViewQueryFinder(client);
     referencesByQuery =
         Caffeine.newBuilder()
             .maximumSize(MAXIMUM_PARSED_QUERY_COUNT)
@@ -71,7 +74,7 @@ public final class ClickHouseCatalog {
     SourceResolver sources = new SourceResolver(client, declarations, resolver);
     Collection<TableDefinition> definitions = resolver.readDefinitions(database).values();
     Map<String, List<Row>> columnsByTable =
-        groupByTable(client.queryTexts(COLUMN_QUERY.formatted(quoteText(database)), 5));
+readColumns(database);
     List<Table> tables = new ArrayList<>();
     List<UnservedRelation> unservedRelations = new ArrayList<>();
     for (TableDefinition definition : definitions) {
@@ -130,7 +133,7 @@ public final class ClickHouseCatalog {
             client.getBackendName(),
             name,
             hasSeparateScans
-                ? formatSeparateScans(definition, columns, resolver)
+                ? formatSeparateScans(List.of(definition), columns, resolver)
                 : definition.name().formatSql(),
             definition.engine());
     Set<String> inexactKeyColumns = new HashSet<>();
@@ -158,7 +161,11 @@ public final class ClickHouseCatalog {
     addAccessPath(table, definition.sortKey());
     addAccessPath(table, definition.partitionKey());
     table.declarePrimaryKey(declarations.primaryKeys().getOrDefault(name, List.of()));
-    List<SourceAccess> accesses = sources.findSources(definition);
+    List<SourceAccess> namedAccesses = sources.findSources(definition);
+    ViewQuery viewQuery =
+        viewQueries.findQuery(definition, columns, namedAccesses, resolver, sources);
+    List<SourceAccess> accesses =
+        viewQuery == null ? namedAccesses : sources.findInlinedSources(definition);
     requireOneDatabase(definition, accesses);
     return table.buildTable(
         sqlTable ->
@@ -176,6 +183,7 @@ public final class ClickHouseCatalog {
                     .map(row -> row.getString(1))
                     .collect(Collectors.toSet()),
                 UndeclaredSums.createShardFilters(definition, resolver, client.getSettings()),
+                viewQuery,
                 accesses,
                 definition.createSource(Aspect.COLUMNS),
                 sources.canListRowPolicies()));
@@ -200,11 +208,13 @@ public final class ClickHouseCatalog {
   /**
    * Formats a subquery with the rows of a Merge table or a materialized view, which has FINAL only
    * where it is needed.
+   *
+   * @param path ends with that relation, after those that forward to it
    */
-  private static String formatSeparateScans(
-      TableDefinition merge, List<Row> columns, TableResolver resolver) {
+  private String formatSeparateScans(
+      List<TableDefinition> path, List<Row> columns, TableResolver resolver) {
     StringJoiner union = new StringJoiner(" UNION ALL ", "(", ")");
-    for (TableDefinition table : resolver.listTargets(merge)) {
+    for (TableDefinition table : resolver.listTargets(path.getLast())) {
       StringJoiner items = new StringJoiner(", ");
       for (Row column : columns) {
         String name = quoteName(column.getString(1));
@@ -219,6 +229,15 @@ public final class ClickHouseCatalog {
           value = "defaultValueOfTypeName(" + type + ")";
         }
         items.add(value + " AS " + name);
+      }
+      if (!path.contains(table) && UndeclaredSums.needsTargetScans(table, resolver)) {
+        String scans =
+            formatSeparateScans(
+                Stream.concat(path.stream(), Stream.of(table)).toList(),
+                readColumns(table.name().database()).getOrDefault(table.name().table(), List.of()),
+                resolver);
+        union.add("SELECT %s FROM %s AS _merged".formatted(items, scans));
+        continue;
       }
       String modifier =
           switch (resolver.findRowMerging(table)) {
@@ -242,7 +261,7 @@ public final class ClickHouseCatalog {
         false);
   }
 
-  private static Map<String, List<Row>> groupByTable(List<Row> rows) {
-    return rows.stream().collect(Collectors.groupingBy(row -> row.getString(0)));
+  private Map<String, List<Row>> readColumns(String database) {
+    return client.queryTexts(COLUMN_QUERY.formatted(quoteText(database)), 5).stream().collect(Collectors.groupingBy(row -> row.getString(0)));
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     read
  * @param shardFilters the conditions that make the tables on shards read their {@link
  *     UndeclaredSums}
+ * @param viewQuery null unless a source has the route {@code VIEW_QUERY}
  * @param sources everything that its rows depend on
  * @param columnDefinition what a scan of all columns also depends on, since it may stand for {@code
  *     *}
@@ -32,6 +33,7 @@ public record ClickHouseTable(
     TablePruning pruning,
     Set<String> computedColumns,
     Map<TableName, String> shardFilters,
+    @Nullable ViewQuery viewQuery,
     List<SourceAccess> sources,
     Source.Definition columnDefinition,
     boolean canListRowPolicies)

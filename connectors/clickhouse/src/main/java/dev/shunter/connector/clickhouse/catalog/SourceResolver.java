@@ -66,10 +66,25 @@ final class SourceResolver {
   }
 
   List<SourceAccess> findSources(TableDefinition relation) {
-    if (tables.needsSeparateScans(relation)) {
-      requireNoRowPolicy(relation);
-    }
-    Traversal traversal = new Traversal(relation.name());
+    List<TableDefinition> bypassed = UndeclaredSums.listBypassedRelations(relation, tables);
+    bypassed.forEach(this::requireNoRowPolicy);
+    return collectSources(relation, bypassed);
+  }
+
+  /** Returns the sources of a view that statements with a pin replace by its {@link ViewQuery}. */
+  List<SourceAccess> findInlinedSources(TableDefinition view) {
+    return collectSources(view, List.of(view)).stream()
+        .map(
+            access ->
+                access.source().isOnShards()
+                    ? new SourceAccess(access.source(), Route.VIEW_QUERY, access.isBelowDefiner())
+                    : access)
+        .toList();
+  }
+
+  private List<SourceAccess> collectSources(
+      TableDefinition relation, List<TableDefinition> bypassed) {
+    Traversal traversal = new Traversal(relation.name(), bypassed);
     traversal.addRelation(relation.name(), Route.DIRECT);
     traversal.addLayouts(relation);
     return List.copyOf(traversal.sources);
@@ -94,7 +109,7 @@ final class SourceResolver {
     }
   }
 
-  private boolean mayHaveRowPolicy(TableDefinition table) {
+  boolean mayHaveRowPolicy(TableDefinition table) {
     boolean mayHavePolicy =
         !canListRowPolicies()
             || policiesByTable.containsKey(table.name())
@@ -272,12 +287,14 @@ final class SourceResolver {
   /** Collects the sources of the relation {@code root}. */
   private final class Traversal {
     private final TableName root;
+    private final List<TableDefinition> bypassedRelations;
     private final Set<SourceAccess> sources = new LinkedHashSet<>();
     private final Set<List<?>> visited = new HashSet<>();
     private boolean isBelowDefiner;
 
-    Traversal(TableName root) {
+    Traversal(TableName root, List<TableDefinition> bypassedRelations) {
       this.root = root;
+      this.bypassedRelations = bypassedRelations;
     }
 
     void addRelation(TableName name, Route route) {
@@ -328,7 +345,7 @@ final class SourceResolver {
         addStorage(relation, route);
       }
       boolean isBypassed =
-          name.equals(root) && relation != null && tables.needsSeparateScans(relation);
+          relation != null && bypassedRelations.contains(relation);
       for (TableName target : List.of(name, new TableName(name.database(), ""))) {
         List<String> conditions = policiesByTable.getOrDefault(target, List.of());
         if (canListRowPolicies()) {

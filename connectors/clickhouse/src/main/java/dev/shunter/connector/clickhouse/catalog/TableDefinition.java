@@ -56,7 +56,7 @@ record TableDefinition(
   private static final Pattern POSITIONAL_CLAUSE =
       Pattern.compile(" (UNION|INTERSECT|EXCEPT|APPLY) |\\) AS \\w+ ?\\(");
 
-  private static final String IDENTIFIER = "(\\w+|`(?:[^`\\\\]|\\\\.)*`)";
+  static final String IDENTIFIER = "(\\w+|`(?:[^`\\\\]|\\\\.)*`)";
   private static final Pattern TARGET =
       Pattern.compile(
           "CREATE MATERIALIZED VIEW %1$s\\.%1$s[^(]* TO %1$s\\.%1$s".formatted(IDENTIFIER));

@@ -319,13 +319,13 @@ final class TableResolver {
   }
 
   /**
-   * Tests whether the targets of {@code relation} must be read in its place: it lacks one of their
-   * summed columns, or is a Merge table that would pass FINAL on to a table that rejects it.
+   * Tests whether the targets of {@code relation} must be read in its place: it or one of them lacks a
+   * summed column, or is a Merge table that would pass FINAL on to a table that rejects it.
    */
   boolean needsSeparateScans(TableDefinition relation) {
     return relation.engine().matches("Merge|MaterializedView")
         && findRowMerging(relation) != RowMerging.NONE
-        && (!UndeclaredSums.listColumns(relation, this).isEmpty()
+        && (UndeclaredSums.needsTargetScans(relation, this)
             || listTargets(relation).stream()
                 .anyMatch(
                     target -> isForwarding(target) && findRowMerging(target) == RowMerging.NONE));

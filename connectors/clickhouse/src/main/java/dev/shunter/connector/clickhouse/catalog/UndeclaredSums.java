@@ -25,9 +25,10 @@ final class UndeclaredSums {
    * A table with the known tables that its FINAL reaches. A view has none: it returns what its
    * definition says.
    *
+   * @param path the tables from the queried relation to this one
    * @param shards those of the topmost Distributed table on the path; null above it
    */
-  private record Node(TableDefinition table, @Nullable ShardTables shards, List<Node> targets) {
+  private record Node(TableDefinition table, List<TableDefinition> path, @Nullable ShardTables shards, List<Node> targets) {
     Stream<Node> streamNodes() {
       return Stream.concat(Stream.of(this), targets.stream().flatMap(Node::streamNodes));
     }
@@ -42,11 +43,37 @@ final class UndeclaredSums {
     List<String> listUndeclaredSums() {
       return listSums().stream().filter(column -> !table.hasColumn(column)).toList();
     }
+
+    /** Tests whether only scans of the targets reach all sums below this local table. */
+    boolean needsTargetScans() {
+      return shards == null
+          && !table.isTableFunction()
+          && table.engine().matches("Merge|MaterializedView")
+          && (!listUndeclaredSums().isEmpty() || targets.stream().anyMatch(Node::needsTargetScans));
+    }
+
+    /** Returns the nodes whose targets a statement reads in their place, from this one down. */
+    Stream<Node> streamBypassedNodes() {
+      return Stream.concat(
+          Stream.of(this),
+          targets.stream().filter(Node::needsTargetScans).flatMap(Node::streamBypassedNodes));
+    }
   }
 
-  /** Lists the summed columns below {@code relation} that it lacks. */
-  static List<String> listColumns(TableDefinition relation, TableResolver tables) {
-    return createNode(relation, null, tables, List.of()).listUndeclaredSums();
+  /** Tests whether {@code relation}, or a local relation that it forwards to, lacks a sum. */
+  static boolean needsTargetScans(TableDefinition relation, TableResolver tables) {
+    return createNode(relation, null, tables, List.of()).needsTargetScans();
+  }
+
+  /** Lists the relations whose targets a statement on {@code relation} reads in their place. */
+  static List<TableDefinition> listBypassedRelations(
+      TableDefinition relation, TableResolver tables) {
+    return tables.needsSeparateScans(relation)
+        ? createNode(relation, null, tables, List.of())
+            .streamBypassedNodes()
+            .map(Node::table)
+            .toList()
+        : List.of();
   }
 
   /**
@@ -56,10 +83,12 @@ final class UndeclaredSums {
   static Map<TableName, String> createShardFilters(
       TableDefinition relation, TableResolver tables, ServerSettings settings) {
     Map<TableName, String> filters = new HashMap<>();
-    for (Node node : createNode(relation, null, tables, List.of()).streamNodes().toList()) {
+    Node root = createNode(relation, null, tables, List.of());
+    List<List<TableDefinition>> bypassedPaths =
+        tables.needsSeparateScans(relation) ? root.streamBypassedNodes().map(Node::path).toList() : List.of();
+    for (Node node : root.streamNodes().toList()) {
       List<String> columns = node.listUndeclaredSums();
-      if (columns.isEmpty()
-          || (node.table.equals(relation) && tables.needsSeparateScans(relation))) {
+      if (columns.isEmpty() || bypassedPaths.contains(node.path)) {
         continue;
       }
       if (!node.table.readsShards()
@@ -103,6 +132,7 @@ final class UndeclaredSums {
     List<TableDefinition> path = Stream.concat(parents.stream(), Stream.of(table)).toList();
     return new Node(
         table,
+        path,
         shards,
         targets.stream()
             .filter(target -> !path.contains(target))

@@ -7,6 +7,7 @@ import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
 import dev.shunter.connector.clickhouse.catalog.TablePruning;
+import dev.shunter.connector.clickhouse.catalog.ViewQuery;
 import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.clickhouse.http.ServerErrorException;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
@@ -77,7 +78,7 @@ public final class ScanTranslator {
   /** On shards, a view's filter follows FINAL, which may have dropped a pinned row by then. */
   private static boolean isFilterable(SourceAccess access, ServerSettings settings) {
     return switch (access.route()) {
-      case DIRECT -> true;
+      case DIRECT, VIEW_QUERY -> true;
       case VIEW ->
           settings.allowsTableFilters()
               && (access.source().isAtomic()
@@ -237,7 +238,12 @@ public final class ScanTranslator {
     }
     // A hint is evaluated once per part, and a filter also once per row.
     if (pin != null) {
-      if (pin.source().isAtomic()
+      if (table.viewQuery() instanceof ViewQuery query) {
+        item =
+            query.formatSubquery(KeyConditions.hideFromCache(pin.formatCondition()))
+                + " AS "
+                + alias;
+      } else if (pin.source().isAtomic()
           && !needsBarrier(scan)
           && !pin.token().parts().isEmpty()
           && settings.findExactHintSettings() instanceof List<String> assignments) {
@@ -348,7 +354,8 @@ public final class ScanTranslator {
       if (!(pins.get(access.source()) instanceof Pin pin) || restriction == Restriction.NONE) {
         continue;
       }
-      if (access.route() == SourceAccess.Route.DIRECT) {
+      if (access.route() == SourceAccess.Route.DIRECT
+          || access.route() == SourceAccess.Route.VIEW_QUERY) {
         ownPin = pin;
       } else if (restriction == Restriction.FILTER) {
         viewFilters.put(pin.source(), pin.formatCondition());

@@ -330,7 +330,12 @@ public final class ServerSettings {
   public boolean allowsTableFilters() {
     return profile.get(TABLE_FILTERS) instanceof Setting setting
         && setting.isChangeable
-        && setting.value.equals("{}");
+        && !hasTableFilters();
+  }
+
+  /** Tests whether the profile has table filters of its own. */
+  public boolean hasTableFilters() {
+    return profile.get(TABLE_FILTERS) instanceof Setting setting && !setting.value.equals("{}");
   }
 
   /** Tests whether the arguments of aggregates must be hidden from a faulty rewrite. */

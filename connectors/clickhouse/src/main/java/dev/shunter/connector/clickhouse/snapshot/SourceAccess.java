@@ -13,6 +13,8 @@ public record SourceAccess(Source source, Route route, boolean isBelowDefiner) {
     DIRECT,
     /** A FROM clause of a view does, where the setting {@code additional_table_filters} applies. */
     VIEW,
+    /** The only FROM clause of a view does, and the statement has the view's query in its place. */
+    VIEW_QUERY,
     /** The source is read in a way that no condition reaches, such as by a row policy. */
     INDIRECT
   }

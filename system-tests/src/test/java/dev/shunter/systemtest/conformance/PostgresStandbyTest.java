@@ -156,17 +156,7 @@ final class PostgresStandbyTest {
             .isInstanceOf(BackendUnavailableException.class);
       }
       servers.standby.start();
-      waitUntil(
-          "the successor answers",
-          TIMEOUT,
-          () -> {
-            try {
-              harness.getConnector().checkHealth();
-              return harness.readRows(BALANCE).equals(List.of("3"));
-            } catch (SnapshotChangedException | BackendUnavailableException _) {
-              return false;
-            }
-          });
+      waitForBalance(harness, "3", TIMEOUT);
     }
   }
 
@@ -216,6 +206,8 @@ final class PostgresStandbyTest {
     servers.primary.stop();
     executeOn(servers.standby, "SELECT pg_promote()");
     servers.primary.start();
+    executeOn(servers.primary, "CREATE TABLE diverged ()");
+    executeOn(servers.primary, "DROP TABLE diverged");
     executeOn(servers.standby, "CREATE TABLE later AS SELECT generate_series(1, 100000)");
     executeOn(servers.standby, "UPDATE balances SET amount = 3");
     servers.standby.crash();
@@ -225,7 +217,7 @@ final class PostgresStandbyTest {
     }
   }
 
-  /** The servers' states are those of {@link #returnsToASuccessorThatWasDown}. */
+  /** The states are also those of a successor beside a former primary with an unreplicated commit. */
   @Test
   @KnownBug(id = "REL91", symptom = "is a former primary")
   void returnsToThePrimaryAfterARestartedCopyStops() throws Exception {
@@ -240,16 +232,25 @@ final class PostgresStandbyTest {
     }
   }
 
-  /** The servers' states are those of {@link #keepsThePrimaryBesideAPromotedCopy}. */
+  /** REL60 and REL91: the writes show which of two running primaries is in use. */
   @Test
-  @KnownBug(id = "HIST11", symptom = "the balance beside the successor")
-  void leavesAFormerPrimaryThatHasNeverStopped() throws Exception {
+  void movesToAPromotedServerThatGetsTheWrites() throws Exception {
     executeOn(servers.standby, "SELECT pg_promote()");
-    executeOn(servers.standby, "UPDATE balances SET amount = 3");
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      assertThat(harness.readRows(BALANCE))
-          .as("the balance beside the successor")
-          .containsExactly("3");
+      // Autovacuum can end some transactions on the primary.
+      executeOn(servers.standby, "DO $$ BEGIN FOR i IN 1..500 LOOP UPDATE balances SET amount = 3; COMMIT; END LOOP; END $$");
+      waitForBalance(harness, "3", TIMEOUT);
+    }
+  }
+
+  /** The servers' states are those of a test that promotes a copy and writes to it. */
+  @Test
+  @KnownBug(id = "HIST11", symptom = "the balance is 3")
+  void leavesAPrimaryWhoseStandbyIsPromotedWhileThePlannerRuns() throws Exception {
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      executeOn(servers.standby, "SELECT pg_promote()");
+      executeOn(servers.standby, "UPDATE balances SET amount = 3");
+      waitForBalance(harness, "3", Duration.ofSeconds(5));
     }
   }
 
@@ -360,6 +361,21 @@ final class PostgresStandbyTest {
 
   private static void sendSignal(String name, String processId) {
     Commands.runCommand(Commands.createCommand("bash", "-c", "kill -" + name + " " + processId));
+  }
+
+  private static void waitForBalance(ConnectorHarness harness, String expected, Duration timeout)
+      throws InterruptedException {
+    waitUntil(
+        "the balance is " + expected,
+        timeout,
+        () -> {
+          try {
+            harness.getConnector().checkHealth();
+            return harness.readRows(BALANCE).equals(List.of(expected));
+          } catch (SnapshotChangedException | BackendUnavailableException _) {
+            return false;
+          }
+        });
   }
 
   private static void waitForFailover(ConnectorHarness harness) throws InterruptedException {

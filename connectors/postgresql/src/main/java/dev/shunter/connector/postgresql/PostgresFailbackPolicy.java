@@ -30,6 +30,9 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
 
   private final Set<Connector> comparedHosts = ConcurrentHashMap.newKeySet();
 
+  /** The hosts that {@link #isUnusedCopy} accepts. They are compared again, also after a restart. */
+  private final Set<Connector> promotedCopies = ConcurrentHashMap.newKeySet();
+
   /** The state with the latest timeline that any host has reported, other than a promoted copy. */
   private final Map<Long, ReplicationState> latestStatesBySystemId = new ConcurrentHashMap<>();
 
@@ -48,6 +51,7 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
   @Override
   public void recordFailover(Connector current, boolean hasLeftFirstHost) {
     comparedHosts.clear();
+    promotedCopies.clear();
     failoverPosition = UNKNOWN_POSITION;
     returnPosition = UNKNOWN_POSITION;
     try {
@@ -87,8 +91,8 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
   /**
    * Prefers the latest timeline, and on it the primary.
    *
-   * @param hasFailed whether {@code candidate} is known to have failed; if not, a server that was
-   *     promoted while it ran is a copy, and no successor
+   * @param hasFailed whether {@code candidate} is known to have failed, so that any promoted server
+   *     is its successor
    */
   private @Nullable Connector findSuccessor(
       Connector candidate, List<Connector> others, boolean hasFailed) {
@@ -102,9 +106,14 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
         threads.execute(
             () -> {
               if (findState(other) instanceof ReplicationState state) {
+                if (!hasFailed && isUnusedCopy(other, state, former)) {
+                  promotedCopies.add(other);
+                  return;
+                }
+                promotedCopies.remove(other);
                 comparedHosts.add(other);
-                if (state.succeeds(former) && (hasFailed || !state.wasPromotedBeside(former))) {
-                  states.put(other, recordState(state));
+                if (recordState(state).succeeds(former)) {
+                  states.put(other, state);
                 }
               }
             });
@@ -117,6 +126,16 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
                     .thenComparing(state -> !state.isStandby())))
         .map(Map.Entry::getKey)
         .orElse(null);
+  }
+
+  /**
+   * Tests whether {@code host} was promoted while {@code primary} ran, and has since ended no more
+   * writing transactions than that. Both servers continue the ids of their common history.
+   */
+  private boolean isUnusedCopy(Connector host, ReplicationState state, ReplicationState primary) {
+    return state.succeeds(primary)
+        && (promotedCopies.contains(host) || state.wasPromotedBeside(primary))
+        && state.nextTransactionId() <= primary.nextTransactionId();
   }
 
   private @Nullable ReplicationState findState(Connector connector) {

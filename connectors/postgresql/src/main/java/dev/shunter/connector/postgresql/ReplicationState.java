@@ -16,6 +16,7 @@ import dev.shunter.core.type.Type;
  * @param replayPosition where the recovery since that start has ended; -1 without a recovery
  * @param replayMicros when the last replayed transaction ended, by the clock of the server that ran
  *     it; -1 if there is none
+ * @param nextTransactionId follows the highest id of an ended transaction, with its epoch
  */
 record ReplicationState(
     boolean isStandby,
@@ -26,7 +27,8 @@ record ReplicationState(
     long startMicros,
     long uptimeMicros,
     long replayPosition,
-    long replayMicros) {
+    long replayMicros,
+ long nextTransactionId) {
   private static final WireStatement QUERY =
       WireStatement.createPrepared(
           """
@@ -48,19 +50,20 @@ record ReplicationState(
             (EXTRACT(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1e6)::int8,
             (EXTRACT(epoch FROM pg_catalog.clock_timestamp() - pg_catalog.pg_postmaster_start_time()) * 1e6)::int8,
             coalesce(pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_last_wal_replay_lsn(), '0/0'), -1)::int8,
-            coalesce(EXTRACT(epoch FROM pg_catalog.pg_last_xact_replay_timestamp()) * 1e6, -1)::int8
+            coalesce(EXTRACT(epoch FROM pg_catalog.pg_last_xact_replay_timestamp()) * 1e6, -1)::int8,
+            pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::text::int8
           FROM pg_catalog.pg_is_in_recovery() AS standby
           """,
           Type.BOOLEAN,
           Type.BIGINT,
           Type.BIGINT,
           Type.BOOLEAN,
-          Type.BIGINT,Type.BIGINT,Type.BIGINT,Type.BIGINT,Type.BIGINT);
+          Type.BIGINT,Type.BIGINT,Type.BIGINT,Type.BIGINT,Type.BIGINT,Type.BIGINT);
 
   static ReplicationState readState(WireBackend backend) {
     Row row = backend.queryRows(QUERY).getFirst();
     return new ReplicationState(
-        row.getBoolean(0), row.getLong(1), row.getLong(2), row.getBoolean(3), row.getLong(4), row.getLong(5), row.getLong(6), row.getLong(7), row.getLong(8));
+        row.getBoolean(0), row.getLong(1), row.getLong(2), row.getBoolean(3), row.getLong(4), row.getLong(5), row.getLong(6), row.getLong(7), row.getLong(8), row.getLong(9));
   }
 
   /** Tests whether this server is, or follows, a copy of {@code former} that was promoted. */

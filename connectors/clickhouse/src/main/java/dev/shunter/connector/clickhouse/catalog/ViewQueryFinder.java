@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ViewQueryFinder {
   private static final Pattern SINGLE_TABLE_QUERY =
       Pattern.compile(
-          ("(?<start>SELECT .+ FROM )%1$s\\.%1$s(?<modifiers>(?: AS %1$s)?(?: FINAL)?)"
+          ("(?<start>SELECT .+ FROM )%1$s\\.%1$s(?<alias>(?: AS %1$s)?)"
                   + "(?<tail>(?: (?:WHERE|GROUP BY|HAVING|WINDOW|QUALIFY|ORDER BY|LIMIT) .*)?)")
               .formatted(TableDefinition.IDENTIFIER),
           Pattern.DOTALL);
@@ -63,12 +63,12 @@ final class ViewQueryFinder {
     }
     ViewQuery query =
         new ViewQuery(
-            parts.group("start") + table.name().formatSql() + parts.group("modifiers"),
+            parts.group("start") + table.name().formatSql() + parts.group("alias"),
             parts.group("tail"));
     return hasColumns(query, table, columns) && !sources.mayHaveRowPolicy(relation) ? query : null;
   }
 
-  /** Returns the Distributed table if a view reads nothing else, with the user's own rights. */
+  /** Returns the Distributed table if a view reads nothing else, with the user's own rights. Under FINAL, a pin can change which rows a summing engine drops. */
   private static @Nullable TableDefinition findOnlyTable(
       List<SourceAccess> accesses, TableResolver tables) {
     List<SourceAccess> reads =
@@ -82,6 +82,7 @@ final class ViewQueryFinder {
             && reads.getFirst()
                 instanceof SourceAccess(Source.ScannedParts parts, _, var isBelowDefiner)
             && parts.isOnShards()
+ && !parts.isFinalPossible()
             && !isBelowDefiner
         ? tables.findDefinition(parts.name())
         : null;

@@ -16,7 +16,18 @@ public record CollatedComparison(Type columnType, String operator) implements Sc
 
   public static boolean isApplicable(Type columnType) {
     return columnType.kind() == TypeKind.OPAQUE
-        && columnType.toString().matches("(text|varchar) COLLATE .*");
+        && columnType.toString().matches("(text|varchar|bpchar) COLLATE .*");
+  }
+
+  /** Returns the type in which PostgreSQL compares such a column with a constant. */
+  public static Type resolveOperandType(Type columnType, Type constantType) {
+    boolean ignoresPadding =
+        columnType.toString().startsWith("bpchar ")
+            && switch (constantType.kind()) {
+              case UNKNOWN, VARCHAR, BPCHAR -> true;
+              default -> false;
+            };
+    return ignoresPadding ? Type.BPCHAR : Type.TEXT;
   }
 
   @Override

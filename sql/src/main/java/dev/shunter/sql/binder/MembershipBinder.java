@@ -59,7 +59,7 @@ final class MembershipBinder {
     if (literalClass == null || value.type().kind() == TypeKind.REAL) {
       return null;
     }
-    Type valueType = CollatedComparison.isApplicable(value.type()) ? Type.TEXT : value.type();
+    Type valueType = CollatedComparison.isApplicable(value.type()) ? CollatedComparison.resolveOperandType(value.type(), Type.UNKNOWN) : value.type();
     Type elementType = findElementType(List.of(valueType, literalClass.getType(false)));
     return elementType == null
         ? null
@@ -175,8 +175,7 @@ final class MembershipBinder {
     if (operators.bindCollatedComparison(
             operator.getSymbol() + (isAll ? " ALL" : " ANY"),
             value,
-            array,
-            Type.createArray(Type.TEXT))
+            array, true)
         instanceof Expression comparison) {
       return comparison;
     }

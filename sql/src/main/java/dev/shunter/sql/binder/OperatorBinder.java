@@ -102,12 +102,12 @@ final class OperatorBinder {
           : isNull;
     }
     if (!isNullSafe
-        && bindCollatedComparison(operator.getSymbol(), left, right, Type.TEXT)
+        && bindCollatedComparison(operator.getSymbol(), left, right, false)
             instanceof Expression comparison) {
       return comparison;
     }
     if (!isNullSafe
-        && bindCollatedComparison(operator.swapOperands().getSymbol(), right, left, Type.TEXT)
+        && bindCollatedComparison(operator.swapOperands().getSymbol(), right, left, false)
             instanceof Expression comparison) {
       return comparison;
     }
@@ -124,7 +124,12 @@ final class OperatorBinder {
    * text without columns.
    */
   @Nullable Expression bindCollatedComparison(
-      String operator, Expression value, Expression constant, Type constantType) {
+      String operator, Expression value, Expression constant, boolean isArray) {
+    Type operandType =
+        CollatedComparison.resolveOperandType(
+            value.type(),
+            constant.type().kind() == TypeKind.ARRAY ? constant.type().getElementType() : constant.type());
+    Type constantType = isArray ? Type.createArray(operandType) : operandType;
     if (!CollatedComparison.isApplicable(value.type())
         || Constants.hasColumns(constant)
         || !Types.canCoerce(constant.type(), constantType, CoercionContext.IMPLICIT)

@@ -466,14 +466,30 @@ class HiddenValuesTest {
     assertNoLeaks("virtual", "SELECT id, salary, rate AS grades FROM sales.details" + OPEN_TEAMS);
   }
 
+  /** REL61: trailing spaces of the constant count only if its type is text. */
   @Test
-  @KnownBug(id = "REL61", symptom = "not supported for type bpchar COLLATE")
   void filtersAPaddedColumnUnderItsCollation() throws SQLException {
     try (Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
-      assertThat(
-              Queries.readValue(
-                  administrator, "SELECT count(*) FROM sales.codes WHERE code = 'ann'"))
-          .isEqualTo("1");
+      for (String condition :
+          List.of(
+              "code = 'ann'",
+              "'ann ' = code",
+              "code = 'ann '::varchar",
+              "code = 'ann'::text",
+              "code <> 'ann '::text",
+              "code < 'ann '::text",
+              "code >= 'ann '",
+              "code IN ('ann ', 'bob')",
+              "code NOT IN ('an', 'bob')",
+              "code = ANY ('{\"ann \"}')",
+              "code <> ALL (ARRAY['ann '])")) {
+        for (String query :
+            List.of(
+                "SELECT count(*) FROM sales.codes WHERE " + condition,
+                "SELECT (" + condition + ")::int FROM sales.codes")) {
+          assertThat(Queries.readValue(administrator, query)).as(query).isEqualTo("1");
+        }
+      }
     }
   }
 

@@ -16,10 +16,11 @@ down or unlisted. A standby that has received any WAL since the failover must th
 At its first discovery, and at a failover, a planner leaves a primary if another host has its system identifier and a later timeline.
 
 **Cost.** A new connection to `host` every 2 s while a planner reads a standby. A planner stays on a standby whose replication broke after the failover.
-The first discovery waits for the health check of a silent other host. A promoted copy that stays in `failover_hosts` counts as the successor.
+The first discovery waits for the health check of a silent other host. A promoted copy that stays in `failover_hosts` [can count as the successor](bug-REL91-promoted-copy-displaces-the-primary.md).
 
 **No fix is possible** for a planner that starts while only the unfenced former primary responds: that server's state is
-the same as if nobody had been promoted.
+the same as if nobody had been promoted. Nor is one possible if a standby is promoted beside a running primary, and gets writes: a failover without fencing and a test of
+the promotion leave equal states on both servers, and need different answers. A running planner keeps the configured primary.
 
 **Test.** `PostgresStandbyTest.keepsAStandbyOfAnotherPrimary` and `ignoresAFormerPrimaryAtItsStart`.
-`refusesAFormerPrimaryWhoseSuccessorIsDown` is an expected failure.
+`refusesAFormerPrimaryWhoseSuccessorIsDown` and `leavesAPrimaryWhoseStandbyIsPromotedWhileThePlannerRuns` are expected failures.

@@ -10,7 +10,7 @@
 A table filter then names the missing columns. None reaches below a materialized view or a Merge table on a shard, or below `merge()`, so these are refused if they lack a sum. ClickHouse rejects a matcher in a table filter.
 The list of summed columns follows measurements on 26.7. It includes `LowCardinality` numbers, and omits `Map` columns, arrays outside a nested structure named `...Map`, and tuples without `allow_tuple_element_aggregation`.
 
-**Open.** A materialized view whose target the user cannot see. In an experiment, two such views got the same inserts, and only one target had a further sum with a default of 1. They returned the same rows and parts with and without FINAL,
+**No fix is possible** for a materialized view whose target the user cannot see. In an experiment, two such views got the same inserts, and only one target had a further sum with a default of 1. They returned the same rows and parts with and without FINAL,
 although FINAL on the targets gave one row and two. Selecting `_part_data_version` keeps the row in both. So no read is exact, and a refusal would also hit the views that declare every sum.
 Also unknown: an inner Distributed table that neither the configured server nor the last shards define.
 

@@ -1,11 +1,12 @@
-# REL61: a filter on char(n) with a nondeterministic collation gets 0A000 (open)
+# REL61: a filter on char(n) with a nondeterministic collation got 0A000
 
 **Found by.** Independent testing of the PostgreSQL connector.
 
-**Symptom.** `WHERE code = 'ann'` is refused; with `varchar` it is answered.
+**Symptom.** `WHERE code = 'ann'` was refused; with `varchar` it was answered.
 
-**Cause.** `CollatedComparison.isApplicable` accepts only `text` and `varchar`.
+**Cause.** `CollatedComparison.isApplicable` accepted only `text` and `varchar`.
 
-**Why it is open.** No fix was tried. The constant and the look-up of stored values would both need the rules of `char(n)` for trailing spaces.
+**Fix.** It accepts `char(n)`. As in PostgreSQL, an untyped, `varchar` or `char(n)` constant is compared as `char(n)`, which ignores its trailing spaces, and any other as `text`.
+The look-up of stored values outside a filter needs no change, since no comparison depends on the column's padding. Cost: none.
 
-**Test**, expected to fail: `HiddenValuesTest.filtersAPaddedColumnUnderItsCollation`.
+**Test.** `HiddenValuesTest.filtersAPaddedColumnUnderItsCollation`.

@@ -1,4 +1,4 @@
-# REL83: under readonly = 1, a view over shards gets 40001 beside inserts
+# REL83: under readonly = 1, a view over shards gets 40001 beside inserts (partly open)
 
 **Found by** independent testing of the ClickHouse connector.
 
@@ -7,9 +7,13 @@
 **Cause.** Shards are read at different moments, so even one statement needs a pin. This user cannot send `additional_table_filters`, which alone reaches below a view.
 An assertion precedes the scan, and the final reading of the parts cannot tell whether an insert came before or after a shard's read.
 
-**Open.** No fix was tried in code. Accepting the answer could show a later insert on one shard without an earlier one on another. A pin inside the view's text needs the rewriting that [gave wrong answers](bug-REL80-inlined-views.md).
-An insert on only one shard could be accepted if the view scans the table once, which discovery does not determine.
+**Fix.** If the view is one SELECT of one `Distributed` table, a statement has the view's query in its place, with the pin as its `PREWHERE` clause. The table stays in its FROM clause, so names, asterisks and keys work as in the view,
+unlike in [the earlier rewriting](bug-REL80-inlined-views.md). `DESCRIBE` must give the view's columns, and the view must have no row policy or definer. The case then answered 28 of 28 queries.
+Cost: one `DESCRIBE` per definition, and without the grant on `system.row_policies`, one `EXPLAIN` per query. Not measured.
 
-**Workarounds.** Query the `Distributed` table, use `readonly = 2`, or declare `version_columns` for the view.
+**Open** for joins, subqueries and nested views, since `PREWHERE` reaches only the first table of one SELECT, and for tables with an index or a projection, since a condition on parts can select a projection.
+The attempt failed for `FINAL`: with the older analyzer, the pin kept two rows of a `SummingMergeTree` whose sums were zero.
+Dropping the verification was rejected: an answer could have a later insert on one shard without an earlier one on another.
 
-**Test.** `ClickHouseClusterTest.readsAViewOverShardsBesideInsertsAsAReadOnlyUser` is an expected failure.
+**Test.** `ClickHouseClusterTest.readsAViewOverShardsBesideInsertsAsAReadOnlyUser` and `readsOtherViewsOverShardsByNameAsAReadOnlyUser`, and `ClickHouseDerivedRelationTest.appliesTheRowPolicyOfAViewOverShards`.
+`ClickHouseClusterTest.readsANestedViewOverShardsBesideInsertsAsAReadOnlyUser` is an expected failure.

@@ -2,14 +2,17 @@
 
 **Found by.** Independent testing of the fix of [REL60](bug-REL60-return-to-a-known-former-primary.md), which caused it.
 
-**Symptom.** A server of `failover_hosts` came up on a later timeline while `host` stayed the primary. The planner read that copy. After the copy's shutdown
-every query got HV00N until the planner's restart, and no message named the skipped primary.
+**Symptom.** A server of `failover_hosts` came up on a later timeline while `host` stayed the primary. The planner read that copy, and refused the primary after the copy's shutdown.
 
-**Cause.** A later timeline counts as proof of a successor, and the planner never forgets it.
+**Cause.** Every later timeline counted as proof of a successor, and the planner never forgets it.
 
-**Fix.** The error names the skipped host and the remedy, as does the connector's page. Cost: none.
+**Fix.** A promoted server is an unused copy if the primary ran through its promotion, and has ended at least as many writing transactions since. The first shows in the copy's recovery: it replayed a commit
+of the running primary, or began after the primary's start. No two clocks are compared. The second shows in the transaction ids, which both continue from their common history. Such a copy is compared again every 2 s, and its timeline is not remembered.
+A first attempt omitted the ids. It brought back REL60, whose successor is promoted beside a running primary too. Cost: one query of each server every 2 s while such a copy runs.
 
-**Open.** The planner still moves to the copy, and refuses the primary afterwards. It sees the same states as in REL60: two primaries, of which the one with the later
-timeline stops. The WAL of an unfenced former primary can advance too. Undoing the rule was rejected: it gives silent stale answers after an ordinary failover.
+**No fix is possible** for the rest. A copy that gets more writes than the primary has the state of REL60's successor. A copy that was restarted before the planner saw it shows an unprivileged role no time of its promotion,
+and so has the state of a successor beside a former primary with unreplicated commits. Undoing the rule was rejected: it gives silent stale answers after an ordinary failover and a reboot of the failed server.
+The error names the skipped host and the remedy.
 
-**Test.** `PostgresStandbyTest.refusesTheFormerPrimaryAfterAFailoverToItsSuccessor` checks the message. `returnsToThePrimaryAfterAPromotedCopyStops` is an expected failure.
+**Test.** `PostgresStandbyTest.keepsThePrimaryBesideAPromotedCopy`, `movesToAPromotedServerThatGetsTheWrites` and `movesToASuccessorThatHasRecoveredFromACrash`.
+`returnsToThePrimaryAfterARestartedCopyStops` is an expected failure.

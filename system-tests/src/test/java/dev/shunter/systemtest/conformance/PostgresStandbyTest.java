@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -157,6 +158,56 @@ final class PostgresStandbyTest {
       }
       servers.standby.start();
       waitForBalance(harness, "3", TIMEOUT);
+    }
+  }
+
+  /** REL100. The other standby still follows the former primary. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsToTheSuccessorFromAStandbyOfTheFormerPrimary(boolean isFenced) throws Exception {
+    Server other = servers.startStandby(SharedFixtures.createDirectory("other"));
+    other.stop();
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby, other)) {
+      servers.primary.stop();
+      executeOn(servers.standby, "SELECT pg_promote()");
+      executeOn(servers.standby, "UPDATE balances SET amount = 3");
+      harness.getConnector().checkNewConnection();
+      other.start();
+      if (!isFenced) {
+        servers.primary.start();
+      }
+      servers.standby.stop();
+      harness.getConnector().checkNewConnection();
+      servers.standby.start();
+      waitForBalance(harness, "3", TIMEOUT);
+    } finally {
+      other.stop();
+    }
+  }
+
+  /** REL100. */
+  @Test
+  void doesNotReturnFromAStandbyToAFormerPrimary() throws Exception {
+    executeOn(
+        servers.primary, "CREATE VIEW roles AS SELECT pg_is_in_recovery()::int AS is_standby");
+    Server other = servers.startStandby(SharedFixtures.createDirectory("other"));
+    other.stop();
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby, other)) {
+      waitForStandby("pg_class WHERE relname = 'roles'");
+      servers.primary.stop();
+      executeOn(servers.standby, "SELECT pg_promote()");
+      harness.getConnector().checkNewConnection();
+      servers.primary.start();
+      other.start();
+      servers.standby.stop();
+      harness.getConnector().checkNewConnection();
+      for (int count = 0; count < 12; count++) {
+        harness.getConnector().checkHealth();
+        assertThat(harness.readRows("SELECT is_standby FROM roles")).containsExactly("1");
+        Thread.sleep(500);
+      }
+    } finally {
+      other.stop();
     }
   }
 
@@ -391,7 +442,7 @@ final class PostgresStandbyTest {
     }
   }
 
-  private static ConnectorHarness createHarness(Server first, Server second) {
+  private static ConnectorHarness createHarness(Server first, Server... others) {
     return new ConnectorHarness(
             "shop",
             Map.of(
@@ -400,7 +451,7 @@ final class PostgresStandbyTest {
                 "port", first.getPort(),
                 "database", "postgres",
                 "user", "reader",
-                "failover_hosts", List.of(Map.of("host", "127.0.0.1", "port", second.getPort()))))
+                "failover_hosts", Stream.of(others).map(other -> Map.of("host", "127.0.0.1", "port", other.getPort())).toList()))
         .discoverTables();
   }
 

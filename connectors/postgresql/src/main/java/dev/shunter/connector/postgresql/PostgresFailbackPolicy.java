@@ -45,7 +45,11 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
   public boolean isFormerPrimary(Connector candidate) {
     return findState(candidate) instanceof ReplicationState state
         && !recordState(state).isStandby()
-        && latestStatesBySystemId.getOrDefault(state.systemId(), state).succeeds(state);
+        && hasSeenSuccessor(state);
+  }
+
+  private boolean hasSeenSuccessor(ReplicationState state) {
+    return latestStatesBySystemId.getOrDefault(state.systemId(), state).succeeds(state);
   }
 
   @Override
@@ -80,6 +84,7 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
             || currentState.walPosition() >= returnPosition;
     return hasOnlyWalOfFirstHost
         && firstState.canBePrimaryOf(currentState)
+        && !hasSeenSuccessor(firstState)
         && findSuccessor(first, others, true) == null;
   }
 
@@ -97,8 +102,11 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
   private @Nullable Connector findSuccessor(
       Connector candidate, List<Connector> others, boolean hasFailed) {
     ReplicationState former = others.isEmpty() ? null : findState(candidate);
-    if (former == null || recordState(former).isStandby()) {
+    if (former == null) {
       return null;
+    }
+    if (recordState(former).isStandby()) {
+      return hasSeenSuccessor(former) ? findLatestPrimary(former, others) : null;
     }
     Map<Connector, ReplicationState> states = new ConcurrentHashMap<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -125,6 +133,19 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
                 Comparator.comparingLong(ReplicationState::timeline)
                     .thenComparing(state -> !state.isStandby())))
         .map(Map.Entry::getKey)
+        .orElse(null);
+  }
+
+  /** A standby can keep following a former primary, and then never gets the later commits. */
+  private @Nullable Connector findLatestPrimary(ReplicationState standby, List<Connector> others) {
+    return others.stream()
+        .filter(
+            other ->
+                findState(other) instanceof ReplicationState state
+                    && !state.isStandby()
+                    && state.succeeds(standby)
+                    && !hasSeenSuccessor(state))
+        .findFirst()
         .orElse(null);
   }
 

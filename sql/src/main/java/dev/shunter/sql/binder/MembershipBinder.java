@@ -59,7 +59,10 @@ final class MembershipBinder {
     if (literalClass == null || value.type().kind() == TypeKind.REAL) {
       return null;
     }
-    Type valueType = CollatedComparison.isApplicable(value.type()) ? CollatedComparison.resolveOperandType(value.type(), Type.UNKNOWN) : value.type();
+    Type valueType =
+        CollatedComparison.isApplicable(value.type())
+            ? CollatedComparison.resolveOperandType(value.type(), Type.UNKNOWN)
+            : value.type();
     Type elementType = findElementType(List.of(valueType, literalClass.getType(false)));
     return elementType == null
         ? null
@@ -173,9 +176,7 @@ final class MembershipBinder {
   private Expression createArrayComparison(
       ComparisonOperator operator, boolean isAll, Expression value, Expression array) {
     if (operators.bindCollatedComparison(
-            operator.getSymbol() + (isAll ? " ALL" : " ANY"),
-            value,
-            array, true)
+            operator.getSymbol() + (isAll ? " ALL" : " ANY"), value, array, true)
         instanceof Expression comparison) {
       return comparison;
     }

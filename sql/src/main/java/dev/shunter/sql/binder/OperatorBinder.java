@@ -128,7 +128,9 @@ final class OperatorBinder {
     Type operandType =
         CollatedComparison.resolveOperandType(
             value.type(),
-            constant.type().kind() == TypeKind.ARRAY ? constant.type().getElementType() : constant.type());
+            constant.type().kind() == TypeKind.ARRAY
+                ? constant.type().getElementType()
+                : constant.type());
     Type constantType = isArray ? Type.createArray(operandType) : operandType;
     if (!CollatedComparison.isApplicable(value.type())
         || Constants.hasColumns(constant)

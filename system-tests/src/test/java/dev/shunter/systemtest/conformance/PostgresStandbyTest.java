@@ -268,7 +268,9 @@ final class PostgresStandbyTest {
     }
   }
 
-  /** The states are also those of a successor beside a former primary with an unreplicated commit. */
+  /**
+   * The states are also those of a successor beside a former primary with an unreplicated commit.
+   */
   @Test
   @KnownBug(id = "REL91", symptom = "is a former primary")
   void returnsToThePrimaryAfterARestartedCopyStops() throws Exception {
@@ -289,7 +291,9 @@ final class PostgresStandbyTest {
     executeOn(servers.standby, "SELECT pg_promote()");
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
       // Autovacuum can end some transactions on the primary.
-      executeOn(servers.standby, "DO $$ BEGIN FOR i IN 1..500 LOOP UPDATE balances SET amount = 3; COMMIT; END LOOP; END $$");
+      executeOn(
+          servers.standby,
+          "DO $$ BEGIN FOR i IN 1..500 LOOP UPDATE balances SET amount = 3; COMMIT; END LOOP; END $$");
       waitForBalance(harness, "3", TIMEOUT);
     }
   }
@@ -451,7 +455,10 @@ final class PostgresStandbyTest {
                 "port", first.getPort(),
                 "database", "postgres",
                 "user", "reader",
-                "failover_hosts", Stream.of(others).map(other -> Map.of("host", "127.0.0.1", "port", other.getPort())).toList()))
+                "failover_hosts",
+                    Stream.of(others)
+                        .map(other -> Map.of("host", "127.0.0.1", "port", other.getPort()))
+                        .toList()))
         .discoverTables();
   }
 

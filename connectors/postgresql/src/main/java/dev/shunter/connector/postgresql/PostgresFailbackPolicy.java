@@ -30,7 +30,9 @@ final class PostgresFailbackPolicy implements FailoverConnector.StatefulFailback
 
   private final Set<Connector> comparedHosts = ConcurrentHashMap.newKeySet();
 
-  /** The hosts that {@link #isUnusedCopy} accepts. They are compared again, also after a restart. */
+  /**
+   * The hosts that {@link #isUnusedCopy} accepts. They are compared again, also after a restart.
+   */
   private final Set<Connector> promotedCopies = ConcurrentHashMap.newKeySet();
 
   /** The state with the latest timeline that any host has reported, other than a promoted copy. */

@@ -28,7 +28,7 @@ record ReplicationState(
     long uptimeMicros,
     long replayPosition,
     long replayMicros,
- long nextTransactionId) {
+    long nextTransactionId) {
   private static final WireStatement QUERY =
       WireStatement.createPrepared(
           """
@@ -58,12 +58,26 @@ record ReplicationState(
           Type.BIGINT,
           Type.BIGINT,
           Type.BOOLEAN,
-          Type.BIGINT,Type.BIGINT,Type.BIGINT,Type.BIGINT,Type.BIGINT,Type.BIGINT);
+          Type.BIGINT,
+          Type.BIGINT,
+          Type.BIGINT,
+          Type.BIGINT,
+          Type.BIGINT,
+          Type.BIGINT);
 
   static ReplicationState readState(WireBackend backend) {
     Row row = backend.queryRows(QUERY).getFirst();
     return new ReplicationState(
-        row.getBoolean(0), row.getLong(1), row.getLong(2), row.getBoolean(3), row.getLong(4), row.getLong(5), row.getLong(6), row.getLong(7), row.getLong(8), row.getLong(9));
+        row.getBoolean(0),
+        row.getLong(1),
+        row.getLong(2),
+        row.getBoolean(3),
+        row.getLong(4),
+        row.getLong(5),
+        row.getLong(6),
+        row.getLong(7),
+        row.getLong(8),
+        row.getLong(9));
   }
 
   /** Tests whether this server is, or follows, a copy of {@code former} that was promoted. */

@@ -73,8 +73,7 @@ public final class ClickHouseCatalog {
         new TableResolver(client, referencesByQuery::get, shardReader, probeReader);
     SourceResolver sources = new SourceResolver(client, declarations, resolver);
     Collection<TableDefinition> definitions = resolver.readDefinitions(database).values();
-    Map<String, List<Row>> columnsByTable =
-readColumns(database);
+    Map<String, List<Row>> columnsByTable = readColumns(database);
     List<Table> tables = new ArrayList<>();
     List<UnservedRelation> unservedRelations = new ArrayList<>();
     for (TableDefinition definition : definitions) {
@@ -262,6 +261,7 @@ readColumns(database);
   }
 
   private Map<String, List<Row>> readColumns(String database) {
-    return client.queryTexts(COLUMN_QUERY.formatted(quoteText(database)), 5).stream().collect(Collectors.groupingBy(row -> row.getString(0)));
+    return client.queryTexts(COLUMN_QUERY.formatted(quoteText(database)), 5).stream()
+        .collect(Collectors.groupingBy(row -> row.getString(0)));
   }
 }

@@ -344,8 +344,7 @@ final class SourceResolver {
       } else {
         addStorage(relation, route);
       }
-      boolean isBypassed =
-          relation != null && bypassedRelations.contains(relation);
+      boolean isBypassed = relation != null && bypassedRelations.contains(relation);
       for (TableName target : List.of(name, new TableName(name.database(), ""))) {
         List<String> conditions = policiesByTable.getOrDefault(target, List.of());
         if (canListRowPolicies()) {

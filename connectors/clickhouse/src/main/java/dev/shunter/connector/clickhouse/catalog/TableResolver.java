@@ -319,8 +319,8 @@ final class TableResolver {
   }
 
   /**
-   * Tests whether the targets of {@code relation} must be read in its place: it or one of them lacks a
-   * summed column, or is a Merge table that would pass FINAL on to a table that rejects it.
+   * Tests whether the targets of {@code relation} must be read in its place: it or one of them
+   * lacks a summed column, or is a Merge table that would pass FINAL on to a table that rejects it.
    */
   boolean needsSeparateScans(TableDefinition relation) {
     return relation.engine().matches("Merge|MaterializedView")

@@ -28,7 +28,11 @@ final class UndeclaredSums {
    * @param path the tables from the queried relation to this one
    * @param shards those of the topmost Distributed table on the path; null above it
    */
-  private record Node(TableDefinition table, List<TableDefinition> path, @Nullable ShardTables shards, List<Node> targets) {
+  private record Node(
+      TableDefinition table,
+      List<TableDefinition> path,
+      @Nullable ShardTables shards,
+      List<Node> targets) {
     Stream<Node> streamNodes() {
       return Stream.concat(Stream.of(this), targets.stream().flatMap(Node::streamNodes));
     }
@@ -85,7 +89,9 @@ final class UndeclaredSums {
     Map<TableName, String> filters = new HashMap<>();
     Node root = createNode(relation, null, tables, List.of());
     List<List<TableDefinition>> bypassedPaths =
-        tables.needsSeparateScans(relation) ? root.streamBypassedNodes().map(Node::path).toList() : List.of();
+        tables.needsSeparateScans(relation)
+            ? root.streamBypassedNodes().map(Node::path).toList()
+            : List.of();
     for (Node node : root.streamNodes().toList()) {
       List<String> columns = node.listUndeclaredSums();
       if (columns.isEmpty() || bypassedPaths.contains(node.path)) {

@@ -50,8 +50,9 @@ final class ViewQueryFinder {
       TableResolver tables,
       SourceResolver sources) {
     Matcher parts = SINGLE_TABLE_QUERY.matcher(relation.query());
-    if (!relation.engine().equals("View") || client.getSettings().allowsTableFilters()
-|| client.getSettings().hasTableFilters()
+    if (!relation.engine().equals("View")
+        || client.getSettings().allowsTableFilters()
+        || client.getSettings().hasTableFilters()
         || UNSUPPORTED_TEXT.matcher(relation.query()).find()
         || !(findOnlyTable(accesses, tables) instanceof TableDefinition table)
         || !parts.matches()
@@ -68,7 +69,10 @@ final class ViewQueryFinder {
     return hasColumns(query, table, columns) && !sources.mayHaveRowPolicy(relation) ? query : null;
   }
 
-  /** Returns the Distributed table if a view reads nothing else, with the user's own rights. Under FINAL, a pin can change which rows a summing engine drops. */
+  /**
+   * Returns the Distributed table if a view reads nothing else, with the user's own rights. Under
+   * FINAL, a pin can change which rows a summing engine drops.
+   */
   private static @Nullable TableDefinition findOnlyTable(
       List<SourceAccess> accesses, TableResolver tables) {
     List<SourceAccess> reads =
@@ -82,7 +86,7 @@ final class ViewQueryFinder {
             && reads.getFirst()
                 instanceof SourceAccess(Source.ScannedParts parts, _, var isBelowDefiner)
             && parts.isOnShards()
- && !parts.isFinalPossible()
+            && !parts.isFinalPossible()
             && !isBelowDefiner
         ? tables.findDefinition(parts.name())
         : null;

@@ -22,11 +22,11 @@ public record CollatedComparison(Type columnType, String operator) implements Sc
   /** Returns the type in which PostgreSQL compares such a column with a constant. */
   public static Type resolveOperandType(Type columnType, Type constantType) {
     boolean ignoresPadding =
-        columnType.toString().startsWith("bpchar ")
-            && switch (constantType.kind()) {
-              case UNKNOWN, VARCHAR, BPCHAR -> true;
-              default -> false;
-            };
+        switch (constantType.kind()) {
+          case UNKNOWN, VARCHAR -> columnType.toString().startsWith("bpchar ");
+          case BPCHAR -> !columnType.toString().startsWith("text ");
+          default -> false;
+        };
     return ignoresPadding ? Type.BPCHAR : Type.TEXT;
   }
 

@@ -59,11 +59,8 @@ final class MembershipBinder {
     if (literalClass == null || value.type().kind() == TypeKind.REAL) {
       return null;
     }
-    Type valueType =
-        CollatedComparison.isApplicable(value.type())
-            ? CollatedComparison.resolveOperandType(value.type(), Type.UNKNOWN)
-            : value.type();
-    Type elementType = findElementType(List.of(valueType, literalClass.getType(false)));
+    Type elementType =
+        findElementType(List.of(getComparedType(value), literalClass.getType(false)));
     return elementType == null
         ? null
         : createArrayComparison(
@@ -83,21 +80,34 @@ final class MembershipBinder {
         separate.stream().filter(MembershipBinder::isConstant).map(operators::getValue).toList();
     List<Expression> tests = new ArrayList<>();
     if (!left.isRow() && constants.size() > 1) {
+      Expression value = left.values().getFirst();
       Type elementType =
-          findElementType(Coercer.getTypes(Nodes.concatenate(left.values(), constants)));
-      if (elementType != null) {
+          findElementType(
+              Nodes.concatenate(List.of(getComparedType(value)), Coercer.getTypes(constants)));
+      if (elementType != null && CollatedComparison.isApplicable(value.type())) {
+        // The backend gets one comparison per item, each in the list's common type.
+        separate.replaceAll(item -> isConstant(item) ? coerceItem(item, elementType) : item);
+      } else if (elementType != null) {
         Expression array =
             new Constructor(
                 terms.coercer.coerceAll(constants, elementType), Type.createArray(elementType));
-        tests.add(
-            createArrayComparison(
-                ComparisonOperator.EQUAL, false, left.values().getFirst(), array));
+        tests.add(createArrayComparison(ComparisonOperator.EQUAL, false, value, array));
         separate.removeIf(MembershipBinder::isConstant);
       }
     }
     separate.forEach(
         item -> tests.add(operators.createOperation("=", operators.repeatOperand(left), item)));
     return Predicates.combineDisjuncts(tests);
+  }
+
+  private static Type getComparedType(Expression value) {
+    return CollatedComparison.isApplicable(value.type())
+        ? CollatedComparison.resolveOperandType(value.type(), Type.UNKNOWN)
+        : value.type();
+  }
+
+  private Operand coerceItem(Operand item, Type type) {
+    return new Operand(terms.coercer.coerceAll(item.values(), type), item.isRow());
   }
 
   private static boolean isConstant(Operand item) {

@@ -480,6 +480,8 @@ class HiddenValuesTest {
               "code < 'ann '::text",
               "code >= 'ann '",
               "code IN ('ann ', 'bob')",
+              "code IN ('ann '::text, 'bob')",
+              "code NOT IN ('ann '::text)",
               "code NOT IN ('an', 'bob')",
               "code = ANY ('{\"ann \"}')",
               "code <> ALL (ARRAY['ann '])")) {

@@ -15,10 +15,6 @@ replica receives later. Above a Distributed table, the replicas are [tracked sep
 A relation whose plan reads unknown servers, as with `cluster()`, has a checksum of its versions in the token. If the token has changed at the end, the rows up to the pinned version must still have that checksum.
 That misses a statement on a lagging replica if the final reading finds all rows again, as it can under random load balancing.
 
-**Failed attempt** at that rest. Only the scan itself shows which rows its replica had, so each scan computed the checksum as a window function, and threw if it differed. The test below passed.
-But no condition can precede that window: on a view of 20 million rows, a look-up took 3.2 to 4.8 s and 900 MB instead of 0.03 to 0.06 s and under 1 MB, on a busy machine. A scan that found no row still passed. It was undone.
-Ignoring the key for such views refuses queries that 98c91eca answered, as [REL46](bug-REL46-version-column-without-clusters-grant.md) showed.
-
 **Cost.** The first replica gets all load. Each query reads the shards' definitions once more. A version token on shards scans its column, and a lone statement needs one too. A checksum takes up to three more scans of it. Not measured.
 
 **Test.** `ClickHouseClusterTest.readsEveryShardIfReplicasHaveDifferentParts`, `failsAStatementThatReachesAnotherReplica`, `noticesAFailoverToALaggingReplicaDespiteAVersionColumn` and `hidesTheRowsThatAReplicaReceivesLate`.

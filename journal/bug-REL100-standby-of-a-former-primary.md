@@ -12,4 +12,8 @@ If the former primary ran, the planner moved on to it.
 **Cost.** A standby shows a new timeline late, so a planner can also leave one that does follow the successor. For the same reason it cannot refuse the standby while the successor is down,
 which is [KA24](bug-KA24-lagging-standby.md).
 
+**Left.** A planner that already reads a standby does not notice the promotion of another server while `host` stays down. Its answers are stale until that standby follows the successor, or stops.
+The states are those of a copy that is [promoted for a test](bug-HIST11-failback-to-a-former-primary.md) during an outage of `host`. No fix was tried.
+
 **Test.** `PostgresStandbyTest.returnsToTheSuccessorFromAStandbyOfTheFormerPrimary` and `doesNotReturnFromAStandbyToAFormerPrimary`.
+`leavesAStandbyAfterThePromotionOfAnother` is an expected failure.

@@ -11,9 +11,6 @@ With replicated engines, which can deliver a lower version late, the token also 
 
 **Left.** Under `readonly = 1`, the subquery precedes the scan. A failover between them that is reversed before the next check is not noticed. The sandbox has no Keeper, so no test runs a replicated engine.
 
-**Failed attempt.** Such a user's scans verified the checksum themselves, [as tried for REL1](bug-REL1-replicas-lose-a-shard.md). The expected failure passed, but every look-up read and buffered the whole view, so it was undone.
-A table filter would check the replica in the scan, but ClickHouse answers "Cannot modify 'additional_table_filters' setting in readonly mode".
-
 **Cost.** One more statement on the shards for each reading of the tokens, and one subquery per statement. Not measured.
 
 **Test.** `ClickHouseDerivedRelationTest.pinsTheVersionOfAViewOverShardsWithoutAGrantOnClusters`. `ClickHouseClusterTest.noticesAFailoverBelowAVersionedViewWithoutAGrantOnClusters` and `hidesAnInsertBelowAVersionedViewOverReplicas`.

@@ -211,6 +211,23 @@ final class PostgresStandbyTest {
     }
   }
 
+  @Test
+  @KnownBug(id = "REL100", symptom = "the balance is 3")
+  void leavesAStandbyAfterThePromotionOfAnother() throws Exception {
+    Server promoted = servers.startStandby(SharedFixtures.createDirectory("promoted"));
+    promoted.stop();
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby, promoted)) {
+      servers.primary.stop();
+      harness.getConnector().checkNewConnection();
+      promoted.start();
+      executeOn(promoted, "SELECT pg_promote()");
+      executeOn(promoted, "UPDATE balances SET amount = 3");
+      waitForBalance(harness, "3", Duration.ofSeconds(5));
+    } finally {
+      promoted.stop();
+    }
+  }
+
   /** REL90, and the error message of REL91. */
   @Test
   void refusesTheFormerPrimaryAfterAFailoverToItsSuccessor() throws Exception {

@@ -65,7 +65,8 @@ class HiddenValuesTest {
       CREATE COLLATION sales.ignoring_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
       CREATE TABLE sales.people (id integer PRIMARY KEY, name text COLLATE sales.ignoring_case,
         nickname text COLLATE sales.ignoring_case);
-      CREATE TABLE sales.codes AS SELECT 'Ann'::char(5) COLLATE sales.ignoring_case AS code;
+      CREATE TABLE sales.codes AS SELECT 'Ann'::char(5) COLLATE sales.ignoring_case AS code,
+        'Ann '::varchar COLLATE sales.ignoring_case AS label;
       INSERT INTO sales.people VALUES (1, 'Ann', 'bob'), (9, 'Eve', 'e');
       ANALYZE;
       """;
@@ -464,6 +465,14 @@ class HiddenValuesTest {
   @KnownBug(id = "USER82", symptom = "the views that reveal a row", isIntermittent = true)
   void revealsNoHiddenRowThroughAVirtualColumn() throws SQLException {
     assertNoLeaks("virtual", "SELECT id, salary, rate AS grades FROM sales.details" + OPEN_TEAMS);
+  }
+
+  @Test
+  void comparesACollatedVarcharWithAPaddedConstant() throws SQLException {
+    try (Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      String query = "SELECT count(*) FROM sales.codes WHERE label = 'ann'::char(4)";
+      assertThat(Queries.readValue(administrator, query)).isEqualTo("1");
+    }
   }
 
   /** REL61: trailing spaces of the constant count only if its type is text. */

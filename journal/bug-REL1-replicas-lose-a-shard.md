@@ -15,6 +15,10 @@ replica receives later. Above a Distributed table, the replicas are [tracked sep
 A relation whose plan reads unknown servers, as with `cluster()`, has a checksum of its versions in the token. If the token has changed at the end, the rows up to the pinned version must still have that checksum.
 That misses a statement on a lagging replica if the final reading finds all rows again, as it can under random load balancing.
 
+**Attempt** at that rest. Only the scan itself shows which rows its replica had, so each scan computed the checksum as a window function, and threw if it differed. The expected failure below passed.
+It was undone for two reasons. The check runs per row, so it cannot fail if the replicas return no row. And no condition can precede the window, so ClickHouse must buffer all rows of the view for every scan.
+On 20 million rows, a look-up through a planner took 2.0 to 2.1 s instead of 1.3 to 1.5 s, on a busy machine. Memory was not measured.
+
 **Cost.** The first replica gets all load. Each query reads the shards' definitions once more. A version token on shards scans its column, and a lone statement needs one too. A checksum takes up to three more scans of it. Not measured.
 
 **Test.** `ClickHouseClusterTest.readsEveryShardIfReplicasHaveDifferentParts`, `failsAStatementThatReachesAnotherReplica`, `noticesAFailoverToALaggingReplicaDespiteAVersionColumn` and `hidesTheRowsThatAReplicaReceivesLate`.

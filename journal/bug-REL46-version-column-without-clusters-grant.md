@@ -11,6 +11,9 @@ With replicated engines, which can deliver a lower version late, the token also 
 
 **Left.** Under `readonly = 1`, the subquery precedes the scan. A failover between them that is reversed before the next check is not noticed. The sandbox has no Keeper, so no test runs a replicated engine.
 
+**Attempt.** Such a user cannot set a table filter, so the scans verified a checksum themselves, [as tried for REL1](bug-REL1-replicas-lose-a-shard.md). The expected failure passed.
+It was undone for the same reasons: a scan without rows is not checked, and every look-up must read and buffer the whole view.
+
 **Cost.** One more statement on the shards for each reading of the tokens, and one subquery per statement. Not measured.
 
 **Test.** `ClickHouseDerivedRelationTest.pinsTheVersionOfAViewOverShardsWithoutAGrantOnClusters`. `ClickHouseClusterTest.noticesAFailoverBelowAVersionedViewWithoutAGrantOnClusters` and `hidesAnInsertBelowAVersionedViewOverReplicas`.

@@ -1,18 +1,34 @@
-# FILE44: wide Parquet scans got 53200 on a small heap (partly fixed)
+# FILE44: wide or concurrent Parquet scans got 53200 on a small heap
 
-**Found by** the work on FILE43, and by independent testing of its fix. On a 1 GB heap, 2 of 5 scans of 80 PyArrow text columns failed, and 5 of 5 of 150.
+**Found by** the work on FILE43, and by independent testing of its fix. On a 1 GB heap, 2 of 5 scans of 80 PyArrow text columns failed, and half of eight
+concurrent scans of 10. 98c91eca answered both, so this was a regression from the fix of [STR4](bug-STR4-wide-parquet-file.md).
 
-**Cause.** Each column held its decoded dictionary until the end of its row group, and a large page was copied whole before it was trimmed. The table's
-statistics probe and a second run of a race held as much again, at the same time.
+**Cause.** Each column held its decoded dictionary and a whole page. Nothing limited the sum of concurrent readers before their user's limit failed them.
 
-**Fix.** A scan keeps 1/16 of the heap in dictionaries that exceed their column's share, and decodes the others again for each part of a page, [unless their values recur](bug-FILE53-dictionaries-loaded-repeatedly.md). A dictionary
-is released when plain pages begin. `PlainBinaryValues` copies only the part of a page that is kept. A probe's share shrinks with its run of rows.
-All 5 scans succeeded for 80 and for 150 columns, and for 40 columns beside a page of 108 MB that compresses well.
+**First fix.** A scan keeps 1/16 of the heap in dictionaries that exceed their column's share, and decodes the others again for each part of a page,
+[unless their values recur](bug-FILE53-dictionaries-loaded-repeatedly.md). `PlainBinaryValues` copies only the part of a page that is kept.
+Concurrent scans, 300 columns, and a page of 100 MB that does not compress still failed.
 
-**Open.** A page's stored and decompressed bytes are held together. Beside 40 columns, 3 of 5 scans failed with a page of 108 MB that does not compress. So did 3 of 5 of 300 columns,
-before the probe's share shrank. Snappy's block format cannot be streamed by the library, and each column needs about 0.7 MB.
-Of eight concurrent scans by one user, a quarter to a half get 53200 with 10 text columns, and most with 15 or more. 98c91eca served those of 10, and ran out of heap and exited with 15.
+**Second fix.** Readers reserve their memory in `ReaderMemoryPool`. One that cannot grow releases its pages, waits, and continues at the same row.
+A reader that needed a quarter of the heap then holds slices of its pages, of any type. An uncompressed page is not copied, and a page that is decoded in parts
+keeps its stored bytes while there is room.
 
-**Cost.** On an overloaded machine, 80 columns took 4 to 6 s instead of 3 s, and 150 took 14 to 20 s. In S3, 100 columns of distinct values took 41 to 44 s, against 17 to 23 s on 98c91eca.
+Single runs on a busy machine with a 1 GB heap, 200,000 rows, and two aggregations of all columns per client. Answers were compared with sums computed in Python.
 
-**Tests.** `ScanMemoryTest.readsColumnsWhoseDictionariesExceedTheQueryMemory` and `decodesALargePageInParts`. Expected to fail: `readsALargePageThatIsNotCompressed`.
+| Columns | Clients | 98c91eca | First fix | Second fix |
+|---|---|---|---|---|
+| 10 text | 8 | 10 s | 53200 in 8 of 16 | 7 s |
+| 50 integer | 8 | 3 s | 53200 in 8 of 16 | 2 s |
+| 24 of lists, text and integers | 8 | 17 s | 53200 in 9 of 16 | 16 s |
+| 300 integer | 1 | 5 s | 53200 | 5 s |
+| 40 text, one page per row group | 1 | 4 s | 13 s | 9 s |
+| 40 text | 8 | Exit | Not run | 21 s |
+| 40 text and a Snappy page of 106 MB | 1 | Exit | 53200 | 32 s |
+| 300 text | 1 | Exit | Not run | 92 s |
+
+**Cost.** Pages that are decoded in parts are slower, as the fifth row shows. Wide scans wait for each other, across users. A 53200 in the operator that
+consumes a batch is not retried, since it may have taken a part of the batch.
+
+**Tests.** `ReaderMemoryPoolTest`, and in `ScanMemoryTest`: `readsColumnsWhoseDictionariesExceedTheQueryMemory`, `decodesALargePageInParts`,
+`servesConcurrentScansThatTogetherExceedTheMemory`, `continuesAtTheSameRowAfterItsReadersRanOutOfMemory`, `readsNumericColumnsWhosePagesExceedTheQueryMemory`,
+`readsALargePageThatIsNotCompressed` and `downloadsAPageOnceThatIsDecodedInParts`.

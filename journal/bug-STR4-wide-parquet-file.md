@@ -12,6 +12,6 @@ That refused scans which had fitted into the heap, such as 40 text columns from 
 readers exceed that eighth, each keeps only its share of a page's values, and decodes the page again for the next part.
 
 **Cost.** On 1 GB and a busy machine, `max` of those 40 and 80 columns takes 7 to 11 s. It took 1.5 to 2.6 s, on a less busy machine, in 98c91eca, which crashed at the
-second query of the 40. 150 columns from PyArrow get 53200, for their dictionaries.
+second query of the 40. [FILE44](bug-FILE44-wide-scans-on-a-small-heap.md) has the wider and the concurrent scans.
 
 **Test.** `ScanMemoryTest.chargesThePagesOfAllColumnsUntilTheirRowGroupEnds`, `readsARowGroupWhosePagesExceedTheQueryMemory`.

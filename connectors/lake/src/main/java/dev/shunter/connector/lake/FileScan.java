@@ -8,6 +8,7 @@ import dev.shunter.connector.lake.parquet.FieldSchema;
 import dev.shunter.connector.lake.parquet.FileColumn;
 import dev.shunter.connector.lake.parquet.MemoryCharge;
 import dev.shunter.connector.lake.parquet.ParquetFile;
+import dev.shunter.connector.lake.parquet.ReaderMemoryPool;
 import dev.shunter.connector.lake.parquet.ValueRange;
 import dev.shunter.connector.lake.store.ByteRange;
 import dev.shunter.connector.lake.store.RangeBuffers;
@@ -39,6 +40,9 @@ final class FileScan {
   /** Below this size of a row group's columns, a page index saves less than it costs. */
   private static final long MINIMUM_INDEXED_BYTE_COUNT = 32 << 10;
 
+  /** About the least that the reader of a large column holds. */
+  private static final long MINIMUM_COLUMN_BYTE_COUNT = 512 << 10;
+
   /** Fewer threads read a wide table, so that their pages fit into the default query memory. */
   static final long CONCURRENT_READER_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 8;
 
@@ -66,6 +70,15 @@ final class FileScan {
     int getEndRow() {
       return rowSubset != null ? rowSubset.length() : rowCount;
     }
+  }
+
+  /** The first row of a list of selections that has not been passed to the consumer. */
+  private static final class ReadPosition {
+    int selectionIndex;
+    int row;
+
+    /** A failure of the consumer is final, since it may have taken a part of the batch. */
+    boolean isInConsumer;
   }
 
   private final LakeResources resources;
@@ -178,25 +191,55 @@ final class FileScan {
     return createSelection(selection.rowGroupIndex(), rows);
   }
 
-  /** Passes batches of the projection's inputs to {@code consumer} until it returns false. */
+  /**
+   * Passes batches of the projection's inputs to {@code consumer} until it returns false. If the
+   * readers run out of memory, they are closed, and continue at the same row once there is more.
+   */
   void readSelections(List<Selection> selections, Predicate<Batch> consumer) {
-    long byteCount =
-        Math.min(
-            RangeBuffers.MAXIMUM_REQUEST_LENGTH,
-            selections.stream().mapToLong(Selection::byteCount).sum());
-    try (MemoryCharge memory = new MemoryCharge()) {
-      memory.addBytes(byteCount);
-      RangeBuffers buffers =
-          file.fetchRanges(
-              selections.stream().flatMap(selection -> selection.byteRanges().stream()).toList(),
-              resources.copies(),
-              scope);
-      for (Selection selection : selections) {
-        try (MemoryCharge readerMemory = createReaderMemory(selection)) {
-          if (!decodeSelection(selection, buffers, readerMemory, consumer)) {
+    ReadPosition position = new ReadPosition();
+    try (var reservation = ReaderMemoryPool.PROCESS_POOL.createReservation()) {
+      while (position.selectionIndex < selections.size()) {
+        try {
+          readFromPosition(selections, position, reservation, consumer);
+          return;
+        } catch (SqlException e) {
+          long estimatedByteCount =
+              Math.min(
+                  CONCURRENT_READER_BYTE_COUNT, estimateReaderByteCount(selections.getFirst()));
+          if (e.getState() != SqlState.OUT_OF_MEMORY
+              || position.isInConsumer
+              || !reservation.awaitLargerReservation(estimatedByteCount, scope)) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
+  private void readFromPosition(
+      List<Selection> selections,
+      ReadPosition position,
+      ReaderMemoryPool.Reservation reservation,
+      Predicate<Batch> consumer) {
+    List<ByteRange> ranges =
+        selections.stream()
+            .skip(position.selectionIndex)
+            .flatMap(selection -> selection.byteRanges().stream())
+            .toList();
+    long byteCount = ByteRange.sumLengths(ranges);
+    try (MemoryCharge memory = new MemoryCharge(reservation)) {
+      // Larger ranges are read in windows, which their readers charge.
+      memory.addBytes(byteCount <= RangeBuffers.MAXIMUM_REQUEST_LENGTH ? byteCount : 0);
+      RangeBuffers buffers = file.fetchRanges(ranges, resources.copies(), scope);
+      while (position.selectionIndex < selections.size()) {
+        Selection selection = selections.get(position.selectionIndex);
+        try (MemoryCharge readerMemory = createReaderMemory(selection, reservation)) {
+          if (!decodeSelection(selection, position, buffers, readerMemory, consumer)) {
             return;
           }
         }
+        position.selectionIndex++;
+        position.row = 0;
       }
     }
   }
@@ -205,9 +248,10 @@ final class FileScan {
    * Limits each column to an equal share if the readers of even one thread would take too much. One
    * of more than twice the average size gets a share by its size, which bounds its decodings.
    */
-  private MemoryCharge createReaderMemory(Selection selection) {
+  private MemoryCharge createReaderMemory(
+      Selection selection, ReaderMemoryPool.Reservation reservation) {
     if (estimateReaderByteCount(selection) <= CONCURRENT_READER_BYTE_COUNT) {
-      return new MemoryCharge();
+      return new MemoryCharge(reservation);
     }
     long equalShare = CONCURRENT_READER_BYTE_COUNT / 2 / Math.max(1, selection.byteRanges().size());
     double heldFraction =
@@ -215,14 +259,25 @@ final class FileScan {
     // A sample or a look-up reads a short run of rows, for which a smaller share suffices.
     double runFraction =
         (double) (selection.getEndRow() - selection.getStartRow()) / selection.rowCount();
+    // With many columns, their minimum takes the memory of the cache.
+    long cacheByteLimit =
+        Math.min(
+            CONCURRENT_READER_BYTE_COUNT,
+            CONCURRENT_READER_BYTE_COUNT * 3 / 2 - sources.size() * MINIMUM_COLUMN_BYTE_COUNT);
     return new MemoryCharge(
+        reservation,
         chunkByteCount ->
-            (long) (runFraction * Math.max(equalShare, heldFraction * chunkByteCount)));
+            (long) (runFraction * Math.max(equalShare, heldFraction * chunkByteCount)),
+        (long) (runFraction * cacheByteLimit));
   }
 
   /** Returns false if {@code consumer} did. */
   private boolean decodeSelection(
-      Selection selection, RangeBuffers buffers, MemoryCharge memory, Predicate<Batch> consumer) {
+      Selection selection,
+      ReadPosition position,
+      RangeBuffers buffers,
+      MemoryCharge memory,
+      Predicate<Batch> consumer) {
     memory.addBytes(selection.rowCount() / Byte.SIZE);
     BitSet selectedRows = selection.getRows();
     boolean hasMatch = false;
@@ -233,7 +288,7 @@ final class FileScan {
             readers.put(
                 column,
                 source.openReader(selection.rowGroupIndex(), selectedRows, buffers, memory)));
-    int nextRow = selectedRows.nextSetBit(0);
+    int nextRow = selectedRows.nextSetBit(position.row);
     int runEnd = 0;
     while (nextRow >= 0) {
       scope.throwIfAborted();
@@ -251,9 +306,12 @@ final class FileScan {
       Batch batch =
           WorkMeter.getCurrent()
               .<@Nullable Batch>runComputation(() -> readMatches(readers, rows, batchRowCount));
+      position.isInConsumer = true;
       if (batch != null && !consumer.test(batch)) {
         return false;
       }
+      position.isInConsumer = false;
+      position.row = nextRow >= 0 ? nextRow : selection.rowCount();
       hasMatch |= batch != null;
     }
     if (!hasMatch) {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake;
 
+import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
 import static dev.shunter.connector.lake.LakeFixture.createScan;
 import static dev.shunter.connector.lake.LakeFixture.openSession;
 import static dev.shunter.connector.lake.LakeFixture.writeQuery;
@@ -19,13 +20,21 @@ import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.vector.BatchSink;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,28 +53,42 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scan charges what it holds, and holds no more for more files. */
 final class ScanMemoryTest {
+  /** The default of DuckDB. */
+  private static final int ROW_GROUP_ROW_COUNT = 122_880;
+
   @TempDir Path directory;
 
   /** Raises 53200 above a limit. */
-  private static final class LimitedMeter extends WorkMeter {
+  private static class LimitedMeter extends WorkMeter {
     private final long maximumByteCount;
+    private final AtomicLong totalByteCount;
     private final List<Long> increases = new ArrayList<>();
     private long reservedByteCount;
 
     LimitedMeter(long maximumByteCount) {
+      this(maximumByteCount, new AtomicLong());
+    }
+
+    /** The limit applies to the sum of all meters that share {@code totalByteCount}. */
+    LimitedMeter(long maximumByteCount, AtomicLong totalByteCount) {
       this.maximumByteCount = maximumByteCount;
+      this.totalByteCount = totalByteCount;
     }
 
     @Override
     protected void reserveMemory(long byteCount) {
-      if (byteCount > maximumByteCount) {
+      long addedByteCount = byteCount - reservedByteCount;
+      if (totalByteCount.addAndGet(addedByteCount) > maximumByteCount && addedByteCount > 0) {
+        totalByteCount.addAndGet(-addedByteCount);
         throw new SqlException(SqlState.OUT_OF_MEMORY, "out of memory");
       }
-      increases.add(byteCount - reservedByteCount);
+      increases.add(addedByteCount);
       reservedByteCount = byteCount;
     }
 
@@ -197,11 +220,168 @@ final class ScanMemoryTest {
     assertLargePageIsRead("zstd");
   }
 
-  /** FILE44. A reader holds the stored and the decompressed bytes of a page together. */
+  /** FILE44. The stored page fits once into the query's memory. */
   @Test
-  @KnownBug(id = "FILE44", symptom = "out of memory")
   void readsALargePageThatIsNotCompressed() throws Exception {
     assertLargePageIsRead("uncompressed");
+  }
+
+  /** FILE44. The readers of 8 scans would take over half of the heap, and a user gets 2/5. */
+  @ParameterizedTest
+  @CsvSource({"'md5(range::text)', 10", "range % 100, 50"})
+  void servesConcurrentScansThatTogetherExceedTheMemory(String expression, int columnCount)
+      throws Exception {
+    int scanCount = 8;
+    writeRowGroup(expression, columnCount);
+    AtomicLong totalByteCount = new AtomicLong();
+    CountDownLatch firstBatches = new CountDownLatch(scanCount);
+    try (Connector connector = LakeFixture.openDirectory(directory);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Scan scan = createScan(connector, "t");
+      Callable<Integer> task =
+          () -> {
+            AtomicInteger rowCount = new AtomicInteger();
+            new LimitedMeter(Runtime.getRuntime().maxMemory() * 2 / 5, totalByteCount)
+                .readBatches(
+                    connector,
+                    scan,
+                    batch -> {
+                      if (rowCount.getAndAdd(batch.rowCount()) == 0) {
+                        // The timeout releases the scans for which the others wait.
+                        firstBatches.countDown();
+                        var _ = awaitUninterruptibly(firstBatches, Duration.ofSeconds(1));
+                      }
+                    });
+            return rowCount.get();
+          };
+      for (Future<Integer> result : executor.invokeAll(Collections.nCopies(scanCount, task))) {
+        assertThat(result.get()).isEqualTo(ROW_GROUP_ROW_COUNT);
+      }
+    }
+  }
+
+  /** FILE44. The memory runs out once, after {@code failedRow} rows. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500})
+  void continuesAtTheSameRowAfterItsReadersRanOutOfMemory(int failedRow) throws Exception {
+    IntFunction<@Nullable String> values = row -> row % 7 == 0 ? null : row + "x".repeat(10_000);
+    writeTextColumns(WriterVersion.PARQUET_1_0, 8, 1000, values, 1 << 20, 50);
+    List<@Nullable Object> readValues = new ArrayList<>();
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    LimitedMeter meter =
+        new LimitedMeter(Long.MAX_VALUE) {
+          @Override
+          protected void reserveMemory(long byteCount) {
+            if (readValues.size() >= failedRow && !hasFailed.getAndSet(true)) {
+              throw new SqlException(SqlState.OUT_OF_MEMORY, "out of memory");
+            }
+          }
+        };
+    try (Connector connector = LakeFixture.openDirectory(directory)) {
+      meter.readBatches(
+          connector,
+          createScan(connector, "t"),
+          batch ->
+              IntStream.range(0, batch.rowCount())
+                  .forEach(row -> readValues.add(batch.getColumn(7).getValue(row))));
+    }
+    assertThat(hasFailed).isTrue();
+    assertThat(readValues).isEqualTo(IntStream.range(0, 1000).mapToObj(values).toList());
+  }
+
+  /** FILE44. The sink may have taken a part of the batch. */
+  @Test
+  void repeatsNoBatchAfterItsSinkRanOutOfMemory() throws Exception {
+    writeRowGroup("md5(range::text)", 2);
+    AtomicInteger batchCount = new AtomicInteger();
+    BatchSink sink =
+        _ -> {
+          batchCount.incrementAndGet();
+          throw new SqlException(SqlState.OUT_OF_MEMORY, "out of memory in the sink");
+        };
+    try (Connector connector = LakeFixture.openDirectory(directory)) {
+      Scan scan = createScan(connector, "t");
+      assertThatThrownBy(() -> new LimitedMeter(Long.MAX_VALUE).readBatches(connector, scan, sink))
+          .hasMessage("out of memory in the sink");
+    }
+    assertThat(batchCount).hasValue(1);
+  }
+
+  /** FILE44. Each page exceeds its column's share, so it is decoded in parts. */
+  @Test
+  void downloadsAPageOnceThatIsDecodedInParts() throws Exception {
+    writeRowGroup("md5(range::text)", 20);
+    try (MockS3Server server = new MockS3Server(directory);
+        Connector connector = server.openConnector()) {
+      Scan scan = createScan(connector, "t");
+      server.takeReadLengths();
+      new LimitedMeter(Runtime.getRuntime().maxMemory() / 4).readBatches(connector, scan, _ -> {});
+      assertThat(server.takeReadLengths().stream().mapToLong(Long::longValue).sum())
+          .isLessThan(Files.size(directory.resolve("t.parquet")) * 3 / 2);
+    }
+  }
+
+  /** FILE44. The decoded pages take over 3/8 of the heap, although the file is small. */
+  @Test
+  void readsNumericColumnsWhosePagesExceedTheQueryMemory() throws Exception {
+    List<String> typedColumns =
+        List.of(
+            "range::INT",
+            "nullif(range % 7, 0)",
+            "(range % 11)::FLOAT",
+            "range / 3",
+            "range % 3 = 0",
+            "nullif(range % 13, 5)::TEXT",
+            "range(range % 4)",
+            "{a: range, b: [nullif(range % 5, 1), 2]}");
+    String columns =
+        IntStream.range(0, 300)
+            .mapToObj(
+                index ->
+                    (index < typedColumns.size() ? typedColumns.get(index) : "range % 4")
+                        + " AS c"
+                        + index)
+            .collect(Collectors.joining(", "));
+    writeQuery(
+        directory.resolve("t.parquet"),
+        "SELECT %s FROM range(%d)".formatted(columns, ROW_GROUP_ROW_COUNT));
+    try (Connector connector = LakeFixture.openDirectory(directory)) {
+      Scan scan = createScan(connector, "t");
+      List<Integer> indexes = IntStream.range(0, typedColumns.size()).boxed().toList();
+      assertThat(readColumnValues(connector, scan, indexes))
+          .hasSize(ROW_GROUP_ROW_COUNT)
+          .isEqualTo(readColumnValues(connector, Plans.createScan(scan.table(), indexes), indexes));
+    }
+  }
+
+  /** Returns the columns at {@code indexes} of each row, within the default limit of a query. */
+  private static List<String> readColumnValues(
+      Connector connector, PlanNode fragment, List<Integer> indexes) {
+    List<String> rows = new ArrayList<>();
+    new LimitedMeter(Runtime.getRuntime().maxMemory() * 3 / 8)
+        .readBatches(
+            connector,
+            fragment,
+            batch ->
+                IntStream.range(0, batch.rowCount())
+                    .mapToObj(
+                        row ->
+                            indexes.stream()
+                                .map(index -> String.valueOf(batch.getColumn(index).getValue(row)))
+                                .collect(Collectors.joining("|")))
+                    .forEach(rows::add));
+    return rows;
+  }
+
+  /** Writes table t, with one page for each of {@code columnCount} equal columns. */
+  private void writeRowGroup(String expression, int columnCount) throws Exception {
+    String columns =
+        IntStream.range(0, columnCount)
+            .mapToObj(index -> expression + " AS c" + index)
+            .collect(Collectors.joining(", "));
+    writeQuery(
+        directory.resolve("t.parquet"),
+        "SELECT %s FROM range(%d)".formatted(columns, ROW_GROUP_ROW_COUNT));
   }
 
   private void assertLargePageIsRead(String compression) throws Exception {

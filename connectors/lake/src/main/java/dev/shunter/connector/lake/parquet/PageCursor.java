@@ -11,11 +11,11 @@ import dev.hardwood.internal.reader.PageDecoder;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.schema.ColumnSchema;
 import dev.shunter.connector.lake.store.ByteRange;
 import dev.shunter.connector.lake.store.RangeBuffers;
-import dev.shunter.core.concurrent.WorkMeter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,6 +43,9 @@ final class PageCursor {
   /** A smaller part of a page would save little, and need many decodings. */
   private static final int MINIMUM_PART_BYTE_COUNT = 256 << 10;
 
+  /** An oversized reader holds this many values of a page that has over twice as many. */
+  private static final int SLICE_VALUE_COUNT = 16_384;
+
   /** A dictionary is kept if the values that refer to it have over this multiple of its size. */
   private static final int MAXIMUM_EXPANSION_FACTOR = 3;
 
@@ -58,7 +61,11 @@ final class PageCursor {
   private final RangeBuffers buffers;
   private final MemoryCharge memory;
   private long windowByteCount;
+  private long storedDictionaryByteCount;
   private long dictionaryByteCount;
+
+  /** The stored bytes that are kept for the next decoding of a page or of the dictionary. */
+  private long cachedByteCount;
 
   /** {@code dictionaryByteCount} if the dictionary exceeds this column's share, and is kept. */
   private long retainedByteCount;
@@ -67,10 +74,14 @@ final class PageCursor {
   private long pageByteCount;
   private long derivedByteCount;
   private ByteBuffer remainingBytes = ByteBuffer.allocate(0);
+
+  /** The bytes from the current page's header, or none if they must be read again. */
+  private ByteBuffer pageWindow = ByteBuffer.allocate(0);
+
   private @Nullable PageHeader dictionaryHeader;
   private ByteRange dictionaryRange = new ByteRange(0, 0);
 
-  /** Null once a copy of them has been decoded. */
+  /** Null if they must be read again. */
   private @Nullable ByteBuffer dictionaryBytes;
 
   private @Nullable Dictionary dictionary;
@@ -82,6 +93,9 @@ final class PageCursor {
   private int pageStart;
   private int pageEnd;
   private boolean isDictionaryEncoded;
+
+  /** The index of the first value in {@code page}; at least {@code pageStart}. */
+  private int heldStart;
 
   /** The index that follows the values that {@code page} holds; at most {@code pageEnd}. */
   private int heldEnd;
@@ -129,10 +143,10 @@ final class PageCursor {
   /** Returns the page that holds a value of the chunk; indexes must not decrease. */
   Page seekValue(int valueIndex) {
     if (valueIndex >= heldEnd && valueIndex < pageEnd) {
-      // The page was trimmed, so it is read and decoded again.
+      // The page was trimmed, so it is decoded again.
       offset = pageOffset;
       pageEnd = pageStart;
-      remainingBytes = ByteBuffer.allocate(0);
+      remainingBytes = pageWindow;
     }
     try {
       while (valueIndex >= pageEnd) {
@@ -144,9 +158,9 @@ final class PageCursor {
     return requireNonNull(page);
   }
 
-  /** Returns the index in the chunk of the current page's first value. */
+  /** Returns the index in the chunk of the first value of the last returned page. */
   int getPageStart() {
-    return pageStart;
+    return heldStart;
   }
 
   /** Returns the index from which a value needs another {@link #seekValue}. */
@@ -195,6 +209,7 @@ final class PageCursor {
       extendWindow(length);
     }
     ByteBuffer pageBytes = remainingBytes.slice(0, length);
+    pageWindow = remainingBytes.slice(0, remainingBytes.limit());
     remainingBytes = remainingBytes.slice(length, remainingBytes.remaining() - length);
     pageOffset = offset;
     offset += length;
@@ -205,7 +220,8 @@ final class PageCursor {
         dictionaryRange = new ByteRange(offset - header.compressedPageSize(), offset);
         if (!buffers.isInMemory()) {
           // A slice would retain the whole window.
-          dictionaryByteCount = updateCharge(dictionaryByteCount, dictionaryBytes.remaining());
+          storedDictionaryByteCount =
+              updateCharge(storedDictionaryByteCount, dictionaryBytes.remaining());
           dictionaryBytes =
               ByteBuffer.allocate(dictionaryBytes.remaining()).put(dictionaryBytes).flip();
         }
@@ -229,6 +245,7 @@ final class PageCursor {
 
   private void extendWindow(int minimumLength) {
     ByteRange range = new ByteRange(offset, segmentRange.end());
+    pageWindow = ByteBuffer.allocate(0);
     windowByteCount = updateCharge(windowByteCount, buffers.getWindowLength(range, minimumLength));
     remainingBytes =
         buffers.isInMemory()
@@ -273,12 +290,12 @@ final class PageCursor {
         throw new IOException("the dictionary of column " + schema.name() + " fails its checksum");
       }
     }
-    WorkMeter.requireTemporaryBytes(header.uncompressedPageSize());
     dictionaryByteCount =
         updateCharge(
             dictionaryByteCount,
             estimateDecodedByteCount(
                 header.dictionaryPageHeader().numValues(), header.uncompressedPageSize()));
+    memory.requireTemporaryBytes(header.uncompressedPageSize());
     return Dictionary.parse(
         DECOMPRESSORS
             .getDecompressor(chunk.codec())
@@ -293,6 +310,7 @@ final class PageCursor {
       throws IOException {
     pageStart = pageEnd;
     pageEnd += valueCount;
+    heldStart = pageStart;
     heldEnd = pageEnd;
     if (targetIndex >= pageEnd) {
       return;
@@ -322,7 +340,9 @@ final class PageCursor {
             levelByteCount
                 + estimateDecodedByteCount(
                     valueCount, isDecodedInParts ? byteLimit : contentByteCount));
-    WorkMeter.requireTemporaryBytes(header.uncompressedPageSize());
+    if (!isDecodedInParts || chunk.codec() != CompressionCodec.UNCOMPRESSED) {
+      memory.requireTemporaryBytes(header.uncompressedPageSize());
+    }
     if (isDecodedInParts) {
       var values = new PlainBinaryValues(DECOMPRESSORS, header, schema, valueCount);
       page = new PageDecoder(chunk, schema, values).decodePage(pageBytes, null);
@@ -343,12 +363,14 @@ final class PageCursor {
               pageByteCount, levelByteCount + estimateDecodedByteCount(valueCount, contentLength));
     }
     boolean isTrimmed = !isDictionaryEncoded && pageByteCount > byteLimit;
+    boolean isDictionaryReleased = false;
     if (dictionary != null && retainedByteCount == 0 && dictionaryByteCount > byteLimit) {
       if (memory.canRetainDictionary() || needsManyDictionaryLoads(targetIndex, byteLimit)) {
         memory.retainDictionary(dictionaryByteCount);
         retainedByteCount = dictionaryByteCount;
       } else {
         releaseDictionary();
+        isDictionaryReleased = true;
         isDictionaryEncoded = false;
         isTrimmed = true;
       }
@@ -360,10 +382,42 @@ final class PageCursor {
               pageByteCount,
               levelByteCount + estimateDecodedByteCount(valueCount, 0) + heldByteCount);
     }
-    if (heldEnd < pageEnd || windowByteCount > byteLimit) {
+    if (memory.isOversized() && valueCount > 2 * SLICE_VALUE_COUNT) {
+      holdSlice(targetIndex, levelByteCount / valueCount + estimateDecodedByteCount(1, 0));
+    }
+    if (!buffers.isInMemory()) {
+      releaseStoredBytes(isDictionaryReleased, byteLimit);
+    }
+  }
+
+  /** Drops the page's array elements, {@code valueByteCount} bytes each, outside one slice. */
+  private void holdSlice(int targetIndex, long valueByteCount) {
+    heldStart = targetIndex;
+    heldEnd = heldStart + Math.min(heldEnd - heldStart, SLICE_VALUE_COUNT);
+    page = PageSlices.slicePage(requireNonNull(page), heldStart - pageStart, heldEnd - pageStart);
+    long droppedCount = (pageEnd - pageStart) - (heldEnd - heldStart);
+    pageByteCount = updateCharge(pageByteCount, pageByteCount - droppedCount * valueByteCount);
+  }
+
+  /** Keeps the stored bytes that will be decoded again, if the reader's cache has room for them. */
+  private void releaseStoredBytes(boolean isDictionaryReleased, long byteLimit) {
+    memory.releaseCachedBytes(cachedByteCount);
+    cachedByteCount = 0;
+    if (!isDictionaryReleased || !tryCacheBytes(storedDictionaryByteCount)) {
+      dictionaryBytes = null;
+      storedDictionaryByteCount = updateCharge(storedDictionaryByteCount, 0);
+    }
+    if (heldEnd < pageEnd ? !tryCacheBytes(windowByteCount) : windowByteCount > byteLimit) {
       remainingBytes = ByteBuffer.allocate(0);
+      pageWindow = remainingBytes;
       windowByteCount = updateCharge(windowByteCount, 0);
     }
+  }
+
+  private boolean tryCacheBytes(long byteCount) {
+    boolean isCached = memory.tryCacheBytes(byteCount);
+    cachedByteCount += isCached ? byteCount : 0;
+    return isCached;
   }
 
   /**
@@ -384,14 +438,11 @@ final class PageCursor {
 
   private void loadDictionary(PageHeader header) throws IOException {
     dictionaryLoadCount++;
-    ByteBuffer bytes = dictionaryBytes;
-    if (bytes == null) {
-      dictionaryByteCount = updateCharge(dictionaryByteCount, dictionaryRange.length());
-      bytes = buffers.readPrefix(dictionaryRange, dictionaryRange.length());
-    } else if (!buffers.isInMemory()) {
-      dictionaryBytes = null;
+    if (dictionaryBytes == null) {
+      storedDictionaryByteCount = updateCharge(storedDictionaryByteCount, dictionaryRange.length());
+      dictionaryBytes = buffers.readPrefix(dictionaryRange, dictionaryRange.length());
     }
-    dictionary = readDictionary(header, bytes.duplicate());
+    dictionary = readDictionary(header, dictionaryBytes.duplicate());
   }
 
   /** A later page that needs the dictionary loads it again. */

@@ -13,7 +13,6 @@ import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +53,12 @@ final class PlainBinaryValues extends DecompressorFactory {
       @Override
       public byte[] decompress(ByteBuffer input, int outputLength) throws IOException {
         return removeValues(
-            decompressors.getDecompressor(codec).decompress(input, outputLength), outputLength);
+            codec == CompressionCodec.UNCOMPRESSED
+                ? input.slice()
+                : ByteBuffer.wrap(
+                    decompressors.getDecompressor(codec).decompress(input, outputLength),
+                    0,
+                    outputLength));
       }
 
       @Override
@@ -64,14 +68,15 @@ final class PlainBinaryValues extends DecompressorFactory {
     };
   }
 
-  private byte[] removeValues(byte[] bytes, int length) {
-    ByteBuffer input = ByteBuffer.wrap(bytes, 0, length).order(ByteOrder.LITTLE_ENDIAN);
+  private byte[] removeValues(ByteBuffer input) {
+    input.order(ByteOrder.LITTLE_ENDIAN);
     for (int section = 0; section < levelSectionCount; section++) {
       skipBytes(input, input.getInt());
     }
     content = input;
-    return Arrays.copyOf(
-        Arrays.copyOf(bytes, input.position()), input.position() + valueCount * Integer.BYTES);
+    byte[] output = new byte[input.position() + valueCount * Integer.BYTES];
+    input.get(0, output, 0, input.position());
+    return output;
   }
 
   private static void skipBytes(ByteBuffer input, int length) {
@@ -96,8 +101,8 @@ final class PlainBinaryValues extends DecompressorFactory {
         int length = input.getInt();
         skipBytes(input, length);
         if (index >= start) {
-          values[index] =
-              Arrays.copyOfRange(input.array(), input.position() - length, input.position());
+          values[index] = new byte[length];
+          input.get(input.position() - length, values[index]);
           byteCount += length + overheadByteCount;
         }
       }

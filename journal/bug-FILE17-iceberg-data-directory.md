@@ -14,4 +14,5 @@ without changing a byte or a name, and a later delete changes only the metadata.
 **Cost.** Where a plain table has field ids, discovery reads one metadata file per Iceberg table; not measured.
 
 **Test.** `IcebergTest.neverServesADataDirectoryAsAPlainTable`, `LayoutTest.servesDeclaredFilesWithFieldIdsAndAUuid`.
-Expected to fail: `IcebergTest.refusesIcebergDataWithoutItsMetadataOrAUuid`.
+Expected to fail: `IcebergTest.refusesIcebergDataWithoutItsMetadataOrAUuid`. It first writes both lakes, and asserts that their paths and bytes are equal,
+that the plain table has two rows, and that the Iceberg table has one.

@@ -8,7 +8,9 @@ search path answered from another schema.
 **Fix.** `TableDiscovery` decides with the last readable columns of a file that has no footer or was just truncated.
 
 **Limit.** A planner that starts during the write has no earlier columns, and lists the directory as one table until its next discovery.
+The same bytes become one table or two, depending on the footer that is still to be written, so a discovery cannot decide. Waiting for the writer would delay
+the start for all tables, and listing both forms would serve the rows under a name that grants and `exclude` were not written for. Neither was built.
 
 **Cost.** Not measured.
 
-**Test.** `LayoutTest.keepsAFileTableWhileItsSiblingIsOverwritten`. `findsAFileTableAtAStartWhileItsSiblingIsOverwritten` is an expected failure for the limit.
+**Test.** `LayoutTest.keepsAFileTableWhileItsSiblingIsOverwritten`. `findsAFileTableAtAStartWhileItsSiblingIsOverwritten` builds both outcomes, and is an expected failure for the limit.

@@ -8,4 +8,7 @@
 tell them apart, and the only exact rule refuses all plain Parquet on S3. The 16 further listings after a short-lived object was seen prove
 nothing, but stay: in `ListingTest`, they turn every wrong agreement of 100,000 listings into a wait.
 
-**Test.** `SnapshotTest.findsAFileThatMovesDuringEveryListing`, which is expected to fail.
+The argument holds for any sequence of requests: once a table exceeds one page of a listing, the file can be outside the key range of each response.
+
+**Test.** `SnapshotTest.findsAFileThatMovesDuringEveryListing` builds both histories, a table of 3 files and one that has 4 at every instant. It asserts that
+their requests and responses are equal and that the first gives 3 rows. Its last assertion, 4 rows for the second, is expected to fail.

@@ -4,7 +4,8 @@
 
 **Cause.** A directory is a table unless its files have unrelated columns.
 
-**Fix.** None is possible. `january.parquet` and `february.parquet` can have the same bytes, and are one table. Refusing both layouts would
-end tables that are served correctly. Declaring the two paths separates them.
+**Fix.** None is possible. One table `finance` that is exported with a file for each kind has the same paths and bytes as the two datasets.
+It is served correctly, and must stay served, so no rule on names or content can answer both. Declaring the two paths separates them.
 
-**Test.** `LayoutTest.keepsDifferentDatasetsWithEqualColumnsApart`, which is expected to fail.
+**Test.** `LayoutTest.keepsDifferentDatasetsWithEqualColumnsApart` writes both lakes. It asserts that their paths and bytes are equal and that the single table
+is served whole. Its last assertion, that the two datasets are not one table, is expected to fail.

@@ -377,16 +377,30 @@ final class IcebergTest {
     assertThat(readIds()).containsExactly("1", "2");
   }
 
-  /** FILE17. The file equals one of a plain table with field ids. */
+  /** FILE17. After a delete, the data directory has the same paths and bytes as a plain table. */
   @Test
-  @KnownBug(id = "FILE17", symptom = "not to contain")
-  void refusesIcebergDataWithoutItsMetadataOrAUuid() throws Exception {
-    Path file = Path.of(appendRows(1, 2).location());
-    try (Connector dataConnector =
-        LakeFixture.openDirectory(Path.of(table.location()).resolve("data"))) {
+  @KnownBug(id = "FILE17", symptom = "the tables of the data directory.*not to contain")
+  void refusesIcebergDataWithoutItsMetadataOrAUuid(@TempDir Path plainLake) throws Exception {
+    Path dataDirectory = Path.of(table.location(), "data");
+    for (int id = 1; id <= 2; id++) {
+      writeQuery(
+          plainLake.resolve("t/" + id + ".parquet"),
+          "SELECT " + id + " AS id",
+          "FIELD_IDS {id: 1}");
+      Path file = dataDirectory.resolve("t/" + id + ".parquet");
+      writeQuery(file, "SELECT " + id + " AS id", "FIELD_IDS {id: 1}");
+      table.newAppend().appendFile(describeFile(file).withRecordCount(1).build()).commit();
+    }
+    table.newDelete().deleteFile(dataDirectory.resolve("t/2.parquet").toString()).commit();
+    assertThat(readIds()).containsExactly("1");
+    assertThat(LakeFixture.readFiles(dataDirectory)).isEqualTo(LakeFixture.readFiles(plainLake));
+    try (Connector plainConnector = LakeFixture.openDirectory(plainLake);
+        Connector dataConnector = LakeFixture.openDirectory(dataDirectory)) {
+      assertThat(readRows(plainConnector, createScan(plainConnector, "t")))
+          .containsExactly("1", "2");
       assertThat(dataConnector.discoverTables().stream().map(found -> found.name()))
-          .as("tables of %s", file)
-          .doesNotContain("lake", "0");
+          .as("the tables of the data directory")
+          .doesNotContain("t");
     }
   }
 

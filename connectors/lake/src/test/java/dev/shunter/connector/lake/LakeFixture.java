@@ -24,6 +24,7 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSink;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -74,6 +75,17 @@ final class LakeFixture {
                   Stream.concat(Stream.of("FORMAT parquet"), Stream.of(options))
                       .collect(Collectors.joining(", "))));
     }
+  }
+
+  /** Returns the content of each file under {@code directory}, by its relative path. */
+  static Map<Path, ByteBuffer> readFiles(Path directory) throws IOException {
+    Map<Path, ByteBuffer> contents = new HashMap<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        contents.put(directory.relativize(path), ByteBuffer.wrap(Files.readAllBytes(path)));
+      }
+    }
+    return contents;
   }
 
   /** Writes with parquet-java, as Spark does, with page indexes. */

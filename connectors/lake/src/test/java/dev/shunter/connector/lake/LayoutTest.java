@@ -398,15 +398,19 @@ final class LayoutTest {
     }
   }
 
-  /** The connector has never read the columns of the sibling. */
+  /** FILE54. The same files are one table or two, depending on a footer that is not yet written. */
   @Test
   @KnownBug(id = "FILE54", symptom = "the tables of the first discovery.*\\[\"shop\"]")
   void findsAFileTableAtAStartWhileItsSiblingIsOverwritten() throws Exception {
+    Path sibling = directory.resolve("shop/customers.parquet");
     writeQuery(directory.resolve("shop/orders.parquet"), "SELECT 1 AS order_id");
-    Files.writeString(directory.resolve("shop/customers.parquet"), "PAR1 and no footer");
-    assertThat(connector.discoverTables().stream().map(Table::name))
-        .as("the tables of the first discovery")
-        .contains("shop_orders");
+    Files.writeString(sibling, "PAR1 and no footer");
+    List<String> firstNames = connector.discoverTables().stream().map(Table::name).toList();
+    writeQuery(sibling, "SELECT 2 AS order_id");
+    assertThat(connector.discoverTables()).extracting(Table::name).containsExactly("shop");
+    writeQuery(sibling, "SELECT 2 AS customer_id");
+    assertThat(connector.discoverTables()).extracting(Table::name).contains("shop_orders");
+    assertThat(firstNames).as("the tables of the first discovery").contains("shop_orders");
   }
 
   /** ADM32. */
@@ -512,12 +516,29 @@ final class LayoutTest {
     assertThatThrownBy(() -> readMatches(outdatedScan, "p", 4L)).hasMessageContaining("new column");
   }
 
-  /** KA14. */
+  /** KA14. Two datasets have the same paths and bytes as one dataset that is exported by kind. */
   @Test
-  @KnownBug(id = "KA14", symptom = "not to contain")
-  void keepsDifferentDatasetsWithEqualColumnsApart() throws Exception {
-    writeFiles("finance/invoices.parquet", "finance/refunds.parquet");
-    assertThat(connector.discoverTables()).extracting(Table::name).doesNotContain("finance");
+  @KnownBug(id = "KA14", symptom = "the tables of two datasets.*\\[\"finance\"]")
+  void keepsDifferentDatasetsWithEqualColumnsApart(@TempDir Path singleDatasetLake)
+      throws Exception {
+    for (String kind : List.of("invoices", "refunds")) {
+      writeQuery(
+          directory.resolve("finance/" + kind + ".parquet"),
+          "SELECT v FROM (VALUES (%d)) AS %s(v)".formatted(kind.equals("invoices") ? 0 : 1, kind));
+      writeQuery(
+          singleDatasetLake.resolve("finance/" + kind + ".parquet"),
+          "SELECT v FROM (VALUES (0, 'invoices'), (1, 'refunds')) AS finance(v, kind) WHERE kind = '%s'"
+              .formatted(kind));
+    }
+    assertThat(LakeFixture.readFiles(directory))
+        .isEqualTo(LakeFixture.readFiles(singleDatasetLake));
+    try (Connector singleConnector = LakeFixture.openDirectory(singleDatasetLake)) {
+      assertThat(readRows(singleConnector, createScan(singleConnector, "finance")))
+          .containsExactly("0", "1");
+    }
+    assertThat(connector.discoverTables().stream().map(Table::name))
+        .as("the tables of two datasets")
+        .doesNotContain("finance");
   }
 
   /** Writes one row per file, whose value is the index of its path. */

@@ -2,6 +2,7 @@ package dev.shunter.connector.lake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.shunter.connector.lake.store.ByteRange;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
@@ -51,6 +53,7 @@ final class MockS3Server implements AutoCloseable {
   private final Queue<Long> readLengths = new ConcurrentLinkedQueue<>();
   private final AtomicReference<Pause> nextPause = new AtomicReference<>();
   private final Queue<String> listedPrefixes = new ConcurrentLinkedQueue<>();
+  private final Queue<String> exchanges = new ConcurrentLinkedQueue<>();
   private final AtomicInteger cutCount = new AtomicInteger();
 
   private final Queue<Integer> errorStatuses = new ConcurrentLinkedQueue<>();
@@ -97,6 +100,11 @@ final class MockS3Server implements AutoCloseable {
     return Stream.generate(listedPrefixes::poll).takeWhile(Objects::nonNull).toList();
   }
 
+  /** Returns each distinct request since the last call, with the SHA-256 of its response. */
+  Set<String> takeExchanges() {
+    return Stream.generate(exchanges::poll).takeWhile(Objects::nonNull).collect(Collectors.toSet());
+  }
+
   Pause pauseNextResponse(boolean isRead) {
     Pause pause = new Pause(isRead, new CompletableFuture<>(), new CompletableFuture<>());
     nextPause.set(pause);
@@ -135,6 +143,12 @@ final class MockS3Server implements AutoCloseable {
       boolean isRead = !exchange.getRequestURI().getPath().equals(BUCKET_PATH);
       byte[] body =
           isRead ? readObject(exchange) : listObjects(exchange.getRequestURI().getQuery());
+      exchanges.add(
+          "%s %s %s"
+              .formatted(
+                  exchange.getRequestURI(),
+                  exchange.getRequestHeaders().get("Range"),
+                  Hashing.sha256().hashBytes(body)));
       Pause pause = nextPause.get();
       if (pause != null && pause.isRead() == isRead && nextPause.compareAndSet(pause, null)) {
         pause.reached().complete(null);

@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -255,20 +256,30 @@ final class SnapshotTest extends MockS3Suite {
     assertThat(readRows(connector, filter)).containsExactly("2");
   }
 
-  /** KA10. One file is always on the page that is not being listed. */
+  /**
+   * KA10. Table u has 3 files in one history, and at least 4 at every instant of another, where one
+   * is always on the page that is not being listed. Both have the same requests and responses.
+   */
   @Test
   @KnownBug(id = "KA10", symptom = "Expected size: 4 but was: 3")
   void findsAFileThatMovesDuringEveryListing() throws Exception {
-    for (String name : List.of("0", "3", "4")) {
-      copyFile("u/" + name + ".parquet");
-    }
-    Scan scan = createScan(connector, "u");
+    copyFile("u/3.parquet");
+    copyFile("u/4.parquet");
+    assertThat(readRows(connector, createScan(connector, "u"))).as("without the file").hasSize(3);
+    Set<String> expectedExchanges = server.takeExchanges();
+
+    AtomicReference<Path> movingFile = new AtomicReference<>(copyFile("u/0.parquet"));
     server.setPageListener(
         isFirstPage ->
-            Files.move(
-                directory.resolve(isFirstPage ? "u/0.parquet" : "u/9.parquet"),
-                directory.resolve(isFirstPage ? "u/9.parquet" : "u/0.parquet")));
-    assertThat(readRows(connector, scan)).hasSize(4);
+            movingFile.set(
+                Files.move(
+                    movingFile.get(),
+                    directory.resolve(isFirstPage ? "u/9.parquet" : "u/0.parquet"))));
+    try (Connector secondConnector = server.openConnector()) {
+      List<String> rows = readRows(secondConnector, createScan(secondConnector, "u"));
+      assertThat(server.takeExchanges()).isEqualTo(expectedExchanges);
+      assertThat(rows).hasSize(4);
+    }
   }
 
   /** HIST33. */

@@ -12,6 +12,7 @@ Concurrent scans, 300 columns, and a page of 100 MB that does not compress still
 **Second fix.** Readers reserve their memory in `ReaderMemoryPool`. One that cannot grow releases its pages, waits, and continues at the same row.
 A reader that needed a quarter of the heap then holds slices of its pages, of any type. An uncompressed page is not copied, and a page that is decoded in parts
 keeps its stored bytes while there is room.
+With a plain queue, another user's `SELECT * ... LIMIT 1` timed out behind four slow scans, so one reader at a time with a `LIMIT` or a key passes it.
 
 Single runs on a busy machine with a 1 GB heap, 200,000 rows, and two aggregations of all columns per client. Answers were compared with sums computed in Python.
 
@@ -26,7 +27,10 @@ Single runs on a busy machine with a 1 GB heap, 200,000 rows, and two aggregatio
 | 40 text and a Snappy page of 106 MB | 1 | Exit | 53200 | 32 s |
 | 300 text | 1 | Exit | Not run | 92 s |
 
-**Cost.** Pages that are decoded in parts are slower, as the fifth row shows. Wide scans wait for each other, across users. A 53200 in the operator that
+**Cost.** Pages that are decoded in parts are slower, as the fifth row shows. Wide scans wait for each other, across users, and keep their slots
+in the long lane, so a look-up that takes over 100 ms can wait there. Beside four slow scans on an overloaded machine, 8 of 45 look-ups and `LIMIT` queries
+exceeded a timeout of 4 s, and 1 of 15 with `max_connections: 256`. 98c91eca answered 5 of 5, and failed three of the four scans with 53200.
+A 53200 in the operator that
 consumes a batch is not retried, since it may have taken a part of the batch.
 
 **Tests.** `ReaderMemoryPoolTest`, and in `ScanMemoryTest`: `readsColumnsWhoseDictionariesExceedTheQueryMemory`, `decodesALargePageInParts`,

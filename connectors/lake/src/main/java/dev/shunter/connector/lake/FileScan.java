@@ -197,7 +197,9 @@ final class FileScan {
    */
   void readSelections(List<Selection> selections, Predicate<Batch> consumer) {
     ReadPosition position = new ReadPosition();
-    try (var reservation = ReaderMemoryPool.PROCESS_POOL.createReservation()) {
+    boolean isSelective =
+        fragment.getLimit() != null || !fragment.getPredicate().getKeyColumns().isEmpty();
+    try (var reservation = ReaderMemoryPool.PROCESS_POOL.createReservation(isSelective)) {
       while (position.selectionIndex < selections.size()) {
         try {
           readFromPosition(selections, position, reservation, consumer);

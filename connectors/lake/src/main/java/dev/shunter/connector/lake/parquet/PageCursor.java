@@ -395,7 +395,7 @@ final class PageCursor {
     heldStart = targetIndex;
     heldEnd = heldStart + Math.min(heldEnd - heldStart, SLICE_VALUE_COUNT);
     page = PageSlices.slicePage(requireNonNull(page), heldStart - pageStart, heldEnd - pageStart);
-    long droppedCount = (pageEnd - pageStart) - (heldEnd - heldStart);
+    int droppedCount = (pageEnd - pageStart) - (heldEnd - heldStart);
     pageByteCount = updateCharge(pageByteCount, pageByteCount - droppedCount * valueByteCount);
   }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the memory of concurrent row group readers below the limit at which their queries would get
@@ -38,6 +39,9 @@ public final class ReaderMemoryPool {
   private long totalByteCount;
   private int largeReaderCount;
 
+  /** The one selective reader that runs although the queue or {@code byteLimit} would delay it. */
+  private @Nullable Reservation priorityReader;
+
   /** The time at which the queue last became non-empty or admitted its first waiter. */
   private long progressNanos;
 
@@ -52,6 +56,7 @@ public final class ReaderMemoryPool {
 
   /** The peak memory of one reader, until {@link #close}. Used by one thread. */
   public final class Reservation implements AutoCloseable {
+    private final boolean isSelective;
     private long usedByteCount;
     private long requiredByteCount;
     private long reservedByteCount;
@@ -60,7 +65,9 @@ public final class ReaderMemoryPool {
     private boolean isOversized;
     private boolean isUnlimited;
 
-    private Reservation() {}
+    private Reservation(boolean isSelective) {
+      this.isSelective = isSelective;
+    }
 
     /** Tests whether the reader has run out of memory before. */
     boolean isRetry() {
@@ -118,8 +125,9 @@ public final class ReaderMemoryPool {
     }
   }
 
-  public Reservation createReservation() {
-    return new Reservation();
+  /** {@code isSelective} marks a reader with a LIMIT or a key, which probably ends soon. */
+  public Reservation createReservation(boolean isSelective) {
+    return new Reservation(isSelective);
   }
 
   private synchronized boolean tryGrow(Reservation reservation) {
@@ -134,7 +142,12 @@ public final class ReaderMemoryPool {
     long addedByteCount = reservation.requiredByteCount - reservation.reservedByteCount;
     if ((isLarge && !wasLarge && hasEarlierWaiter)
         || (totalByteCount + addedByteCount > byteLimit && !isOnlyLargeReader)) {
-      return false;
+      if (priorityReader == null && reservation.isSelective) {
+        priorityReader = reservation;
+      }
+      if (!reservation.equals(priorityReader)) {
+        return false;
+      }
     }
     resizeReservation(reservation, reservation.requiredByteCount);
     return true;
@@ -146,6 +159,9 @@ public final class ReaderMemoryPool {
         (byteCount > smallByteLimit ? 1 : 0)
             - (reservation.reservedByteCount > smallByteLimit ? 1 : 0);
     reservation.reservedByteCount = byteCount;
+    if (byteCount == 0 && reservation.equals(priorityReader)) {
+      priorityReader = null;
+    }
   }
 
   private synchronized void awaitAdmission(Reservation reservation, ReadScope scope) {

@@ -21,9 +21,9 @@ final class ReaderMemoryPoolTest {
   @Test
   void admitsLargeReadersInOrderAndLetsSmallOnesPass() throws Exception {
     Reservation running = reserveBytes(200);
-    Reservation first = pool.createReservation();
+    Reservation first = pool.createReservation(false);
     FutureTask<Boolean> firstWait = startWaiting(first, 125, scope);
-    FutureTask<Boolean> secondWait = startWaiting(pool.createReservation(), 50, scope);
+    FutureTask<Boolean> secondWait = startWaiting(pool.createReservation(false), 50, scope);
     Reservation _ = reserveBytes(30);
     running.close();
     assertThat(firstWait.get()).isTrue();
@@ -44,11 +44,27 @@ final class ReaderMemoryPoolTest {
   }
 
   @Test
+  void admitsOneSelectiveReaderAtATimeBeforeWaitingScans() throws Exception {
+    Reservation _ = reserveBytes(250);
+    ReadScope scanScope = scope.createChild();
+    FutureTask<Boolean> scanWait = startWaiting(pool.createReservation(false), 125, scanScope);
+    Reservation firstLookUp = pool.createReservation(true);
+    firstLookUp.addBytes(100);
+    firstLookUp.addBytes(50);
+    FutureTask<Boolean> secondLookUpWait = startWaiting(pool.createReservation(true), 100, scope);
+    firstLookUp.close();
+    assertThat(secondLookUpWait.get()).isTrue();
+    assertThat(scanWait.isDone()).isFalse();
+    scanScope.abort(new SqlException(SqlState.QUERY_CANCELED, "cancelled"));
+  }
+
+  @Test
   void removesAnAbortedWaiter() throws Exception {
     Reservation _ = reserveBytes(200);
     ReadScope abortedScope = scope.createChild();
-    FutureTask<Boolean> abortedWait = startWaiting(pool.createReservation(), 125, abortedScope);
-    FutureTask<Boolean> laterWait = startWaiting(pool.createReservation(), 50, scope);
+    FutureTask<Boolean> abortedWait =
+        startWaiting(pool.createReservation(false), 125, abortedScope);
+    FutureTask<Boolean> laterWait = startWaiting(pool.createReservation(false), 50, scope);
     abortedScope.abort(new SqlException(SqlState.QUERY_CANCELED, "cancelled"));
     assertThatThrownBy(abortedWait::get).hasRootCauseMessage("cancelled");
     assertThat(laterWait.get()).isTrue();
@@ -58,7 +74,7 @@ final class ReaderMemoryPoolTest {
   void makesALastAttemptWithoutAReservationIfTheQueueStalls() {
     pool = new ReaderMemoryPool(1024, Duration.ofMillis(1));
     Reservation _ = reserveBytes(200);
-    Reservation waiter = pool.createReservation();
+    Reservation waiter = pool.createReservation(false);
     assertThatThrownBy(() -> waiter.addBytes(200)).hasMessageContaining("out of memory");
     assertThat(waiter.awaitLargerReservation(0, scope)).isTrue();
     waiter.addBytes(200);
@@ -66,7 +82,7 @@ final class ReaderMemoryPoolTest {
   }
 
   private Reservation reserveBytes(long byteCount) {
-    Reservation reservation = pool.createReservation();
+    Reservation reservation = pool.createReservation(false);
     reservation.addBytes(byteCount);
     return reservation;
   }

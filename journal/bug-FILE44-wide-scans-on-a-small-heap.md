@@ -28,7 +28,8 @@ Single runs on a busy machine with a 1 GB heap, 200,000 rows, and two aggregatio
 | 300 text | 1 | Exit | Not run | 92 s |
 
 **Cost.** Pages that are decoded in parts are slower, as the fifth row shows. Wide scans wait for each other, across users, and keep their slots
-in the long lane, so a look-up that takes over 100 ms can wait there. Beside four slow scans on an overloaded machine, 8 of 45 look-ups and `LIMIT` queries
+in the long lane, so a look-up that takes over 100 ms can wait there. It also waits for memory while another reader with a `LIMIT` or a key has passed the queue.
+Beside four slow scans on an overloaded machine, 8 of 45 look-ups and `LIMIT` queries
 exceeded a timeout of 4 s, and 1 of 15 with `max_connections: 256`. 98c91eca answered 5 of 5, and failed three of the four scans with 53200.
 A 53200 in the operator that
 consumes a batch is not retried, since it may have taken a part of the batch.

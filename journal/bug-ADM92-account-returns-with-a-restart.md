@@ -11,4 +11,4 @@ the removal stays if every peer restarts before the name returns.
 
 **Cost.** One more small file, written when a name leaves or returns.
 
-**Test.** `AccountContinuityTest.restoresAnAccountThatReturnsWithARestart`.
+**Test.** `AccountContinuityTest.restoresAnAccountThatReturnsWithARestart`; `restoresAnAccountThatReturnsAfterEveryPeerHasRestarted` is expected to fail.

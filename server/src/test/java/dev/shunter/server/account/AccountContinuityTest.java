@@ -1,5 +1,6 @@
 package dev.shunter.server.account;
 
+import static org.awaitility.Awaitility.await;
 import static dev.shunter.server.TestNode.BASE_USERS;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -140,6 +141,21 @@ class AccountContinuityTest {
       first.startRegistry(text);
     }
     first.waitForAccess();
+  }
+
+  @Test
+  @KnownBug(id = "ADM92", symptom = "access to the account's own records")
+  void restoresAnAccountThatReturnsAfterEveryPeerHasRestarted() throws Exception {
+    second.startRegistry(BASE_USERS);
+    first.startRegistry(BASE_USERS);
+    first.reloadUsers(INCOMPLETE_USERS);
+    second.startRegistry(BASE_USERS);
+    first.reloadUsers(BASE_USERS);
+    await().atMost(Duration.ofSeconds(5)).untilAsserted(
+        () ->
+            assertThat(first.checkAccess())
+                .as("access to the account's own records")
+                .containsOnly(true));
   }
 
   /** ADM94. */

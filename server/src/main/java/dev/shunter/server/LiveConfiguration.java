@@ -50,10 +50,11 @@ public final class LiveConfiguration implements AutoCloseable {
   /** Reads both files, or throws {@link ConfigurationException}. */
   public LiveConfiguration(ConfigurationLoader loader) {
     this.loader = loader;
-    startConfiguration = loader.loadConfiguration();
-    configuration = startConfiguration;
+    // A watcher precedes the first read of its files, so that it notices every later change.
     configurationWatcher =
         new FileWatcher("configuration", loader::getSourceFiles, this::reloadConfiguration);
+    startConfiguration = loader.loadConfiguration();
+    configuration = startConfiguration;
     Path usersFile = startConfiguration.security().usersFile();
     if (usersFile != null) {
       userSourceFiles.add(usersFile);

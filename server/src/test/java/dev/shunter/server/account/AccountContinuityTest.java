@@ -1,9 +1,9 @@
 package dev.shunter.server.account;
 
-import static org.awaitility.Awaitility.await;
 import static dev.shunter.server.TestNode.BASE_USERS;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import dev.shunter.cluster.ClusterNode;
@@ -151,11 +151,13 @@ class AccountContinuityTest {
     first.reloadUsers(INCOMPLETE_USERS);
     second.startRegistry(BASE_USERS);
     first.reloadUsers(BASE_USERS);
-    await().atMost(Duration.ofSeconds(5)).untilAsserted(
-        () ->
-            assertThat(first.checkAccess())
-                .as("access to the account's own records")
-                .containsOnly(true));
+    await()
+        .atMost(Duration.ofSeconds(5))
+        .untilAsserted(
+            () ->
+                assertThat(first.checkAccess())
+                    .as("access to the account's own records")
+                    .containsOnly(true));
   }
 
   /** ADM94. */

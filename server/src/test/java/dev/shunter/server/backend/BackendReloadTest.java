@@ -6,6 +6,8 @@ import static dev.shunter.server.TestNode.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.server.LiveConfiguration;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.PlannerNode;
@@ -13,6 +15,7 @@ import dev.shunter.server.TestNode;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.time.Instant;
 import java.util.List;
@@ -107,6 +110,32 @@ class BackendReloadTest {
 
     try (var _ = PlannerNode.start(live, Instant.now())) {
       assertThat(live.getUsers().findUser("ana")).isNull();
+      assertThat(live.getConfiguration().backends()).containsKey("archive");
+    }
+  }
+
+  /** ADM97. The loader asks the factory for its settings after it has read the file. */
+  @Test
+  void appliesAConfigurationThatChangedDuringItsFirstLoad() throws Exception {
+    Path file = Files.writeString(directory.resolve("shunter.yaml"), BASE_CONFIGURATION);
+    Files.writeString(directory.resolve("users.yaml"), TestNode.BASE_USERS);
+    Path replacement =
+        Files.writeString(
+            directory.resolve("new.yaml"), BASE_CONFIGURATION + "  archive: {type: memory}\n");
+    var delegate = new MemoryBackend();
+    ConnectorFactory<?> factory =
+        Reflection.newProxy(
+            ConnectorFactory.class,
+            (_, method, arguments) -> {
+              if (!method.getName().equals("getType") && Files.exists(replacement)) {
+                Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
+              }
+              return method.invoke(delegate, arguments);
+            });
+    var live = new LiveConfiguration(new ConfigurationLoader(file, List.of(factory)));
+    assertThat(replacement).doesNotExist();
+
+    try (var _ = PlannerNode.start(live, Instant.now())) {
       assertThat(live.getConfiguration().backends()).containsKey("archive");
     }
   }

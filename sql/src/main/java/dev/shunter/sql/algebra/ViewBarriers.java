@@ -23,6 +23,7 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.Union;
 import dev.shunter.core.plan.PlanNode.Window;
+import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Keeps expressions from the rows that a view hides. A barrier is a limit that no input reaches: no
@@ -136,6 +138,11 @@ public final class ViewBarriers {
    */
   private static boolean canFailOnHiddenRow(
       PlanNode node, boolean isBelowCondition, Set<Column> outputOnlyColumns) {
+    if (node instanceof With with) {
+      // The definition lies below whatever conditions its references have above them.
+      return canFailOnHiddenRow(with.definition(), true, Set.of())
+          || canFailOnHiddenRow(with.body(), isBelowCondition, Set.of());
+    }
     if (node instanceof Aggregate aggregate && aggregate.input() instanceof Project project) {
       Set<Column> arguments = findDeferrableArguments(aggregate, outputOnlyColumns);
       return (isBelowCondition
@@ -143,7 +150,7 @@ public final class ViewBarriers {
                   .filter(
                       each ->
                           !arguments.contains(each.column())
-                              || !ExpressionProperties.isSafe(each.expression()))
+                              || canFailWithoutOverflow(each.expression()))
                   .anyMatch(each -> canExpressionFail(each.expression())))
           || canFailOnHiddenRow(project.input(), isBelowCondition, Set.of());
     }
@@ -213,10 +220,37 @@ public final class ViewBarriers {
 
   /** Ignores the overflows of arithmetic on numerics and times, whose ranges no real data nears. */
   private static boolean canExpressionFail(Expression expression) {
-    FailureMode mode = ExpressionProperties.getFailureMode(expression);
-    return mode == FailureMode.DOMAIN
-        || (mode == FailureMode.OVERFLOW
-            && Expressions.containsMatch(expression, ViewBarriers::canNumberOverflow));
+    return canFailWithoutOverflow(expression)
+        || Expressions.containsMatch(expression, ViewBarriers::canNumberOverflow);
+  }
+
+  /**
+   * Tests for an error that a second run does not defer. Among the operations that can overflow,
+   * those are 0A000 for a numeric NaN as an integer, and 54000 for a text that is too long.
+   */
+  public static boolean canFailWithoutOverflow(Expression expression) {
+    return !ExpressionProperties.isSafe(expression)
+        || Expressions.containsMatch(
+            expression,
+            node ->
+                switch (node) {
+                  case Cast(var operand, var type) ->
+                      convertsNumericToInteger(operand.type(), type);
+                  case Call call ->
+                      Set.of("repeat", "lpad", "rpad").contains(call.function().getName())
+                          && Constants.hasColumns(call.arguments().get(1));
+                  default -> false;
+                });
+  }
+
+  private static boolean convertsNumericToInteger(Type source, Type target) {
+    return (source.kind() == TypeKind.NUMERIC && Types.isInteger(target))
+        || (source.kind() == target.kind()
+            && IntStream.range(0, target.components().size())
+                .anyMatch(
+                    index ->
+                        convertsNumericToInteger(
+                            source.getComponentType(index), target.getComponentType(index))));
   }
 
   private static boolean canNumberOverflow(Expression node) {

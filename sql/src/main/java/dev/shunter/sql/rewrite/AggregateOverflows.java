@@ -147,7 +147,9 @@ final class AggregateOverflows {
 
     @Override
     public FailureMode getFailureMode() {
-      return ExpressionProperties.isSafe(expression) ? FailureMode.NEVER : FailureMode.DOMAIN;
+      return ViewBarriers.canFailWithoutOverflow(expression)
+          ? FailureMode.DOMAIN
+          : FailureMode.NEVER;
     }
 
     @Override

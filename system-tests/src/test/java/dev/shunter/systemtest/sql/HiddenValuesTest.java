@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -398,6 +399,37 @@ class HiddenValuesTest {
         assertThat(Queries.readRows(viewer, "TABLE " + view)).hasSize(5 + 4 + 3 + 2);
       }
     }
+  }
+
+  /** USER100. */
+  @Test
+  void revealsNoHiddenRowThroughACommonTableWithTwoReferences() throws SQLException {
+    String branch = COLUMNS + "rates JOIN billing.teams USING (team) WHERE name = ";
+    String definition =
+        "WITH rates AS (SELECT id, team, salary, %s AS grades FROM sales.keyless %s) "
+            + branch
+            + "'a' UNION ALL "
+            + branch
+            + "'b'";
+    assertNoLeaks(
+        "common",
+        definition.formatted("salary / (id - 9)", ""),
+        definition.formatted("sum(salary * 40000000)", "GROUP BY 1, 2, 3"));
+  }
+
+  /** USER101. The errors are 0A000 and 54000, which a second run does not defer. */
+  @Test
+  void revealsNoHiddenRowThroughANaNOrALongText() throws SQLException {
+    String definition =
+        "SELECT id, salary, %s AS grades FROM sales.keyless GROUP BY 1, 2 HAVING min(team) < 3";
+    assertNoLeaks(
+        "argument",
+        Stream.of(
+                "sum((CASE id WHEN 9 THEN 'NaN' ELSE 1.5 END)::integer)",
+                "max(repeat('**', CASE id WHEN 9 THEN 2000000000 END))",
+                "sum(length(lpad('*', CASE id WHEN 9 THEN 2000000000 END)))")
+            .map(definition::formatted)
+            .toArray(String[]::new));
   }
 
   /** USER90. The product overflows for the salaries 90 and 40, of which only 90 is hidden. */

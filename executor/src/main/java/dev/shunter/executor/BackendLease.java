@@ -195,6 +195,7 @@ final class BackendLease {
             shape,
             context,
             request.deadlineNanos(),
+            request.repeatBudget(),
             slotRequest,
             fragment.getSplitCount(),
             () -> isMultiStatement || acquireSlots(slotRequest, fragment.getSplitCount(), null),

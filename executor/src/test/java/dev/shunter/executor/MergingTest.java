@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -45,6 +46,7 @@ import dev.shunter.executor.merge.StatementMerger;
 import dev.shunter.executor.merge.StatementShape;
 import dev.shunter.executor.queue.SlotRequest;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -136,6 +138,58 @@ class MergingTest {
   @CsvSource({"true, 1", "false, 0"})
   void runsEqualLongStatementsOneAtATimeOnlyUnderLoad(
       boolean isLoaded, int expectedStatementCount) {
+    List<CompletableFuture<SharedResult>> results =
+        joinLongStatements(Stream.generate(RepeatTimeBudget::new).limit(4).toList(), isLoaded);
+    assertThat(statementCount).hasValue(0);
+    results.removeFirst().complete(null);
+    if (isLoaded) {
+      assertThat(results).allMatch(result -> result.join().getMemberCount() == 3);
+    }
+    assertThat(statementCount).hasValue(expectedStatementCount);
+  }
+
+  /** HIST7. */
+  @Test
+  void chargesTheRepeatsOfASharedStatementToEachQuery() {
+    node.getConnector("a").translator =
+        _ ->
+            (session, _, _) -> {
+              RepeatTimeBudget shared = session.options.repeatBudget();
+              shared.startCharge();
+              waitUntil(() -> shared.getSpentNanos() > 1_000_000);
+              shared.recordShortRepeat(1);
+              shared.stopCharge();
+            };
+    List<RepeatTimeBudget> budgets = Stream.generate(RepeatTimeBudget::new).limit(3).toList();
+    List<CompletableFuture<SharedResult>> results = joinLongStatements(budgets, true);
+
+    results.getFirst().complete(null);
+
+    assertThat(results.getLast().join().getMemberCount()).isEqualTo(2);
+    for (RepeatTimeBudget budget : budgets.subList(1, 3)) {
+      assertThat(budget.getGuaranteedRepeatCount()).isEqualTo(29);
+      assertThat(budget.getSpentNanos()).isPositive();
+    }
+  }
+
+  /** HIST7. */
+  @Test
+  void startsALongStatementOnceItsPredecessorRepeats() {
+    List<RepeatTimeBudget> budgets = List.of(new RepeatTimeBudget(), new RepeatTimeBudget());
+    List<CompletableFuture<SharedResult>> results = joinLongStatements(budgets, true);
+    assertThat(statementCount).hasValue(0);
+
+    budgets.getFirst().startCharge();
+
+    assertThat(results.getLast()).succeedsWithin(Duration.ofSeconds(20)).isNotNull();
+  }
+
+  /**
+   * Offers one equal statement per budget. If {@code isLoaded}, the others wait for the first
+   * result.
+   */
+  private List<CompletableFuture<SharedResult>> joinLongStatements(
+      List<RepeatTimeBudget> budgets, boolean isLoaded) {
     long nowNanos = System.nanoTime();
     StatementMerger merger =
         new StatementMerger(
@@ -145,25 +199,21 @@ class MergingTest {
       shape.recordStatement(isLoaded && count > 0 ? 100_000_000 : 1_000_000, 1);
     }
     List<CompletableFuture<SharedResult>> results = new ArrayList<>();
-    for (int index = 0; index < 4; index++) {
+    for (int index = 0; index < budgets.size(); index++) {
       results.add(new CompletableFuture<>());
       boolean hasJoined =
           merger.joinStatement(
               shape,
               createContext(1L, 0),
               nowNanos + TestNode.LONG_TIMEOUT.toNanos(),
+              budgets.get(index),
               new SlotRequest("", 0, true, false),
               1,
               () -> true,
               results.getLast());
       assertThat(hasJoined).isEqualTo(isLoaded && index > 0);
     }
-    assertThat(statementCount).hasValue(0);
-    results.removeFirst().complete(null);
-    if (isLoaded) {
-      assertThat(results).allMatch(result -> result.join().getMemberCount() == 3);
-    }
-    assertThat(statementCount).hasValue(expectedStatementCount);
+    return results;
   }
 
   @Test

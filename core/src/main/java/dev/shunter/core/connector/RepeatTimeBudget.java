@@ -1,6 +1,9 @@
 package dev.shunter.core.connector;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,6 +19,11 @@ public final class RepeatTimeBudget {
   public static final int MINIMUM_SHORT_REPEAT_COUNT = 30;
 
   private final LongSupplier clock;
+  private final CompletableFuture<Boolean> firstCharge = new CompletableFuture<>();
+
+  /** The budgets of the queries that share this one's statement, and are charged with it. */
+  private List<RepeatTimeBudget> members = List.of();
+
   private long limitNanos = LIMIT_NANOS;
   private int shortRepeatCount;
   private long shortRepeatNanos;
@@ -31,16 +39,45 @@ public final class RepeatTimeBudget {
     clock = nanoClock;
   }
 
+  /**
+   * Creates the budget of a statement that the queries of {@code members} share. It starts with the
+   * most that any of them has left.
+   */
+  public static RepeatTimeBudget createShared(List<RepeatTimeBudget> members) {
+    RepeatTimeBudget shared = new RepeatTimeBudget();
+    shared.members = members.stream().distinct().toList();
+    shared.spentNanos = Long.MAX_VALUE;
+    shared.shortRepeatNanos = Long.MAX_VALUE;
+    shared.shortRepeatCount = Integer.MAX_VALUE;
+    for (RepeatTimeBudget member : shared.members) {
+      synchronized (member) {
+        shared.limitNanos = Math.max(shared.limitNanos, member.limitNanos);
+        shared.spentNanos = Math.min(shared.spentNanos, member.getSpentNanos());
+        shared.shortRepeatNanos = Math.min(shared.shortRepeatNanos, member.shortRepeatNanos);
+        shared.shortRepeatCount = Math.min(shared.shortRepeatCount, member.shortRepeatCount);
+      }
+    }
+    return shared;
+  }
+
+  /** Returns a stage that completes once a read of the query has overlapped a commit. */
+  public CompletionStage<Boolean> getFirstCharge() {
+    return firstCharge;
+  }
+
   /** Each call needs one call of {@link #stopCharge}. */
   public synchronized void startCharge() {
     if (chargeCount++ == 0) {
       chargeStartNanos = clock.getAsLong();
+      firstCharge.complete(true);
+      members.forEach(RepeatTimeBudget::startCharge);
     }
   }
 
   public synchronized void stopCharge() {
     if (--chargeCount == 0) {
       spentNanos += clock.getAsLong() - chargeStartNanos;
+      members.forEach(RepeatTimeBudget::stopCharge);
     }
   }
 
@@ -59,11 +96,13 @@ public final class RepeatTimeBudget {
   /** Sets the limit to at least {@code minimumNanos} for the rest of the query. */
   public synchronized void raiseLimit(long minimumNanos) {
     limitNanos = Math.max(limitNanos, minimumNanos);
+    members.forEach(member -> member.raiseLimit(minimumNanos));
   }
 
   public synchronized void recordShortRepeat(long durationNanos) {
     shortRepeatCount++;
     shortRepeatNanos += durationNanos;
+    members.forEach(member -> member.recordShortRepeat(durationNanos));
   }
 
   /**

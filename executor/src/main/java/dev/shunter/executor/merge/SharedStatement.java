@@ -7,6 +7,7 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
@@ -44,7 +45,10 @@ final class SharedStatement {
    * @param result completed with null, by anyone, if the execution must go on by itself
    */
   record Member(
-      Lookup lookup, long deadlineNanos, CompletableFuture<@Nullable SharedResult> result) {}
+      Lookup lookup,
+      long deadlineNanos,
+      RepeatTimeBudget repeatBudget,
+      CompletableFuture<@Nullable SharedResult> result) {}
 
   private final Connector connector;
   private final List<Member> members = new ArrayList<>();
@@ -91,7 +95,9 @@ final class SharedStatement {
   @Nullable SharedResult execute(int connectionCount, SpareConnections spareConnections) {
     Map<StatementShape.Key, Lookup> distinctLookups = new LinkedHashMap<>();
     long deadlineNanos = System.nanoTime();
+    List<RepeatTimeBudget> repeatBudgets = new ArrayList<>();
     for (Member member : copyMembers()) {
+      repeatBudgets.add(member.repeatBudget);
       Lookup lookup = member.lookup;
       distinctLookups.putIfAbsent(lookup.shape().createExactKey(lookup.context()), lookup);
       deadlineNanos =
@@ -114,7 +120,13 @@ final class SharedStatement {
         statement != null
             && readRows(
                 statement,
-                new SessionOptions(false, connectionCount, deadlineNanos, spareConnections),
+                new SessionOptions(
+                    false,
+                    connectionCount,
+                    deadlineNanos,
+                    spareConnections,
+                    List.of(),
+                    RepeatTimeBudget.createShared(repeatBudgets)),
                 batches);
     long nanos = System.nanoTime() - startNanos;
     boolean hasLargeLookup =

@@ -3,6 +3,7 @@ package dev.shunter.executor.merge;
 import dev.shunter.core.concurrent.BackgroundMeter;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.SharingPacer;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,7 +55,7 @@ public final class StatementMerger {
     private double meanGapNanos = LONGEST_GAP_NANOS;
     private @Nullable SharedStatement gathering;
 
-    /** Completes when the lane's latest statement has ended. */
+    /** Completes when the lane's latest statement has ended, or repeats its reads. */
     private CompletableFuture<?> latestEnd = CompletableFuture.completedFuture(true);
 
     Lane(long nowNanos) {
@@ -100,6 +102,7 @@ public final class StatementMerger {
       StatementShape shape,
       EvaluationContext context,
       long deadlineNanos,
+      RepeatTimeBudget repeatBudget,
       SlotRequest slotRequest,
       int splitCount,
       BooleanSupplier tryRunAlone,
@@ -114,7 +117,7 @@ public final class StatementMerger {
     if (key == null) {
       return false;
     }
-    Member member = new Member(new Lookup(shape, context), deadlineNanos, result);
+    Member member = new Member(new Lookup(shape, context), deadlineNanos, repeatBudget, result);
     SharedStatement statement;
     Lane lane;
     Runnable gathering;
@@ -130,7 +133,11 @@ public final class StatementMerger {
       CompletableFuture<?> previousEnd = lane.latestEnd;
       boolean isGathering;
       if (isHeavy) {
-        lane.latestEnd = result.handle((_, _) -> true);
+        // Repeats can take the predecessor's whole budget, after which its successor needs its own.
+        lane.latestEnd =
+            result
+                .handle((_, _) -> true)
+                .applyToEither(repeatBudget.getFirstCharge(), Function.identity());
         isGathering = gatherNanos > 0 && !previousEnd.isDone();
       } else {
         isGathering =

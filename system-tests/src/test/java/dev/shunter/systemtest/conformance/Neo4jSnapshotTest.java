@@ -200,6 +200,42 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
+  /** HIST7. Only the first run is short, so the read has no claim to 30 repeats. */
+  @Test
+  void endsLongRepeatsOfAShortReadBeyondTheTimeBudget() throws Exception {
+    Map<String, Object> configuration = copyConfiguration();
+    try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
+      configuration.put("port", proxy.getPort());
+      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration);
+          BackendSession session =
+              openSession(proxied.discoverTables(), true, createBudget(Duration.ofSeconds(5)))) {
+        BoundFragment query = proxied.prepareQuery(MARKED_QUERY);
+        BoundFragment otherQuery = proxied.prepareQuery("SELECT balance FROM account WHERE id = 2");
+        for (int index = 0; index < 20; index++) {
+          try (BackendSession warmUpSession = proxied.openSession(true, 1)) {
+            query.readRows(warmUpSession);
+            otherQuery.readRows(warmUpSession);
+          }
+        }
+        query.readRows(session);
+        runCypher("CREATE (:other)");
+        otherQuery.readRows(session);
+        AtomicInteger repeatCount = new AtomicInteger();
+        var _ =
+            proxy.delayRequests(
+                "marker",
+                () -> {
+                  repeatCount.incrementAndGet();
+                  Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
+                  runCypher("CREATE (:other)");
+                });
+
+        assertThatThrownBy(session::verifySnapshot).hasMessageContaining("commits");
+        assertThat(repeatCount).hasValue(1);
+      }
+    }
+  }
+
   /**
    * KC3. The second response is complete before it is read. A duration near 0 would put all parts
    * of a read on one connection, where they do not fit between two commits.

@@ -18,6 +18,9 @@ final class RepeatBudget {
   private int shortRepeatCount;
   private long firstShortRepeatNanos;
   private int longRepeatCount;
+  private int measuredRepeatCount;
+  private long measuredRepeatNanos;
+  private long latestRepeatNanos;
 
   RepeatBudget(String backendName) {
     this.backendName = backendName;
@@ -25,6 +28,20 @@ final class RepeatBudget {
 
   static boolean isShort(long durationNanos) {
     return durationNanos <= SHORT_READ_NANOS;
+  }
+
+  void recordRepeat(long durationNanos) {
+    measuredRepeatCount++;
+    measuredRepeatNanos += durationNanos;
+    latestRepeatNanos = durationNanos;
+  }
+
+  /**
+   * Tests whether both the latest repeat and the mean run were long. The first run counts as 0,
+   * since it may have included a compilation.
+   */
+  boolean areRepeatsLong() {
+    return !isShort(latestRepeatNanos) && !isShort(measuredRepeatNanos / (measuredRepeatCount + 1));
   }
 
   /** Throws if consecutive short repeats have used up both their count and their time. */

@@ -239,9 +239,10 @@ final class SnapshotProof {
     return !needsRemainingTime(durationNanos);
   }
 
+  /** {@code durationNanos} is the fastest run, which alone does not make a read short. */
   private void checkRepeatTime(long durationNanos) {
     if (updateTimeBudget().isExhausted()
-        && !hasGuaranteedRepeat(durationNanos)
+        && (!hasGuaranteedRepeat(durationNanos) || budget.areRepeatsLong())
         && !haveWritersPaused()) {
       throw RepeatBudget.createFailure(runner.getBackend().getName());
     }
@@ -285,12 +286,15 @@ final class SnapshotProof {
             < SERVER_DELAY_FACTOR * runner.getBackend().getTrivialLatency().getDelayNanos();
     boolean isShort = isDelayed || RepeatBudget.isShort(expectedNanos);
     Runnable repeat =
-        () ->
-            borrowConnections(
-                desiredCount,
-                Math.min(desiredCount, options.connectionCount()),
-                isShort,
-                connectionCount -> runPipelines(reads, state, connectionCount));
+        () -> {
+          long startNanos = System.nanoTime();
+          borrowConnections(
+              desiredCount,
+              Math.min(desiredCount, options.connectionCount()),
+              isShort,
+              connectionCount -> runPipelines(reads, state, connectionCount));
+          budget.recordRepeat(System.nanoTime() - startNanos);
+        };
     checkRepeatTime(expectedNanos);
     repeatNanos += totalNanos;
     if (isShort) {

@@ -9,9 +9,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
 import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.RetainedSnapshot;
@@ -27,6 +30,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -373,6 +377,25 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
         }
       }
     }
+  }
+
+  /** Takes the steps of a query that divides {@code weight}, with a search before and after it. */
+  @Test
+  @KnownBug(id = "KA16", symptom = "the column has widened")
+  void findsAFractionThatOnlyTheSnapshotHas() {
+    runCypher("CREATE (:parcel {id: 1, weight: 1}), (:parcel {id: 2, weight: 7})");
+    Table table = harness.discoverTables().getTable("parcel");
+    Set<Integer> columnIndexes =
+        Set.of(table.columns().stream().map(TableColumn::name).toList().indexOf("weight"));
+    ColumnSearch search = harness.getConnector().findInferredSchema().getColumnSearch();
+
+    assertThat(search.searchFractions(table, columnIndexes, Duration.ofMinutes(1))).isTrue();
+    runCypher("MATCH (p:parcel {id: 1}) SET p.weight = 0.5");
+    assertThat(harness.readRows("SELECT weight / 2 FROM parcel WHERE id = 2")).hasSize(1);
+    runCypher("MATCH (p:parcel {id: 1}) SET p.weight = 1");
+    assertThat(search.searchFractions(table, columnIndexes, Duration.ofMinutes(1))).isTrue();
+
+    assertThat(search.isOutdated(table)).as("the column has widened").isTrue();
   }
 
   @Test

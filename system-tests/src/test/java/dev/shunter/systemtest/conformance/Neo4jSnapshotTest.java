@@ -31,9 +31,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +44,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -396,6 +400,87 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     assertThat(search.searchFractions(table, columnIndexes, Duration.ofMinutes(1))).isTrue();
 
     assertThat(search.isOutdated(table)).as("the column has widened").isTrue();
+  }
+
+  /** KC3. The fifth request follows two parts and the immediate repeats, so it holds the queue. */
+  @Test
+  void sharesOneRepeatBetweenTheScansOfABacklog() throws Exception {
+    runCypher("UNWIND range(1, 10000) AS id CREATE (:measurement {id: id})");
+    CountDownLatch queuedScans = new CountDownLatch(3);
+    SpareConnections waitObserver =
+        new SpareConnections() {
+          @Override
+          public void borrowConnections(int desiredCount, IntConsumer action) {
+            action.accept(0);
+          }
+
+          @Override
+          public void lendOwnConnections(Runnable wait) {
+            queuedScans.countDown();
+            wait.run();
+          }
+        };
+    Map<String, Object> configuration = copyConfiguration();
+    try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
+      configuration.put("port", proxy.getPort());
+      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration);
+          ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+        BoundFragment scan = proxied.discoverTables().prepareQuery("SELECT id FROM measurement");
+        Callable<List<String>> read =
+            () -> {
+              long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+              SessionOptions options =
+                  new SessionOptions(
+                      false,
+                      1,
+                      deadlineNanos,
+                      waitObserver,
+                      List.of(),
+                      new RepeatTimeBudget(() -> 0));
+              try (BackendSession session = proxied.getConnector().openSession(options)) {
+                List<String> rows = scan.readRows(session);
+                session.verifySnapshot();
+                return rows;
+              }
+            };
+        read.call();
+        runCypher("CREATE (:other)");
+        proxied.getConnector().checkHealth();
+        AtomicInteger requestCount = new AtomicInteger();
+        CompletableFuture<Boolean> queuedRepeat = new CompletableFuture<>();
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        var _ =
+            proxy.delayRequests(
+                "measurement",
+                () -> {
+                  if (requestCount.incrementAndGet() < 5) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+                    runCypher("CREATE (:other)");
+                  } else if (queuedRepeat.complete(true)) {
+                    release.join();
+                  }
+                });
+        List<Future<List<String>>> results = new ArrayList<>(List.of(clients.submit(read)));
+        try {
+          queuedRepeat.get(20, TimeUnit.SECONDS);
+          IntStream.range(0, 3).forEach(_ -> results.add(clients.submit(read)));
+          assertThat(queuedScans.await(20, TimeUnit.SECONDS)).as("the scans are queued").isTrue();
+          // Scans replace a pushed operator only if they fit into the interval since the commit.
+          Thread.sleep(50);
+          assertThatThrownBy(() -> proxied.readRows("SELECT sum(id) FROM measurement"))
+              .isInstanceOf(PushdownRejectedException.class);
+        } finally {
+          release.complete(true);
+        }
+
+        for (Future<List<String>> result : results) {
+          assertThat(Set.copyOf(result.get())).hasSize(10_000);
+        }
+        assertThat(requestCount)
+            .as("the requests, of which unshared scans need 8")
+            .hasValueLessThan(8);
+      }
+    }
   }
 
   @Test

@@ -60,6 +60,24 @@ final class BookmarkCache {
   }
 
   /**
+   * Tests whether, by the recent intervals, work of {@code durationNanos} is at least twice as
+   * likely to avoid a commit if it starts after the next one.
+   */
+  boolean isCommitImminent(long durationNanos) {
+    Reading reading = latestReading;
+    if (reading == null) {
+      return false;
+    }
+    long ageNanos = System.nanoTime() - reading.changeNanos;
+    long candidateCount = commitIntervals.countLongerDurations(ageNanos);
+    return candidateCount > 0
+        && 2
+                * commitIntervals.countLongerDurations(ageNanos + durationNanos)
+                * commitIntervals.countLongerDurations(0)
+            <= commitIntervals.countLongerDurations(durationNanos) * candidateCount;
+  }
+
+  /**
    * Returns null if reading the bookmark in {@code readNanos} costs less than the risk of repeating
    * a statement of {@code durationNanos}.
    */

@@ -39,6 +39,7 @@ final class Neo4jBackend {
   private final TrivialLatency trivialLatency = new TrivialLatency();
   private final TableSizes tableSizes = new TableSizes();
   private final BookmarkCache bookmarks = new BookmarkCache();
+  private final SmallScans smallScans = new SmallScans(tableSizes, bookmarks);
   private volatile long warmUpEndNanos = System.nanoTime();
 
   Neo4jBackend(String name, Endpoint endpoint, Neo4jConfiguration configuration) {
@@ -80,6 +81,10 @@ final class Neo4jBackend {
   /** A running repeat is never interrupted, so short ones do not queue behind long ones. */
   RepeatQueue getRepeatQueue(long durationNanos) {
     return RepeatBudget.isShort(durationNanos) ? shortRepeats : longRepeats;
+  }
+
+  SmallScans getSmallScans() {
+    return smallScans;
   }
 
   TrivialLatency getTrivialLatency() {

@@ -78,7 +78,9 @@ final class Neo4jConnector implements Connector {
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
     try {
       return new Neo4jFragment(
-          fragment, CypherGenerator.generateStatement(fragment, null, false).text());
+          fragment,
+          CypherGenerator.generateStatement(fragment, null, false).text(),
+          CypherGenerator.isFullScan(fragment));
     } catch (UnsupportedPushdownException exception) {
       return null;
     }

@@ -6,8 +6,10 @@ import dev.shunter.core.plan.PlanNode;
 /**
  * A fragment that translates to Cypher. Each execution translates it again, because the scale of a
  * numeric parameter and the form of a LIKE pattern shape the statement.
+ *
+ * @param isFullScan whether it reads all rows of its tables, whatever its arguments
  */
-record Neo4jFragment(PlanNode plan, String text) implements PreparedFragment {
+record Neo4jFragment(PlanNode plan, String text, boolean isFullScan) implements PreparedFragment {
   @Override
   public String getNativeText() {
     return text;

@@ -166,7 +166,7 @@ final class Neo4jSession implements BackendSession {
     try {
       List<StatementRead> newReads =
           reads.stream().filter(read -> read.getProvenBookmarks().isEmpty()).toList();
-      if (!newReads.isEmpty()) {
+      if (!newReads.isEmpty() && !tryJoinQueuedScans(fragment, newReads)) {
         runReads(fragment, newReads, record -> writer.writeRow((List<?>) record.getFirst()));
       }
       deliverRows(reads.stream().filter(read -> !read.isDelivered()).toList(), writer);
@@ -180,7 +180,10 @@ final class Neo4jSession implements BackendSession {
     StatementRead retained =
         retainedState == null ? null : retainedState.results.get(new ReadKey(statement));
     return retained == null
-        ? new StatementRead(statement, !(fragment.plan() instanceof PlanNode.Scan))
+        ? new StatementRead(
+            statement,
+            !(fragment.plan() instanceof PlanNode.Scan),
+            backend.getSmallScans().isSmallScan(fragment, options.plannedFragments()))
         : retained.copyResult();
   }
 
@@ -196,6 +199,35 @@ final class Neo4jSession implements BackendSession {
       throw new PushdownRejectedException(
           backend.getName(), String.valueOf(exception.getMessage()));
     }
+  }
+
+  /**
+   * Spares the server the first run of a small scan while others wait for their repeats. Returns
+   * whether {@code reads} have got their results in that queue.
+   *
+   * @throws PushdownRejectedException if only bare scans could share those results
+   */
+  private boolean tryJoinQueuedScans(Neo4jFragment fragment, List<StatementRead> reads) {
+    StatementRead firstRead = reads.getFirst();
+    if (!firstRead.isSmallScan() || !backend.getSmallScans().hasBacklog()) {
+      return false;
+    }
+    FragmentHistory history = backend.getFragmentHistory();
+    long durationNanos = history.estimateDurationNanos(fragment);
+    if (firstRead.isRejectable()) {
+      if (backend.getSmallScans().areFasterThan(durationNanos)) {
+        throw SnapshotProof.createRejection(backend.getName());
+      }
+      return false;
+    }
+    // A repeat cannot stream its rows, and a row list always fits its buffer.
+    if (!firstRead.getStatement().isRowList() || durationNanos == Long.MAX_VALUE) {
+      return false;
+    }
+    reads.forEach(read -> read.setExpectedDuration(durationNanos / reads.size()));
+    new SnapshotProof(runner, options).proveReads(reads);
+    history.recordDuration(fragment, SnapshotProof.sumDurations(reads));
+    return true;
   }
 
   private void runReads(

@@ -32,6 +32,12 @@ final class RepeatQueue {
           Comparator.comparingLong(waiter -> waiter.spentNanos + waiter.durationNanos));
   private volatile @Nullable Thread owner;
 
+  /** Tests whether another thread owns the queue or waits for it. */
+  synchronized boolean isContended() {
+    Thread thread = owner;
+    return !waiters.isEmpty() || (thread != null && !thread.equals(Thread.currentThread()));
+  }
+
   synchronized boolean isFull() {
     return waiters.size() >= MAXIMUM_WAITER_COUNT;
   }

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -59,6 +60,7 @@ final class SnapshotProof {
   private final StatementRunner runner;
   private final SessionOptions options;
   private final RepeatBudget budget;
+  private final SmallScans smallScans;
   private @Nullable RepeatQueue queue;
 
   /** The expected durations of the repeats so far. */
@@ -67,6 +69,7 @@ final class SnapshotProof {
   SnapshotProof(StatementRunner runner, SessionOptions options) {
     this.runner = runner;
     this.options = options;
+    smallScans = runner.getBackend().getSmallScans();
     budget = new RepeatBudget(runner.getBackend().getName());
   }
 
@@ -89,14 +92,18 @@ final class SnapshotProof {
               .getBackend()
               .getTableSizes()
               .areSmall(reads.stream().flatMap(read -> read.getStatement().tables().stream()))) {
-        throw new PushdownRejectedException(
-            failure.getBackend(), "only scans of these tables fit between two commits");
+        throw createRejection(failure.getBackend());
       }
       throw failure;
     } finally {
       options.repeatBudget().stopCharge();
       leaveQueue();
     }
+  }
+
+  static PushdownRejectedException createRejection(String backendName) {
+    return new PushdownRejectedException(
+        backendName, "only scans of these tables fit between two commits");
   }
 
   private static @Nullable State findCommonState(List<StatementRead> reads) {
@@ -108,12 +115,17 @@ final class SnapshotProof {
   private State repeatUntilProven(List<StatementRead> reads) {
 
     for (int repeatCount = 0; ; repeatCount++) {
+      rejectSlowOperators(reads);
       if (isLatencyBound(reads) || needsRemainingTime(sumDurations(reads))) {
         leaveQueue();
       } else if (!allowsImmediateRepeat(reads, repeatCount)) {
         waitForQueue(reads);
         if (findCommonState(reads) instanceof State state) {
           return state;
+        }
+        if (ownsScanQueue() && !options.repeatBudget().isExhausted()) {
+          LockSupport.parkNanos(smallScans.drawBackoffNanos());
+          runner.waitForImminentCommit(smallScans.estimateRepeatNanos());
         }
       }
       State state = readState(reads);
@@ -129,7 +141,11 @@ final class SnapshotProof {
       if (!pendingReads.isEmpty()) {
         repeatReads(pendingReads, state);
       }
-      if (pendingReads.stream().allMatch(state::proves)) {
+      boolean isProven = pendingReads.stream().allMatch(state::proves);
+      if (ownsScanQueue()) {
+        smallScans.recordRepeat(System.nanoTime() - startNanos, isProven);
+      }
+      if (isProven) {
         if (queue != null) {
           queue.shareResults(pendingReads, startNanos);
         }
@@ -156,7 +172,29 @@ final class SnapshotProof {
     return reads.stream().mapToLong(StatementRead::getDurationNanos).sum();
   }
 
+  /** Replaces a small scan that is unlikely to fit between two commits by concurrent parts. */
+  private void rejectSlowOperators(List<StatementRead> reads) {
+    if (!smallScans.hasBacklog()) {
+      return;
+    }
+    for (StatementRead read : reads) {
+      if (read.isSmallScan()
+          && read.isRejectable()
+          && smallScans.areFasterThan(read.getDurationNanos())
+          && !runner.getBackend().getBookmarks().fitsBetweenCommits(read.getDurationNanos())) {
+        throw createRejection(runner.getBackend().getName());
+      }
+    }
+  }
+
+  private boolean ownsScanQueue() {
+    return smallScans.getQueue().equals(queue);
+  }
+
   private boolean allowsImmediateRepeat(List<StatementRead> reads, int repeatCount) {
+    if (reads.stream().anyMatch(StatementRead::isSmallScan) && smallScans.hasBacklog()) {
+      return false;
+    }
     long durationNanos = sumDurations(reads);
     // The first run may have included a compilation or a wait in the server.
     return (repeatCount == 0 && RepeatBudget.isShort(durationNanos))
@@ -171,10 +209,14 @@ final class SnapshotProof {
 
   private void waitForQueue(List<StatementRead> reads) {
     long durationNanos = sumDurations(reads);
-    RepeatQueue nextQueue = runner.getBackend().getRepeatQueue(durationNanos);
+    RepeatQueue nextQueue =
+        reads.stream().anyMatch(StatementRead::isSmallScan)
+            ? smallScans.getQueue()
+            : runner.getBackend().getRepeatQueue(durationNanos);
     if (!nextQueue.equals(queue)) {
       leaveQueue();
-      if (nextQueue.isFull()) {
+      // The backlog of a restarted server is no overload, and the time budget bounds its wait.
+      if (nextQueue.isFull() && !runner.getBackend().isWarmingUp()) {
         throw new BackendOverloadedException(
             runner.getBackend().getName(),
             "too many reads are waiting for an interval without commits");

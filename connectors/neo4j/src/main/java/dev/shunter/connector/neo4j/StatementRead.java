@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementRead {
   private final CypherStatement statement;
   private final boolean isRejectable;
+  private final boolean isSmallScan;
   private final Set<String> provenBookmarks = new HashSet<>();
   private @Nullable TableVersions provenVersions;
   private @Nullable TableVersions startVersions;
@@ -34,9 +35,11 @@ final class StatementRead {
 
   private boolean retainsRecords = true;
 
-  StatementRead(CypherStatement statement, boolean isRejectable) {
+  /** For {@code isSmallScan}, see {@link SmallScans#isSmallScan}. */
+  StatementRead(CypherStatement statement, boolean isRejectable, boolean isSmallScan) {
     this.statement = statement;
     this.isRejectable = isRejectable;
+    this.isSmallScan = isSmallScan;
   }
 
   CypherStatement getStatement() {
@@ -69,6 +72,19 @@ final class StatementRead {
   /** Tests whether the read is long, and Shunter could evaluate its operators instead. */
   boolean hasSlowOperators() {
     return isRejectable && !isVersioned() && !RepeatBudget.isShort(durationNanos);
+  }
+
+  boolean isRejectable() {
+    return isRejectable;
+  }
+
+  boolean isSmallScan() {
+    return isSmallScan;
+  }
+
+  /** Stands in for the duration of a first run that is skipped. */
+  void setExpectedDuration(long expectedNanos) {
+    durationNanos = expectedNanos;
   }
 
   boolean isAborted() {
@@ -141,6 +157,7 @@ final class StatementRead {
       provenBookmarks.addAll(other.provenBookmarks);
       result = other.result.copyBuffer();
       provenNanos = other.provenNanos;
+      durationNanos = Math.min(durationNanos, other.durationNanos);
       if (!retainsRecords) {
         result.discardRecords();
       }
@@ -196,7 +213,7 @@ final class StatementRead {
 
   /** Returns an undelivered read with this read's result and proof. */
   StatementRead copyResult() {
-    StatementRead copy = new StatementRead(statement, isRejectable);
+    StatementRead copy = new StatementRead(statement, isRejectable, isSmallScan);
     copy.provenBookmarks.addAll(provenBookmarks);
     copy.provenVersions = provenVersions;
     copy.provenNanos = provenNanos;

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Runs statements on pooled connections until a deadline or a cancellation. Thread-safe. */
@@ -27,6 +28,8 @@ final class StatementRunner {
   /** A deadline that expires during a login must not make the backend seem unreachable. */
   private static final int MINIMUM_CONNECT_TIMEOUT_MILLIS =
       (int) Connector.HEALTH_TIMEOUT.toMillis();
+
+  private static final long COMMIT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final Neo4jBackend backend;
   private final long deadlineNanos;
@@ -65,6 +68,18 @@ final class StatementRunner {
     String bookmark = runStatement(Neo4jBackend.TRIVIAL_QUERY, Map.of(), null, false, (_, _) -> {});
     backend.getTrivialLatency().addSample(System.nanoTime() - startNanos);
     return bookmark;
+  }
+
+  /** Waits for up to {@code durationNanos} for a commit that would overlap work of that length. */
+  void waitForImminentCommit(long durationNanos) {
+    BookmarkCache bookmarks = backend.getBookmarks();
+    long startNanos = System.nanoTime();
+    String bookmark = readBookmark();
+    while (System.nanoTime() - startNanos < durationNanos
+        && bookmarks.isCommitImminent(durationNanos)
+        && readBookmark().equals(bookmark)) {
+      LockSupport.parkNanos(COMMIT_POLL_NANOS);
+    }
   }
 
   /** Returns the bookmark with which to start work of about {@code durationNanos}. */

@@ -19,6 +19,7 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.plan.SortKey;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.vector.Batch;
@@ -72,6 +73,25 @@ public final class CypherGenerator {
     return scanPartCount > 1
         ? translateFragment(fragment, arguments, prefersRowList, true).splitByNodes(scanPartCount)
         : statement.splitByKeys();
+  }
+
+  /** Tests whether no index search, sent key or limit selects the rows of {@code node}'s tables. */
+  public static boolean isFullScan(PlanNode node) {
+    return switch (node) {
+      case PlanNode.SentTable _ -> false;
+      case PlanNode.Limit limit when !(limit.input() instanceof PlanNode.Sort) -> false;
+      case PlanNode.Filter filter when maySearchIndex(filter) -> false;
+      default -> Plans.getChildren(node).stream().allMatch(CypherGenerator::isFullScan);
+    };
+  }
+
+  private static boolean maySearchIndex(PlanNode.Filter filter) {
+    try {
+      return generateStatement(filter, null, false).isSearch();
+    } catch (UnsupportedPushdownException _) {
+      // The filter translates only as a part of its fragment.
+      return true;
+    }
   }
 
   private static CypherStatement translateFragment(

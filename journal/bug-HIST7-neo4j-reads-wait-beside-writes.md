@@ -40,5 +40,27 @@ On 14 CPUs of a machine at a load of about 50, HIST7's case passed once and fail
 The first 48 concurrent reads after a start took up to 14 s, and later ones 7 s. In 2 of 8 starts on a busy machine, one of the first got 53000 or the timeout of 20 s;
 `Neo4jWriterTest` runs them as an expected failure, and then repeats them without that marker.
 
-**Tests.** `Neo4jWriterTest`, `SiteQueueTest.lendsALongSlotDuringTheWait`, and in `Neo4jSnapshotTest` `repeatsAShortReadThirtyTimes*`, `repeatsALongReadOnceBeyondTheTimeBudget` and
+**Three further causes,** fixed after those runs:
+
+- A shared statement had a budget of its own, and waited for all repeats of an equal predecessor. It charges its queries' budgets, and starts once the predecessor repeats.
+- One fast run made a read short, so it repeated for 4.5 s beyond the budget, at 200 to 400 ms each. Beyond the budget, it ends once its latest and its mean run exceed 150 ms.
+- KC3's reports differ in a constant, so each needed its own interval, and their repeats kept the server slow. During a backlog, `SmallScans` runs them as bare scans, which share one proven repeat.
+  Such a pushed read gives way to the scans before its 30 repeats. The limit of 64 waiting reads is lifted for the 25 s after a refused connection.
+
+With only the first two, KC3's case had 184 and 5 failures on 12 reserved CPUs. With all three, on the same CPUs:
+
+| Case | Passed | Failed runs |
+|---|---|---|
+| KC3 | 4 of 5 | The fifth had 1 failure in 8,737 queries |
+| HIST7 | 4 of 5 | The second had 2 reads of up to 10.12 s, against 10 s |
+
+The code before these fixes passed its only run of KC3 on those CPUs, while the rest of the machine was less busy. On 6 CPUs it had 224 failures, 90 of them without a response in 40 s.
+A draft of the first and third fix had 141 there, all with a response. **Both bugs stay open.** Reads that are longer than the writer's pauses still get 40001: 15 to 22% of HIST7's hub reads in the first four runs.
+
+The cost is that up to 50,000 rows move to the planner in place of a pushed result. With 6 clients that aggregate 45,000 nodes beside about 20 randomly timed transfers per second,
+114 of 114 queries were answered in 15 s (62 of 68 before), all with a consistent sum.
+
+**Tests.** `MergingTest.chargesTheRepeatsOfASharedStatementToEachQuery` and `startsALongStatementOnceItsPredecessorRepeats`;
+`Neo4jSnapshotTest.endsLongRepeatsOfAShortReadBeyondTheTimeBudget` and `sharesOneRepeatBetweenTheScansOfABacklog`. For the earlier fixes:
+`Neo4jWriterTest`, `SiteQueueTest.lendsALongSlotDuringTheWait`, and in `Neo4jSnapshotTest` `repeatsAShortReadThirtyTimes*`, `repeatsALongReadOnceBeyondTheTimeBudget` and
 `measuresAPipelinedStatementWhoseResponseIsBuffered`. `answersALookUpOnAServerThatIsSlowerThanItsWriter` is an expected failure.

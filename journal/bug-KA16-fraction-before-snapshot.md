@@ -21,6 +21,11 @@ A standalone server has no oplog, change stream or snapshot read from which to r
 The remaining choice is 40001 for every such query during whose scan of the whole table a write occurs, with or without a fraction.
 That would refuse look-ups that 98c91eca answers correctly, so the query is answered.
 
+**Failed attempt on Neo4j.** The argument holds there too, because a bookmark counts commits and does not tell what they stored.
+The second search was made to end at the bookmark of the query's reads, with up to 30 repeats of both. With 200,000 nodes and one commit per second, all 104 look-ups were answered.
+Beside 20 commits/s to another label, all 4 got 40001 after about 7 s; without the change, all 76 were answered, in a median of 0.3 s. It was not kept.
+`Neo4jSnapshotTest.findsAFractionThatOnlyTheSnapshotHas` is expected to fail.
+
 **Tests.** `InferredQueriesTest.dividesAsFloatsIfTheSnapshotHasAFraction` and `dividesAsFloatsIfOnlyTheSnapshotHasAFraction`, and
 `MongoShardedClusterTest.searchesTheSnapshotOfASessionForFractions`. `MongoChangingCollectionsTest.findsAFractionThatOnlyTheSnapshotHas`
 builds both cases on a standalone server, and is expected to fail.

@@ -8,6 +8,6 @@
 ([neo4j-snapshots](neo4j-snapshots.md#what-can-be-proven-without-a-declaration)). No exact answer is possible without a declared `version` or `append_only`.
 KC6 is the documented limit of 64 waiting repeats, which the backlog after an outage can exceed.
 
-**What changed.** The refusal is [prompt](bug-HIST7-neo4j-reads-wait-beside-writes.md).
+**What changed.** The refusal is [prompt](bug-HIST7-neo4j-reads-wait-beside-writes.md). The limit of 64 does not apply for 25 s after a refused connection; a slow server that refuses none can still reach it.
 
 **Tests**, expected to fail: `Neo4jWriterTest.queryBesideAWriterOfAnotherLabelIsAnswered`, `Neo4jSnapshotTest.refusesNoReadOfTheBacklogAfterAnOutage`.

@@ -6,19 +6,22 @@ import com.google.common.graph.Traverser;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Call;
+import dev.shunter.core.expression.Expression.Case;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.sql.algebra.PlanExpressions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Follows the operands of a plan's bigint divisions back to the columns that give their type. */
 final class DivisionOperands {
@@ -117,14 +120,19 @@ final class DivisionOperands {
 
   /** Returns the columns and parameters whose widening would widen {@code expression}. */
   private static List<Object> listSources(Expression expression) {
-    Type type = expression.type();
-    if ((type.kind() == TypeKind.ARRAY ? type.getElementType() : type).kind() != TypeKind.BIGINT) {
+    if (!expression.type().containsKind(TypeKind.BIGINT)) {
       return List.of();
     }
     return switch (expression) {
       case ColumnReference(Column column) -> List.of(column);
       case Parameter parameter -> List.of(parameter);
       case Cast _ -> List.of();
+      // NULLIF has the type in which its two arguments are compared.
+      case Case(var conditions, var results, var value, var type)
+          when results.equals(List.of(new Literal(null, type)))
+              && conditions.getFirst() instanceof Comparison(var _, var left, var right)
+              && (left.equals(value) || right.equals(value)) ->
+          Stream.of(left, right).flatMap(operand -> listSources(operand).stream()).toList();
       default ->
           Expressions.getChildren(expression).stream()
               .flatMap(child -> listSources(child).stream())

@@ -18,6 +18,7 @@ import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementAnalyzer;
 import dev.shunter.sql.StatementText;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class InferredColumnCheckTest {
   private static final Table TABLE =
@@ -74,6 +76,8 @@ final class InferredColumnCheckTest {
           a  | WITH RECURSIVE r(n) AS (SELECT a FROM t UNION SELECT n / 2 FROM r) SELECT n FROM r
           a  | SELECT (SELECT c FROM t i WHERE i.b < o.a / 2 ORDER BY c + o.b LIMIT 1) FROM t o
           ab | SELECT x / 2 FROM t, unnest(ARRAY[a, b]) x
+          ab | SELECT nullif(a, b + 1) / 2 FROM t
+          a  | SELECT (pair).f1 / 2 FROM (SELECT ROW(a, 1) AS pair FROM t) pairs
           '' | SELECT a::numeric / 2, div(b, 2), sum(c) OVER () / 2 FROM t
           """)
   void findsTheColumnsOfIntegerDivisions(String expectedNames, String query) {
@@ -84,7 +88,21 @@ final class InferredColumnCheckTest {
                 .distinct()
                 .sorted()
                 .collect(Collectors.joining()))
+        .as("the searched columns")
         .isEqualTo(expectedNames);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a / 2 FROM t JOIN (SELECT b AS a FROM t) other USING (a)",
+        "SELECT a / 2 FROM (SELECT a FROM t INTERSECT SELECT b FROM t) common",
+        "SELECT a / 2 FROM (SELECT a FROM t EXCEPT SELECT b FROM t) remaining",
+        "SELECT a / 2, nullif(7, b) / 2 FROM t"
+      })
+  @KnownBug(id = "DOC82", symptom = "the searched columns")
+  void findsAColumnThatOnlyGivesAnOperandItsType(String query) {
+    findsTheColumnsOfIntegerDivisions("ab", query);
   }
 
   @Test

@@ -384,6 +384,25 @@ final class InferredQueriesTest {
     }
   }
 
+  /** DOC81. No sample reaches the document, since it is not among the newest 100,000. */
+  @Test
+  void keepsARareFieldOfAReplacedCollection() throws Exception {
+    String name = createPrices(102_000);
+    MongoCollection<Document> collection = getCollection(name);
+    collection.updateOne(Filters.eq(1500), Updates.set("rare", 5));
+    collection.updateOne(Filters.eq(1600), Updates.set("removed", 2));
+    Document output = new Document("$out", name);
+
+    collection.aggregate(List.of(output)).toCollection();
+    assertThat(readValue("learned", "SELECT sum(rare) + sum(removed) FROM store." + name))
+        .isEqualTo("7");
+
+    collection.aggregate(List.of(new Document("$unset", "removed"), output)).toCollection();
+    assertThat(readValue("learned", "SELECT to_jsonb(t) FROM store." + name + " t WHERE _id = 1"))
+        .contains("rare")
+        .doesNotContain("removed");
+  }
+
   /** KA15. The first query that returns the document has the column. */
   @Test
   void returnsARareFieldOfAnOldDocument() throws Exception {

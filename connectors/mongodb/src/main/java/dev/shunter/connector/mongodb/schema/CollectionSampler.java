@@ -54,6 +54,9 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   private final Cache<String, Long> documentCounts =
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
+  private final Cache<String, String> latestKeysByName =
+      Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
+
   private final Cache<String, SharedCheck> sharedSamples =
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
@@ -102,6 +105,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       sampleNewViewDocuments(name, schemaKey, timeField, isReversible, sample);
     }
     fields.addSample(sample);
+    searchFormerFields(name, fields, readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT);
     return isComplete;
   }
 
@@ -172,16 +176,30 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       documentCounts.put(schemaKey, documentCount);
       searchFirstValues(name, fields, SHORT_SEARCH_TIMEOUT);
     }
+    Duration searchTimeout = readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT;
+    searchFormerFields(name, fields, searchTimeout);
     if (newCount > tailSize) {
-      searchFractions(
-          name,
-          fields,
-          fields.listIntegerPaths(),
-          newCount,
-          readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT,
-          null);
+      searchFractions(name, fields, fields.listIntegerPaths(), newCount, searchTimeout, null);
     }
     return isComplete;
+  }
+
+  /** Once per replacement, searches for the replaced table's fields that {@code fields} lacks. */
+  private void searchFormerFields(String name, InferredFields fields, Duration timeout) {
+    String formerKey = latestKeysByName.getIfPresent(name);
+    if (formerKey != null && !formerKey.equals(fields.getSchemaKey())) {
+      long deadlineNanos = System.nanoTime() + timeout.toNanos();
+      List<String> paths = new ArrayList<>(new InferredFields(schema, formerKey).getPaths());
+      paths.removeAll(fields.getPaths());
+      while (!paths.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
+        Shape sample = searchPaths(name, fields, paths, deadlineNanos);
+        fields.addSample(sample);
+        if (!paths.removeAll(sample.listPaths().keySet())) {
+          break;
+        }
+      }
+    }
+    latestKeysByName.put(name, fields.getSchemaKey());
   }
 
   /** Without facts, which the server may have cleared, all documents count as new. */
@@ -423,10 +441,17 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     if (handle.schemaKey() == null || paths.isEmpty()) {
       return;
     }
-    Shape sample = getFields(handle).createSample(paths);
+    Shape sample = searchPaths(handle.name(), getFields(handle), paths, deadlineNanos);
+    getFields(handle).addNamedColumn(sample, columnName);
+  }
+
+  /** Returns a sample of the documents that have one of {@code paths}. */
+  private Shape searchPaths(
+      String name, InferredFields fields, List<String> paths, long deadlineNanos) {
+    Shape sample = fields.createSample(paths);
     try {
       readMatches(
-          handle.name(),
+          name,
           Filters.or(paths.stream().map(SampleFilters::selectPresence).toList()),
           Duration.ofNanos(deadlineNanos - System.nanoTime()),
           sample);
@@ -434,9 +459,9 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       if (errorTranslator.apply(exception) instanceof BackendUnavailableException outage) {
         throw outage;
       }
-      LOGGER.warn("Cannot search {} for a field: {}", table, exception.getMessage());
+      LOGGER.warn("Cannot search {} for a field: {}", name, exception.getMessage());
     }
-    getFields(handle).addNamedColumn(sample, columnName);
+    return sample;
   }
 
   /** Returns the paths that flatten to {@code columnName}: any underscore may stand for a dot. */

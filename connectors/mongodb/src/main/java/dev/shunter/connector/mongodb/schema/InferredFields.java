@@ -76,7 +76,7 @@ public final class InferredFields {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  private Set<String> getPaths() {
+  Set<String> getPaths() {
     return isEmpty() ? Set.of(ID_PATH) : attributesByPath.keySet();
   }
 

@@ -30,8 +30,10 @@ final class MongoErrors {
   /** OperationNotSupportedInTransaction. */
   static final int UNSUPPORTED_IN_TRANSACTION_CODE = 263;
 
-  /** QueryPlanKilled, SnapshotTooOld, SnapshotUnavailable and StaleChunkHistory. */
-  private static final Set<Integer> SNAPSHOT_CODES = Set.of(175, 239, 246, 250);
+  /**
+   * QueryPlanKilled, SnapshotTooOld, SnapshotUnavailable, StaleChunkHistory and MigrationConflict.
+   */
+  private static final Set<Integer> SNAPSHOT_CODES = Set.of(175, 239, 246, 250, 272);
 
   /**
    * CursorNotFound, CursorKilled, NoSuchTransaction, OperationNotSupportedInTransaction and

@@ -10,6 +10,7 @@ import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.MaintenanceTask;
+import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RangeCopies;
 import dev.shunter.core.connector.RelationFilter;
@@ -365,6 +366,11 @@ public final class FailoverConnector implements Connector {
   @Override
   public @Nullable MaintenanceTask findMaintenanceTask() {
     return getConnector().findMaintenanceTask();
+  }
+
+  @Override
+  public @Nullable PinnedSnapshot pinSnapshot(List<Table> tables) {
+    return getConnector().pinSnapshot(tables);
   }
 
   @Override

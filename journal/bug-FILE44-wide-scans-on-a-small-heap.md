@@ -37,3 +37,4 @@ consumes a batch is not retried, since it may have taken a part of the batch.
 **Tests.** `ReaderMemoryPoolTest`, and in `ScanMemoryTest`: `readsColumnsWhoseDictionariesExceedTheQueryMemory`, `decodesALargePageInParts`,
 `servesConcurrentScansThatTogetherExceedTheMemory`, `continuesAtTheSameRowAfterItsReadersRanOutOfMemory`, `readsNumericColumnsWhosePagesExceedTheQueryMemory`,
 `readsALargePageThatIsNotCompressed` and `downloadsAPageOnceThatIsDecodedInParts`.
+`ReaderMemoryPoolTest.admitsConcurrentLookUpsBesideAWideScan` is expected to fail: it shows the look-up that must wait for memory.

@@ -1,12 +1,14 @@
 package dev.shunter.connector.lake.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.connector.lake.parquet.ReaderMemoryPool.Reservation;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,17 @@ final class ReaderMemoryPoolTest {
     assertThat(secondLookUpWait.get()).isTrue();
     assertThat(scanWait.isDone()).isFalse();
     scanScope.abort(new SqlException(SqlState.QUERY_CANCELED, "cancelled"));
+  }
+
+  /** A reader whose {@code addBytes} is refused waits in the queue. */
+  @Test
+  @KnownBug(id = "FILE44", symptom = "the second look-up.*out of memory for Parquet readers")
+  void admitsConcurrentLookUpsBesideAWideScan() {
+    Reservation _ = reserveBytes(256);
+    pool.createReservation(true).addBytes(100);
+    assertThatCode(() -> pool.createReservation(true).addBytes(10))
+        .as("the second look-up")
+        .doesNotThrowAnyException();
   }
 
   @Test

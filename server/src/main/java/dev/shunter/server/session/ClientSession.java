@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,10 @@ final class ClientSession implements Session, SessionContext {
   private volatile String lastObservationId = "";
   private volatile @Nullable StatementRecorder recorder;
   private volatile @Nullable QueryHandle runningQuery;
+
+  /** Null between tries of queries, and empty until the running try first reads the catalog. */
+  private volatile @Nullable AtomicReference<@Nullable CatalogSnapshot> pinnedCatalog;
+
   private boolean isErrorRecorded;
   private @Nullable SettingValues reportedValues;
   private boolean isReportedAdministrator;
@@ -118,7 +123,20 @@ final class ClientSession implements Session, SessionContext {
 
   <T> T runCounted(QueryHandle query, Function<QueryEngine, T> action) {
     runningQuery = query;
-    return manager.runCounted(getUser(), () -> action.apply(services.engine()));
+    try {
+      return manager.runCounted(getUser(), () -> action.apply(services.engine()));
+    } finally {
+      unpinCatalog();
+    }
+  }
+
+  /** Makes {@link #getCatalog} repeat its next result until {@link #unpinCatalog}. */
+  void pinCatalog() {
+    pinnedCatalog = new AtomicReference<>();
+  }
+
+  void unpinCatalog() {
+    pinnedCatalog = null;
   }
 
   @Override
@@ -350,16 +368,26 @@ final class ClientSession implements Session, SessionContext {
     return connection.getRegistry();
   }
 
+  /** Ownership is matched by name, so it must come from the catalog that the query reads. */
   @Override
   public User getUser() {
-    return user.withOwnedViews(views.getCatalog());
+    AtomicReference<@Nullable CatalogSnapshot> pin = pinnedCatalog;
+    CatalogSnapshot catalog = pin == null ? null : pin.get();
+    return user.withOwnedViews(catalog == null ? views.getCatalog() : catalog);
   }
 
   /** A function or system table sees every change of views that preceded its statement. */
   @Override
   public CatalogSnapshot getCatalog() {
     analysis.updateViews();
-    return views.getCatalog();
+    AtomicReference<@Nullable CatalogSnapshot> pin = pinnedCatalog;
+    if (pin == null) {
+      return views.getCatalog();
+    }
+    if (pin.get() == null) {
+      pin.compareAndSet(null, views.getCatalog());
+    }
+    return Objects.requireNonNull(pin.get());
   }
 
   long getViewRevision() {

@@ -90,6 +90,7 @@ final class QueryRetries implements RequestSource {
     for (int index = 0; index < Math.min(types.size(), parameters.size()); index++) {
       EnumTypes.checkLabels(types.get(index), parameters.get(index));
     }
+    session.pinCatalog();
     var context =
         query.bindParameters(
             parameters, session.getEvaluationContext(), handle.getLiteralContext());
@@ -118,6 +119,7 @@ final class QueryRetries implements RequestSource {
 
   @Override
   public void prepareRetry(SqlException error) {
+    session.unpinCatalog();
     // The retry may use tables that were discovered after these snapshots.
     pinnedSnapshots = Map.of();
     if (error instanceof SnapshotChangedException change && !change.isRetryable()) {

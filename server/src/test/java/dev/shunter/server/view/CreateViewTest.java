@@ -101,6 +101,24 @@ class CreateViewTest {
     }
   }
 
+  /** CORE53. The view is replaced continuously, and {@code pg_sleep} separates the two calls. */
+  @Test
+  void evaluatesTheCatalogFunctionsOfAQueryOnOneCatalog() throws Exception {
+    runSql(analyst, "CREATE VIEW team.a AS SELECT 0 AS n");
+    String text =
+        "SELECT pg_get_viewdef('team.a' || pg_sleep(0)) = pg_get_viewdef('team.a' || pg_sleep(1))";
+    int value = 0;
+    try (ExecutorService threads = Executors.newSingleThreadExecutor()) {
+      Future<List<String>> comparison = threads.submit(() -> runSql(administrator, text));
+      while (!comparison.isDone()) {
+        runSql(analyst, "CREATE OR REPLACE VIEW team.a AS SELECT " + ++value + " AS n");
+      }
+      assertThat(comparison.get()).containsExactlyElementsOf(runSql(analyst, "SELECT true"));
+    }
+    assertThat(runSql(administrator, "SELECT pg_get_viewdef('team.a')"))
+        .containsExactly("SELECT " + value + " AS n");
+  }
+
   @Test
   void showsEachChangeOnAnotherPlannerAtOnce() throws SQLException {
     runSql(analyst, "CREATE VIEW team.a AS SELECT 0 AS n");

@@ -1,15 +1,16 @@
-# CORE50: a second restore of one backup lowered the versions
+# CORE50, CORE54: forced recoveries within minutes were in the wrong order
 
 **Found by** independent testing of backups and restores.
 
-**Symptom.** One backup was restored twice within one to three minutes. The second `force-recover` continued at the same version as the first, which broke promise 4.
+**Symptom.** One backup was restored twice within one to three minutes, and the second `force-recover` continued at the same version as the first (CORE50).
+After three recoveries within a minute and then a restore, a returning member superseded the restored cluster, and no planner served (CORE54).
 
-**Cause.** The first version of a recovery came from its generation's number: the current minute, or the backup's generation plus two.
+**Cause.** A recovery's generation and first version came from the current minute, or from the known generation plus two, which could be ahead of the clock.
 
-**Fix.** The first version is the command's time, at a resolution of 60 ns, so it grows far faster than training raises it. If that is not above the known version,
-the clock is behind, and the generation's number decides as before. The generation's id holds the rest of the minute instead of a random number, so no format changes.
-Waiting for the next minute would also work, but would prolong each outage. Cost: none known.
+**Fix.** The generation, and with it the first version, epoch and term, is the command's time at a resolution of 60 ns. If that is not above the known ones,
+the clock is behind, and the known generation plus two applies. The generation's id holds the rest of the minute instead of a random number, so no format changes.
+The first attempt took only the version from the time, and left CORE54. Cost: none known.
 
 **Limit.** After all disks are lost, nothing but a clock knows of an earlier recovery. See [KC20](bug-KC20-documented-losses.md).
 
-**Test.** `BackupTest.restoresOneBackupRepeatedlyWithoutLoweringTheVersion`.
+**Tests.** `BackupTest.restoresOneBackupRepeatedlyWithoutLoweringTheVersion` and `keepsARestoreWhenAMemberOfEarlierRecoveriesReturns`.

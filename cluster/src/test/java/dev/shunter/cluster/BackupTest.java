@@ -70,6 +70,40 @@ class BackupTest {
     }
   }
 
+  /** CORE54. */
+  @Test
+  void keepsARestoreWhenAMemberOfEarlierRecoveriesReturns(@TempDir Path directory)
+      throws Exception {
+    try (var cluster = new LocalCluster(directory, 2);
+        var admin = cluster.connectAdmin()) {
+      cluster.startAndWait(0, 1);
+      cluster.stopNode(0);
+      cluster.backUpDisk(0);
+      for (int index = 0; index < 3; index++) {
+        if (index > 0) {
+          cluster.wipeDisk(0);
+          cluster.startNode(0);
+          admin.addMember(cluster.getMembers().getFirst());
+        }
+        cluster.close();
+        cluster.startNode(1);
+        cluster.waitForRefusal(1, "waits for node0");
+        admin.forceRecovery(Set.of("node0"));
+      }
+      cluster.close();
+      cluster.restoreDisk(0);
+      cluster.startNode(0);
+      cluster.waitForRefusal(0, "waits for node1");
+      admin.forceRecovery(Set.of("node1"));
+      storeDefinition(cluster.getNode(0), "after", 10);
+
+      cluster.startNode(1);
+
+      cluster.waitForRefusal(1, "it was removed");
+      assertThat(readDefinitionKeys(cluster.getNode(0))).containsExactly("after");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void restoresOneBackupWithoutLoweringTheVersion(int memberCount, @TempDir Path directory)

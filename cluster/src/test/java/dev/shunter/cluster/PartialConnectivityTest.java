@@ -5,6 +5,7 @@ import static dev.shunter.cluster.LocalCluster.storeDefinition;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -33,6 +34,28 @@ class PartialConnectivityTest {
       cluster.commitRecords(follower, 20);
 
       waitUntil("the majority has trained", () -> cluster.countConfirmedRecords(follower) == 25);
+    }
+  }
+
+  /** The two other followers have longer logs, but reach only the center. */
+  @Test
+  @KnownBug(id = "CORE52", symptom = "the record is trained", isIntermittent = true)
+  void trainsIfOnlyAMemberWithAShorterLogReachesAMajority() throws Exception {
+    try (var cluster = new LocalCluster(directory, 5)) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2, 3, 4);
+      int leader = cluster.findLeader();
+      int center = (leader + 1) % 5;
+      cluster.cutLink((leader + 2) % 5, (leader + 3) % 5);
+      cluster.cutLink(leader, center);
+      cluster.stopNode((leader + 4) % 5);
+      storeDefinition(cluster.getNode(leader), "view", 10);
+      cluster.cutLink(leader, (leader + 2) % 5);
+      cluster.cutLink(leader, (leader + 3) % 5);
+
+      cluster.commitRecords(center, 1);
+
+      waitUntil("the record is trained", () -> cluster.countConfirmedRecords(center) == 1);
     }
   }
 

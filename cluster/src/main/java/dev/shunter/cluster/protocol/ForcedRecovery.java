@@ -40,21 +40,19 @@ public record ForcedRecovery(String coordinator, View view) {
         Collections.max(logs.entrySet(), Comparator.comparing(log -> log.getValue().lastEntry()));
     long highestCounter =
         Math.max(longest.getValue().term(), Math.max(view.epoch(), view.version()));
-    var generation =
-        new Generation(
-            Math.max(proposed.number(), highestCounter / Generation.COUNTER_RANGE + 2),
-            proposed.id());
+    // The time orders recoveries that do not know of each other, unless the clock is behind.
+    Generation generation =
+        proposed.compareTo(view.generation()) > 0 && proposed.getFirstCounter() > highestCounter
+            ? proposed
+            : new Generation(highestCounter / Generation.COUNTER_RANGE + 2, proposed.id());
     Set<String> formerMembers = new TreeSet<>(view.formerMembers());
     formerMembers.addAll(lostNames);
     List<Member> members =
         view.members().stream().filter(member -> logs.containsKey(member.name())).toList();
     long counter = generation.getFirstCounter();
-    // Two restores of one backup can get the same generation number, so the time orders their
-    // versions, unless the clock is behind that of an earlier recovery.
-    long version = proposed.getTimeCounter() > view.version() ? proposed.getTimeCounter() : counter;
     return new ForcedRecovery(
         longest.getKey(),
-        new View(view.clusterId(), counter, version, members, formerMembers, generation));
+        new View(view.clusterId(), counter, counter, members, formerMembers, generation));
   }
 
   private static void checkRequest(String localName, ReplicaStatus status, Set<String> lostNames) {

@@ -11,7 +11,7 @@ import java.time.Instant;
 public record Generation(long number, long id) implements Comparable<Generation> {
   public static final Generation FIRST = new Generation(0, 0);
 
-  /** The versions, epochs and terms of one generation: 15 years at two versions per second. */
+  /** The versions, epochs and terms per generation number: 15 years at two versions per second. */
   public static final long COUNTER_RANGE = 1_000_000_000;
 
   private static final Instant FIRST_TIME = Instant.parse("2026-01-01T00:00:00Z");
@@ -23,14 +23,9 @@ public record Generation(long number, long id) implements Comparable<Generation>
     return new Generation(counter / COUNTER_RANGE, counter % COUNTER_RANGE);
   }
 
-  /** Returns the time of {@link #createForTime}, which grows far faster than versions do. */
-  public long getTimeCounter() {
-    return getFirstCounter() + id % COUNTER_RANGE;
-  }
-
-  /** Returns the first epoch and term. */
+  /** Returns the first version, epoch and term, which grows with time far faster than they do. */
   public long getFirstCounter() {
-    return number * COUNTER_RANGE;
+    return number * COUNTER_RANGE + Math.floorMod(id, COUNTER_RANGE);
   }
 
   @Override

@@ -78,6 +78,24 @@ class RaftLogTest {
     }
   }
 
+  /** CORE51. The peer answers no vote request, so that the election lasts. */
+  @Test
+  void resumesCampaigningDuringAnEarlierElection() throws Exception {
+    try (var candidate = new Server("a", List.of("a", "b"));
+        var peer = new Server("b", List.of("a", "b"))) {
+      var voteRequest = new CompletableFuture<Runnable>();
+      peer.calls.registerService("raft.requestVote", voteRequest::complete, payload -> payload);
+      candidate.connectTo(peer);
+      candidate.setAdmission(Mode.CAMPAIGNING, 0, "b");
+      candidate.pollUntil(_ -> voteRequest.isDone());
+
+      for (Mode mode : List.of(Mode.VOTING, Mode.CAMPAIGNING)) {
+        candidate.setAdmission(mode, 0, "b");
+        assertThat(candidate.log.pollStatus().admission().mode()).isEqualTo(mode);
+      }
+    }
+  }
+
   /** CORE42. The configuration of a node that was removed earlier does not list it. */
   @Test
   void votesAfterOnlyTheRequestsThatPrecedeItsAddition() throws Exception {

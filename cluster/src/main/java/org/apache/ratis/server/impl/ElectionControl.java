@@ -25,7 +25,12 @@ public final class ElectionControl {
     synchronized (server) {
       server.getRole().setLeaderElectionPause(!isEnabled);
       if (isEnabled && server.getInfo().isCandidate()) {
-        server.getRole().startLeaderElection(server, false);
+        try {
+          server.getRole().startLeaderElection(server, false);
+        } catch (IllegalStateException _) {
+          // The election from before the pause still runs. It must not be replaced, since it may
+          // have won, and would then make this server the leader of its replacement's term.
+        }
       } else if (isEnabled
           && server.getInfo().isFollower()
           && server.getInfo().getLeaderId() == null) {

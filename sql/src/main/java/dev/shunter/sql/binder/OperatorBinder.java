@@ -169,24 +169,31 @@ final class OperatorBinder {
       case NOT_EQUAL, DISTINCT -> Predicates.combineDisjuncts(comparisons);
       case LESS, LESS_OR_EQUAL ->
           compareLexicographically(
-              comparisons, ComparisonOperator.LESS, ComparisonOperator.LESS_OR_EQUAL);
+              comparisons, left, right, ComparisonOperator.LESS, ComparisonOperator.LESS_OR_EQUAL);
       case GREATER, GREATER_OR_EQUAL ->
           compareLexicographically(
-              comparisons, ComparisonOperator.GREATER, ComparisonOperator.GREATER_OR_EQUAL);
+              comparisons,
+              left,
+              right,
+              ComparisonOperator.GREATER,
+              ComparisonOperator.GREATER_OR_EQUAL);
     };
   }
 
   /** Builds {@code a <= x AND (a < x OR rest)}, whose first conjunct an index can use. */
   private Expression compareLexicographically(
-      List<Expression> comparisons, ComparisonOperator strict, ComparisonOperator inclusive) {
+      List<Expression> comparisons,
+      List<Expression> leftFields,
+      List<Expression> rightFields,
+      ComparisonOperator strict,
+      ComparisonOperator inclusive) {
     SqlLimit.NESTING_DEPTH.checkCount(2L * comparisons.size());
     Expression result = terms.context.markGenerated(comparisons.getLast());
-    for (Expression field : comparisons.subList(0, comparisons.size() - 1).reversed()) {
-      Comparison pair = (Comparison) terms.context.getFactory().repeatExpression(field);
-      Expression left = terms.shareValue(pair.left());
-      Expression right = terms.shareValue(pair.right());
+    for (int index = comparisons.size() - 2; index >= 0; index--) {
       Function<ComparisonOperator, Expression> compare =
-          operator -> terms.context.markGenerated(new Comparison(operator, left, right));
+          createFieldComparator(
+                  comparisons.get(index), leftFields.get(index), rightFields.get(index))
+              .andThen(terms.context::markGenerated);
       Expression isDecidedLater = new And(List.of(compare.apply(ComparisonOperator.EQUAL), result));
       result =
           new And(
@@ -196,6 +203,20 @@ final class OperatorBinder {
       terms.context.markGenerated(result);
     }
     return terms.context.recordOrigin(result, Origin.ROW_COMPARISON);
+  }
+
+  /** Returns a function that repeats {@code comparison} of two fields with another operator. */
+  private Function<ComparisonOperator, Expression> createFieldComparator(
+      Expression comparison, Expression leftField, Expression rightField) {
+    if (terms.context.getFactory().repeatExpression(comparison) instanceof Comparison pair) {
+      Expression left = terms.shareValue(pair.left());
+      Expression right = terms.shareValue(pair.right());
+      return operator -> new Comparison(operator, left, right);
+    }
+    // Under a nondeterministic collation, each operator is a function.
+    Expression left = terms.shareValue(leftField);
+    Expression right = terms.shareValue(rightField);
+    return operator -> createComparison(operator, left, right);
   }
 
   Expression bindBetween(Term.Between between) {

@@ -507,6 +507,26 @@ class HiddenValuesTest {
     }
   }
 
+  /** QRY101. */
+  @Test
+  void ordersRowsUnderTheCollationOfTheirFirstField() throws SQLException {
+    try (Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      Map.of(
+              "(name, id) > ('ann', 0)", "[[1], [9]]",
+              "(name, id) > ('ann', 1)", "[[9]]",
+              "('EVE', 9) > (name, id)", "[[1]]",
+              "(0, name, id) <= (0, 'aNN', 1)", "[[1]]")
+          .forEach(
+              (condition, expected) ->
+                  assertThat(
+                          readOutcome(
+                              administrator,
+                              "SELECT id FROM sales.people WHERE " + condition + " ORDER BY id"))
+                      .as(condition)
+                      .isEqualTo(expected));
+    }
+  }
+
   /** REL61: trailing spaces of the constant count only if its type is text. */
   @Test
   void filtersAPaddedColumnUnderItsCollation() throws SQLException {

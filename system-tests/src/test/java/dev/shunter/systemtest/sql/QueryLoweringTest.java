@@ -22,6 +22,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares with PostgreSQL the queries whose lowering repeats, moves or derives an expression or a
@@ -1174,10 +1176,15 @@ class QueryLoweringTest {
     }
   }
 
-  /** QRY84. */
-  @Test
-  void sendsANullSafeJoinInAHashableForm() throws SQLException {
-    String text = "SELECT reference FROM sales.orders EXCEPT SELECT status FROM billing.invoices";
+  /** QRY84, QRY102. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT reference FROM sales.orders EXCEPT SELECT status FROM billing.invoices",
+        "SELECT count(*) FROM sales.orders a JOIN sales.orders b ON length(a.reference) IS NOT DISTINCT FROM length(b.reference) + 3000000000",
+        "SELECT count(*) FROM sales.orders a JOIN sales.orders b ON lower(a.reference) IS NOT DISTINCT FROM b.reference::varchar(3)"
+      })
+  void sendsANullSafeJoinInAHashableForm(String text) throws SQLException {
     List<String> planLines = new ArrayList<>();
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       for (int seed = 1; seed <= 40; seed++) {

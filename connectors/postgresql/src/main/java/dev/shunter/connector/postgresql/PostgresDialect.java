@@ -217,10 +217,9 @@ final class PostgresDialect extends SqlDialect {
     if (operator == ComparisonOperator.NOT_DISTINCT
         && left.constant() == null
         && right.constant() == null
-        && left.getKind() == right.getKind()
-        && HASHED_ELEMENT_KINDS.contains(left.getKind())) {
+        && findHashedType(left.type(), right.type()) instanceof Type elementType) {
       // IS NOT DISTINCT FROM joins by a nested loop. Arrays are hashed, and their NULLs are equal.
-      Type type = Type.createArray(left.type().withoutModifiers());
+      Type type = Type.createArray(elementType);
       return formatOperation(
           ComparisonOperator.EQUAL,
           type,
@@ -237,6 +236,21 @@ final class PostgresDialect extends SqlDialect {
     return operator == ComparisonOperator.EQUAL
         ? addIndexCondition(comparison, left, right)
         : comparison;
+  }
+
+  /**
+   * Returns a type that holds all values of both types, and whose arrays can be hashed, or null.
+   */
+  private static @Nullable Type findHashedType(Type left, Type right) {
+    if (left.kind() == right.kind()) {
+      return HASHED_ELEMENT_KINDS.contains(left.kind()) ? left.withoutModifiers() : null;
+    }
+    if (Types.isInteger(left) && Types.isInteger(right)) {
+      return Type.BIGINT;
+    }
+    return Set.of(left.kind(), right.kind()).equals(Set.of(TypeKind.TEXT, TypeKind.VARCHAR))
+        ? Type.TEXT
+        : null;
   }
 
   @Override

@@ -22,6 +22,10 @@ class ViewLookupTest {
   @ValueSource(
       strings = {
         "select id from orders where note <> 'x'",
+        "select id, e from orders, jsonb_array_elements(to_jsonb(note)) e where quantity > 1",
+        "select o.id, e" + JOIN + ", jsonb_array_elements(to_jsonb(note)) e",
+        "select id, e from orders, unnest(array[note]) e where e <> 'x'",
+        "select o.id, jsonb_object_agg(note, quantity) as n" + JOIN + " group by 1",
         "select id from orders where created + interval '5 years' > now()",
         "select o.id, sum(quantity::float8) as n" + JOIN + " group by 1",
         "select id from orders where quantity * 1.2 - customer > 10",

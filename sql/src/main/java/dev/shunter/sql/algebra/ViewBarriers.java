@@ -14,7 +14,7 @@ import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
-import dev.shunter.core.plan.PlanNode.Apply;
+import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Limit;
@@ -106,8 +106,7 @@ public final class ViewBarriers {
     boolean isInfallibleOperator =
         switch (node) {
           case Filter _, Project _, Sort _ -> true;
-          case Limit limit ->
-              !Constants.hasColumns(limit.count()) && !Constants.hasColumns(limit.offset());
+          case Limit _ -> !FallibleOperators.canOperatorFail(node);
           case Aggregate aggregate ->
               aggregate.calls().stream().noneMatch(ViewBarriers::canAggregateFail);
           default -> false;
@@ -138,6 +137,9 @@ public final class ViewBarriers {
    */
   private static boolean canFailOnHiddenRow(
       PlanNode node, boolean isBelowCondition, Set<Column> outputOnlyColumns) {
+    if (isBelowCondition && FallibleOperators.canOperatorFail(node)) {
+      return true;
+    }
     if (node instanceof With with) {
       // The definition lies below whatever conditions its references have above them.
       return canFailOnHiddenRow(with.definition(), true, Set.of())
@@ -155,22 +157,19 @@ public final class ViewBarriers {
           || canFailOnHiddenRow(project.input(), isBelowCondition, Set.of());
     }
     Set<Column> unusedColumns = removeUsedColumns(outputOnlyColumns, node);
-    boolean isScalarSubquery =
-        (node instanceof Join join
-                && join.kind() == JoinKind.SINGLE
-                && !PlanProperties.matchesAtMostOnce(join.right(), join.condition()))
-            || (node instanceof Apply apply && apply.kind() == JoinKind.SINGLE);
     boolean seesHiddenRows =
         isBelowCondition
             || node instanceof Filter
             || (node instanceof Join join
                 && join.kind() != JoinKind.SINGLE
                 && join.kind() != JoinKind.MARK);
-    return (isBelowCondition && isScalarSubquery)
-        || (seesHiddenRows
+    // An input row for which a table function returns no row is hidden too.
+    boolean isInputBelowCondition =
+        seesHiddenRows || (node instanceof Expand expand && !expand.isOuter());
+    return (seesHiddenRows
             && PlanExpressions.getOwn(node).stream().anyMatch(ViewBarriers::canExpressionFail))
         || Plans.getChildren(node).stream()
-            .anyMatch(child -> canFailOnHiddenRow(child, seesHiddenRows, unusedColumns));
+            .anyMatch(child -> canFailOnHiddenRow(child, isInputBelowCondition, unusedColumns));
   }
 
   private static Set<Column> removeUsedColumns(Set<Column> columns, PlanNode node) {
@@ -237,8 +236,9 @@ public final class ViewBarriers {
                   case Cast(var operand, var type) ->
                       convertsNumericToInteger(operand.type(), type);
                   case Call call ->
-                      Set.of("repeat", "lpad", "rpad").contains(call.function().getName())
-                          && Constants.hasColumns(call.arguments().get(1));
+                      call.function().getName().equals("repeat")
+                          || (Set.of("lpad", "rpad").contains(call.function().getName())
+                              && Constants.hasColumns(call.arguments().get(1)));
                   default -> false;
                 });
   }

@@ -432,6 +432,36 @@ class HiddenValuesTest {
             .toArray(String[]::new));
   }
 
+  /** USER102. */
+  @Test
+  void revealsNoHiddenRowThroughAFailingOperator() throws SQLException {
+    String joined =
+        COLUMNS + "(SELECT id, team, salary, %s AS grades FROM sales.keyless %s) s" + OPEN_TEAMS;
+    String grouping = "GROUP BY 1, 2, 3";
+    String window = " OVER (PARTITION BY id, salary)";
+    String document = "(CASE id WHEN 9 THEN jsonb 'null' ELSE '%s' END)";
+    assertNoLeaks(
+        "operator",
+        joined.formatted("jsonb_array_elements_text" + document.formatted("[1]"), ""),
+        joined.formatted("jsonb_object_keys" + document.formatted("{}"), ""),
+        joined.formatted("n", ", jsonb_to_record" + document.formatted("{}") + " r(n integer)"),
+        joined.formatted("generate_series(1, 2, CASE id WHEN 9 THEN 0 ELSE 1 END)", ""),
+        joined.formatted("regexp_matches('a', CASE id WHEN 9 THEN '(' ELSE 'a' END)", ""),
+        joined.formatted("jsonb_object_agg(nullif(id, 9), 1)", grouping),
+        joined.formatted("json_object_agg(nullif(id, 9), 1)" + window, ""),
+        joined.formatted(
+            "percentile_disc(CASE id WHEN 9 THEN 2::float8 END) WITHIN GROUP (ORDER BY team)",
+            grouping),
+        joined.formatted("ntile(CASE id WHEN 9 THEN 0 ELSE 1 END)" + window, ""),
+        joined.formatted("nth_value(id, CASE id WHEN 9 THEN 0 ELSE 1 END)" + window, ""),
+        joined.formatted("max(repeat(CASE id WHEN 9 THEN '**' END, 2000000000))", grouping),
+        joined.formatted(
+            "n",
+            ", LATERAL (SELECT team FROM billing.teams LIMIT CASE id WHEN 9 THEN -1 END) t(n)"),
+        "SELECT id, salary, max(salary / (id - 9)) AS grades, generate_series(id, 5)"
+            + " FROM sales.keyless GROUP BY 1, 2");
+  }
+
   /** USER90. The product overflows for the salaries 90 and 40, of which only 90 is hidden. */
   @Test
   void revealsNoHiddenRowThroughAnOverflowInAnAggregate() throws SQLException {
@@ -481,7 +511,8 @@ class HiddenValuesTest {
         COLUMNS + "sales.ratios" + OPEN_TEAMS + " AND ratio <> 7",
         COLUMNS + "reports.paid_staff" + OPEN_TEAMS,
         COLUMNS + "sales.staff WHERE now() + salary * interval '5000 years' < now()",
-        COLUMNS + "sales.staff WHERE salary::numeric * 2e131070 < 0");
+        COLUMNS + "sales.staff WHERE salary::numeric * 2e131070 < 0",
+        COLUMNS + "sales.staff WHERE replace(label, 'r', repeat('*', 9000000)) ~ 'x'");
   }
 
   @Test

@@ -16,7 +16,7 @@ unreachable, or silent for 3 s, counts as unchanged, so that its outage does not
 **Cost.** One round trip per skipped backend: 4.6 instead of 2.6 ms for a look-up on a busy machine with a local PostgreSQL. None for qualified names and the default path.
 
 **Open.** A new table of a backend that is silent for 3 s, as behind a full pooler, is missed until the next discovery. A trial without the timeout
-raised the median of another backend's queries from 22 ms to 10.9 s behind a full pooler, which LOAD2 forbids. One that ran a discovery for each name that is
+raised the median of another backend's queries from 22 ms to 10.9 s behind a full pooler, although other queries must carry on. One that ran a discovery for each name that is
 not served raised it from 44 ms to 1.5 s (see USER62). Both were reverted. A silent backend looks the same with and without the table, so
 no answer that does not wait is exact (`StaleCatalogTest.findsANewTableOfABackendWhoseSearchIsBlocked`, an expected failure).
 

@@ -41,7 +41,7 @@ reading the code and then writing the query.
 |---|---|---|
 | Neo4j: a statement that a central LIMIT stopped was never verified | 8 of 150 answers mixed two states under an updating writer; 0 of 181 afterwards | The session compares bookmarks at its end |
 | Partial aggregation overflowed on rows that the join removes | `integer out of range` under 3 of 20 policies and candidates | The query runs again without reductions; `PlanIndependenceTest` |
-| An experiment repeated `set_config` after the query had returned | 19 of 60 later settings were overwritten | No experiment or hedge with a volatile function; `SideEffectTest` |
+| An experiment repeated `set_config` after the query had returned | 19 of 60 later settings were overwritten | No experiment or hedge with a volatile function; `RaceTest.queryWithAVolatileFunctionGetsNoChallenger` |
 | ClickHouse: the digest of a stopped statement on a view never matched | 40001 with no writer | The statement is read to its end |
 | A damaged digest file of an old Raft snapshot | 300 failed snapshots in 2 minutes after `corrupt_disk`, so the log was never truncated. Only the planner's log showed it | Digests are recomputed at start |
 | A removed backend ended the guard's timer for good | Reading | Caught per query |

@@ -6,6 +6,6 @@
 
 **Cause.** The watcher recorded the file's state after the load.
 
-**Fix.** It does so before, as for the users file. Cost: a configuration that names secret files is loaded twice, which adds 0.5 s to the start.
+**Fix.** It does so before, as for the users file. That loaded a configuration with secret files twice, until the fix of [ADM101](bug-ADM101-secret-in-a-named-pipe.md).
 
 **Test.** `BackendReloadTest.appliesAConfigurationThatChangedDuringItsFirstLoad`.

@@ -1,5 +1,6 @@
 package dev.shunter.server;
 
+import com.google.common.collect.Maps;
 import dev.shunter.server.backend.ReloadRejectedException;
 import dev.shunter.server.configuration.ConfigurationException;
 import java.io.IOException;
@@ -9,8 +10,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,25 +24,28 @@ final class FileWatcher implements AutoCloseable {
   private static final Duration QUIET_PERIOD = Duration.ofMillis(500);
 
   private final String name;
-  private final Supplier<Set<Path>> files;
   private final Runnable loadAction;
   private final PeriodicTask task;
   private final WriterDetector writers = new WriterDetector();
   private volatile @Nullable String problem;
-  private Map<Path, Map<String, Object>> loadedStates;
-  private Map<Path, Map<String, Object>> polledStates;
+  private Map<Path, Map<String, Object>> loadedStates = new HashMap<>();
+  private Map<Path, Map<String, Object>> polledStates = new HashMap<>();
   private long changeNanos = System.nanoTime();
   private long loadNanos;
   private boolean wasLoadIncomplete;
 
-  /** Takes the current state of {@code files} as loaded. */
-  FileWatcher(String name, Supplier<Set<Path>> files, Runnable loadAction) {
+  FileWatcher(String name, Runnable loadAction) {
     this.name = name;
-    this.files = files;
     this.loadAction = loadAction;
     task = new PeriodicTask(name + "-watcher");
-    loadedStates = readStates();
-    polledStates = loadedStates;
+  }
+
+  /**
+   * Watches {@code file} from now on, and takes its current state as loaded if it is new. The call
+   * must precede the first read of {@code file}, so that every later change is detected.
+   */
+  synchronized void addFile(Path file) {
+    polledStates.putIfAbsent(file, loadedStates.computeIfAbsent(file, FileWatcher::readState));
   }
 
   /** Returns after loading the files that have changed, unless they are still being written. */
@@ -87,7 +89,7 @@ final class FileWatcher implements AutoCloseable {
    * load began. The load action calls this between reading and applying the files.
    */
   synchronized void requireCompleteFiles() {
-    Path openFile = writers.findOpenFile(files.get());
+    Path openFile = writers.findOpenFile(loadedStates.keySet());
     Path file = openFile != null ? openFile : findChangeInPlace(loadedStates, readStates());
     if (file != null) {
       wasLoadIncomplete = true;
@@ -134,17 +136,22 @@ final class FileWatcher implements AutoCloseable {
     return null;
   }
 
-  /** A change of the mode or the owner shows only in {@code ctime}. */
   private Map<Path, Map<String, Object>> readStates() {
-    Map<Path, Map<String, Object>> states = new HashMap<>();
-    for (Path file : files.get()) {
-      try {
-        states.put(file, Files.readAttributes(file, "unix:fileKey,lastModifiedTime,ctime,size"));
-      } catch (IOException _) {
-        states.put(file, Map.of());
-      }
+    return new HashMap<>(Maps.toMap(loadedStates.keySet(), FileWatcher::readState));
+  }
+
+  /**
+   * A change of the mode or the owner shows only in {@code ctime}. The times of a pipe are omitted,
+   * since its writer changes them during the load.
+   */
+  private static Map<String, Object> readState(Path file) {
+    try {
+      return Files.readAttributes(
+          file,
+          Files.isRegularFile(file) ? "unix:fileKey,lastModifiedTime,ctime,size" : "unix:fileKey");
+    } catch (IOException _) {
+      return Map.of();
     }
-    return states;
   }
 
   @Override

@@ -14,8 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -38,7 +36,6 @@ public final class LiveConfiguration implements AutoCloseable {
   private final List<Consumer<ServerConfiguration>> configurationListeners =
       new CopyOnWriteArrayList<>();
   private final List<Runnable> userListeners = new CopyOnWriteArrayList<>();
-  private final Set<Path> userSourceFiles = ConcurrentHashMap.newKeySet();
   private final PeriodicTask groupTask = new PeriodicTask("ldap-groups");
   private final AtomicBoolean isGroupRefreshQueued = new AtomicBoolean();
   private final FileWatcher configurationWatcher;
@@ -50,16 +47,11 @@ public final class LiveConfiguration implements AutoCloseable {
   /** Reads both files, or throws {@link ConfigurationException}. */
   public LiveConfiguration(ConfigurationLoader loader) {
     this.loader = loader;
-    // A watcher precedes the first read of its files, so that it notices every later change.
-    configurationWatcher =
-        new FileWatcher("configuration", loader::getSourceFiles, this::reloadConfiguration);
-    startConfiguration = loader.loadConfiguration();
+    configurationWatcher = new FileWatcher("configuration", this::reloadConfiguration);
+    configurationWatcher.addFile(loader.getFile());
+    startConfiguration = loader.loadConfiguration(configurationWatcher::addFile);
     configuration = startConfiguration;
-    Path usersFile = startConfiguration.security().usersFile();
-    if (usersFile != null) {
-      userSourceFiles.add(usersFile);
-    }
-    usersWatcher = new FileWatcher("users", () -> userSourceFiles, this::reloadUsers);
+    usersWatcher = new FileWatcher("users", this::reloadUsers);
     LdapConfiguration ldap = startConfiguration.security().ldap();
     ldapUsers = ldap == null ? null : new LdapUsers(ldap);
     users = loadUsers();
@@ -121,12 +113,8 @@ public final class LiveConfiguration implements AutoCloseable {
     if (usersFile == null) {
       return UserDirectory.load(null, null);
     }
-    RecordBinder binder = new RecordBinder(usersFile);
-    try {
-      return UserDirectory.load(binder, ldapUsers);
-    } finally {
-      userSourceFiles.addAll(binder.getReferencedFiles());
-    }
+    usersWatcher.addFile(usersFile);
+    return UserDirectory.load(new RecordBinder(usersFile, usersWatcher::addFile), ldapUsers);
   }
 
   private void reloadUsers() {
@@ -152,7 +140,7 @@ public final class LiveConfiguration implements AutoCloseable {
   }
 
   private void reloadConfiguration() {
-    ServerConfiguration next = loader.loadConfiguration();
+    ServerConfiguration next = loader.loadConfiguration(configurationWatcher::addFile);
     configurationWatcher.requireCompleteFiles();
     if (!getRestartOnlyValues(next).equals(getRestartOnlyValues(startConfiguration))) {
       LOGGER.warn(

@@ -4,6 +4,7 @@ import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.BASE_USERS;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.testing.KnownBug;
@@ -11,12 +12,16 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The automatic reload of the users file and the configuration. */
 class ReloadTest {
@@ -39,6 +44,35 @@ class ReloadTest {
   @AfterEach
   void stopWatching() {
     live.close();
+  }
+
+  /** ADM101. A second read of the pipe would block, since it has no second writer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsASecretInANamedPipeOnce(boolean isUsersFile) throws Exception {
+    live.close();
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Files.writeString(directory.resolve("suffix"), "ts");
+    String references = "'${file:pipe}${file:suffix}'";
+    if (isUsersFile) {
+      Files.writeString(usersFile, BASE_USERS.replace("reports", references));
+    } else {
+      Files.writeString(
+          configurationFile, BASE_CONFIGURATION.replace("backend-secret", references));
+    }
+    Thread.startVirtualThread(new FutureTask<>(() -> Files.writeString(pipe, "repor")));
+
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(30),
+        () -> {
+          live =
+              new LiveConfiguration(
+                  new ConfigurationLoader(configurationFile, List.of(new MemoryBackend())));
+          live.startWatchingUsers();
+          live.startWatchingConfiguration();
+        });
+    assertThat(live.getReloadError()).isNull();
   }
 
   /** USER15 = ADM10. */

@@ -7,13 +7,12 @@ import dev.shunter.server.configuration.BackendConfiguration.CommonKeys;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.ServiceLoader;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.ScalarNode;
@@ -27,7 +26,6 @@ public final class ConfigurationLoader {
 
   private final Path file;
   private final Map<String, ConnectorFactory<?>> factories = new TreeMap<>();
-  private final Set<Path> sourceFiles = new LinkedHashSet<>();
 
   /** Creates a loader for the connectors on the classpath. */
   public ConfigurationLoader(Path file) {
@@ -39,29 +37,26 @@ public final class ConfigurationLoader {
 
   public ConfigurationLoader(Path file, List<ConnectorFactory<?>> connectorFactories) {
     this.file = file;
-    sourceFiles.add(file);
     connectorFactories.forEach(factory -> factories.put(factory.getType(), factory));
   }
 
-  /**
-   * Returns the file, and every secret or authority file that a call of {@link #loadConfiguration}
-   * has read.
-   */
-  public synchronized Set<Path> getSourceFiles() {
-    return Set.copyOf(sourceFiles);
+  public Path getFile() {
+    return file;
   }
 
   /** Reads the file, or throws {@link ConfigurationException} with all its problems. */
-  public synchronized ServerConfiguration loadConfiguration() {
-    RecordBinder binder = new RecordBinder(file);
+  public ServerConfiguration loadConfiguration() {
+    return loadConfiguration(_ -> {});
+  }
+
+  /**
+   * As {@link #loadConfiguration()}, with the {@code referenceListener} of a {@link RecordBinder}.
+   */
+  public ServerConfiguration loadConfiguration(Consumer<Path> referenceListener) {
+    RecordBinder binder = new RecordBinder(file, referenceListener);
     binder.registerBinder(
         BackendConfiguration.class, (node, path) -> bindBackend(binder, node, path));
-    ServerConfiguration configuration;
-    try {
-      configuration = binder.bindFile(ServerConfiguration.class);
-    } finally {
-      sourceFiles.addAll(binder.getReferencedFiles());
-    }
+    ServerConfiguration configuration = binder.bindFile(ServerConfiguration.class);
     validateAddress(binder, "listen.host", configuration.listen().getAddress(), configuration);
     validateAddress(binder, "console.host", configuration.console().getAddress(), configuration);
     validateCluster(binder, configuration);

@@ -1,6 +1,5 @@
 package dev.shunter.server.configuration;
 
-import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
@@ -21,9 +20,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.nodes.MappingNode;
@@ -45,6 +44,7 @@ public final class RecordBinder {
   private static final char NO_BREAK_SPACE = '\u00a0';
 
   private final Path file;
+  private final Consumer<Path> referenceListener;
   private final ScalarParser scalarParser;
   private final List<Problem> problems = new ArrayList<>();
   private final Map<String, Integer> keyLines = new HashMap<>();
@@ -54,8 +54,19 @@ public final class RecordBinder {
       new HashMap<>();
 
   public RecordBinder(Path file) {
+    this(file, _ -> {});
+  }
+
+  /**
+   * Passes each secret file and {@code authority_file} to {@code referenceListener} before it is
+   * read.
+   */
+  public RecordBinder(Path file, Consumer<Path> referenceListener) {
+    this.referenceListener = referenceListener;
     this.file = file;
-    scalarParser = new ScalarParser(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+    scalarParser =
+        new ScalarParser(
+            Objects.requireNonNull(file.toAbsolutePath().getParent()), referenceListener);
   }
 
   /** Reads the file into {@code type}, or throws {@link ConfigurationException}. */
@@ -99,11 +110,6 @@ public final class RecordBinder {
               .map(problem -> file + ":" + problem.line() + ": " + problem.text())
               .toList());
     }
-  }
-
-  /** Returns the secret files and the files of {@code authority_file} keys that were bound. */
-  public Set<Path> getReferencedFiles() {
-    return Sets.union(scalarParser.getReferencedFiles(), Set.copyOf(authorityFiles.values()));
   }
 
   /** Returns the unexpanded text of each bound value with a {@code ${...}}, by its dotted key. */
@@ -234,6 +240,7 @@ public final class RecordBinder {
     Object value = bindValue(component.getGenericType(), node, path);
     if (value instanceof Path authorityFile && getKey(component).equals("authority_file")) {
       authorityFiles.put(path, authorityFile);
+      referenceListener.accept(authorityFile);
     }
     Range range = component.getAnnotation(Range.class);
     if (range != null

@@ -10,10 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -28,14 +27,11 @@ final class ScalarParser {
   private static final Pattern REFERENCE = Pattern.compile("\\$\\$\\{|\\$\\{([^}]*)(}?)");
 
   private final Path baseDirectory;
-  private final Set<Path> referencedFiles = new LinkedHashSet<>();
+  private final Consumer<Path> referenceListener;
 
-  ScalarParser(Path baseDirectory) {
+  ScalarParser(Path baseDirectory, Consumer<Path> referenceListener) {
     this.baseDirectory = baseDirectory;
-  }
-
-  Set<Path> getReferencedFiles() {
-    return referencedFiles;
+    this.referenceListener = referenceListener;
   }
 
   static boolean isScalar(Class<?> type) {
@@ -94,7 +90,7 @@ final class ScalarParser {
   }
 
   private String readSecretFile(Path file) {
-    referencedFiles.add(file);
+    referenceListener.accept(file);
     try {
       return Files.readString(file).replaceFirst("\\A\uFEFF", "").replaceFirst("[\r\n]+\\z", "");
     } catch (IOException exception) {

@@ -10,6 +10,8 @@ import dev.shunter.sql.parameter.ParameterProgram;
 import dev.shunter.sql.rewrite.LimitPushdown;
 import dev.shunter.sql.rewrite.ScanSharing;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ public final class QueryTemplate {
       int columnCount,
       List<Table> tables,
       List<RelationUse> relationUses,
+      Map<Table, Set<Integer>> dividedColumnIndexes,
       int relationHash) {}
 
   private final Description description;
@@ -118,6 +121,11 @@ public final class QueryTemplate {
     return description.relationUses();
   }
 
+  /** Returns the inferred columns that decide whether a {@code /} is an integer division. */
+  public Map<Table, Set<Integer>> getDividedColumnIndexes() {
+    return description.dividedColumnIndexes();
+  }
+
   /** Estimates the heap that the template retains. */
   public long estimateByteCount() {
     return byteCount;
@@ -142,6 +150,7 @@ public final class QueryTemplate {
             sharing.getColumnCount(),
             description.tables(),
             description.relationUses(),
+            description.dividedColumnIndexes(),
             getRelationHash());
     return new QueryTemplate(
         extended,

@@ -2,6 +2,7 @@ package dev.shunter.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.plan.PlanNode;
@@ -17,9 +18,11 @@ import dev.shunter.sql.lexer.Fingerprint;
 import dev.shunter.sql.parameter.LiteralDependencies;
 import dev.shunter.sql.parameter.ParameterProgram;
 import dev.shunter.sql.parameter.ParameterTable;
+import dev.shunter.sql.rewrite.DivisionOperands;
 import dev.shunter.sql.rewrite.PlanNormalizer;
 import dev.shunter.sql.syntax.Query;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** Binds and normalizes a parsed query to a template. */
@@ -40,13 +43,12 @@ final class TemplateCompiler {
     PlanFactory factory = new PlanFactory(functions, parameters, laziness);
     BindingContext binding = new BindingContext(context, factory, environment.hasViewBarriers());
     BoundQuery bound = new QueryBinder(binding).bindQuery(query);
+    PlanNode boundPlan =
+        CollationResolver.resolveCollations(
+            SettingChanges.applyToPlan(
+                binding.defineStatementRelations(bound.projectOutputs(binding)), binding));
     PlanNormalizer.NormalForms forms =
-        PlanNormalizer.normalizePlan(
-            CollationResolver.resolveCollations(
-                SettingChanges.applyToPlan(
-                    binding.defineStatementRelations(bound.projectOutputs(binding)), binding)),
-            factory,
-            environment.hasFixedOffset());
+        PlanNormalizer.normalizePlan(boundPlan, factory, environment.hasFixedOffset());
     PlanNode plan = forms.plan();
     List<Expression> expressions = PlanExpressions.getAll(plan);
     if (forms.perRowPlan() != null) {
@@ -64,6 +66,9 @@ final class TemplateCompiler {
             factory.getColumnCount(),
             binding.getTables(),
             binding.getRelationUses(),
+            binding.getTables().stream().anyMatch(InferredSchema::isInferred)
+                ? DivisionOperands.findColumnIndexes(boundPlan, factory)
+                : Map.of(),
             List.of(tableDefinitions, binding.getViews()).toString().hashCode());
     // The catalog version is local to a node, so the tables' definitions take its place.
     List<Object> identity =

@@ -37,7 +37,7 @@ public final class InferredColumnCheck {
           .weakKeys()
           .build(
               template ->
-                  SchemaAssumption.listAssumptions(template.getPlan()).stream()
+                  SchemaAssumption.listAssumptions(template).stream()
                       .collect(Collectors.groupingBy(one -> one.table().backend()))
                       .values()
                       .stream()

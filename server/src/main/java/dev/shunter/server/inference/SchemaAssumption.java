@@ -1,15 +1,15 @@
 package dev.shunter.server.inference;
 
+import com.google.common.collect.Sets;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
-import dev.shunter.core.expression.Column;
-import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.sql.QueryTemplate;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * What a query assumes about an inferred table, beyond the values that it reads.
@@ -19,34 +19,30 @@ import java.util.TreeSet;
  *     in any row of the table would turn into another operator
  */
 record SchemaAssumption(Table table, boolean dependsOnNewRows, Set<Integer> dividedColumnIndexes) {
-  static List<SchemaAssumption> listAssumptions(PlanNode plan) {
-    Set<Column> dividedColumns = DivisionOperands.findSourceColumns(plan);
-    Set<SchemaAssumption> assumptions = new LinkedHashSet<>();
+  static List<SchemaAssumption> listAssumptions(QueryTemplate template) {
+    Set<Table> sampledTables = new LinkedHashSet<>();
     Plans.visitAll(
-        plan,
+        template.getPlan(),
         node -> {
-          if (node instanceof Scan scan
-              && scan.table().handle() instanceof InferredSchema.Handle handle
-              && handle.schemaKey() != null) {
-            assumptions.add(createAssumption(scan, handle, dividedColumns));
+          if (node instanceof Scan scan && needsNewRowSample(scan)) {
+            sampledTables.add(scan.table());
           }
         });
-    assumptions.removeIf(one -> !one.dependsOnNewRows && one.dividedColumnIndexes.isEmpty());
-    return List.copyOf(assumptions);
+    Map<Table, Set<Integer>> dividedIndexes = template.getDividedColumnIndexes();
+    return Sets.union(sampledTables, dividedIndexes.keySet()).stream()
+        .map(
+            table ->
+                new SchemaAssumption(
+                    table,
+                    sampledTables.contains(table),
+                    dividedIndexes.getOrDefault(table, Set.of())))
+        .toList();
   }
 
-  private static SchemaAssumption createAssumption(
-      Scan scan, InferredSchema.Handle handle, Set<Column> dividedColumns) {
-    Set<Integer> dividedIndexes = new TreeSet<>();
-    for (int index = 0; index < scan.columns().size(); index++) {
-      if (dividedColumns.contains(scan.columns().get(index))) {
-        dividedIndexes.add(scan.columnIndexes().get(index));
-      }
-    }
-    return new SchemaAssumption(
-        scan.table(),
-        Set.copyOf(scan.columnIndexes()).size() == scan.table().columns().size()
-            || scan.columnIndexes().stream().anyMatch(handle::isUntyped),
-        dividedIndexes);
+  private static boolean needsNewRowSample(Scan scan) {
+    return scan.table().handle() instanceof InferredSchema.Handle handle
+        && handle.schemaKey() != null
+        && (Set.copyOf(scan.columnIndexes()).size() == scan.table().columns().size()
+            || scan.columnIndexes().stream().anyMatch(handle::isUntyped));
   }
 }

@@ -18,7 +18,6 @@ import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementAnalyzer;
 import dev.shunter.sql.StatementText;
-import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -78,6 +77,16 @@ final class InferredColumnCheckTest {
           ab | SELECT x / 2 FROM t, unnest(ARRAY[a, b]) x
           ab | SELECT nullif(a, b + 1) / 2 FROM t
           a  | SELECT (pair).f1 / 2 FROM (SELECT ROW(a, 1) AS pair FROM t) pairs
+          ab | SELECT a / 2 FROM (SELECT a FROM t INTERSECT SELECT b FROM t) common
+          ab | SELECT a / 2 FROM (SELECT a FROM t EXCEPT SELECT b FROM t) remaining
+          ab | SELECT a / 2 FROM (SELECT a, c FROM t EXCEPT ALL SELECT b + 1, c FROM t) remaining
+          a  | SELECT a / 2 FROM t WHERE a IN (SELECT b FROM t) AND a NOT IN (SELECT c FROM t)
+          a  | SELECT t.a / 2 FROM t JOIN (SELECT b AS a FROM t) other USING (a)
+          c  | SELECT a, c / 2 FROM t JOIN (SELECT b AS a FROM t) other USING (a)
+          a  | SELECT a / 2 FROM t INTERSECT SELECT b FROM t
+          '' | SELECT b FROM (SELECT a / 2 AS half, b FROM t) halves
+          '' | SELECT 1 WHERE EXISTS (SELECT a / 2 FROM t)
+          '' | SELECT a::int / 5000000000, b::bigint / 2, cardinality(ARRAY[c]) / 2 FROM t
           '' | SELECT a::numeric / 2, div(b, 2), sum(c) OVER () / 2 FROM t
           """)
   void findsTheColumnsOfIntegerDivisions(String expectedNames, String query) {
@@ -92,15 +101,27 @@ final class InferredColumnCheckTest {
         .isEqualTo(expectedNames);
   }
 
+  /** DOC82. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT a / 2 FROM t JOIN (SELECT b AS a FROM t) other USING (a)",
-        "SELECT a / 2 FROM (SELECT a FROM t INTERSECT SELECT b FROM t) common",
-        "SELECT a / 2 FROM (SELECT a FROM t EXCEPT SELECT b FROM t) remaining",
+        "SELECT a / 2, x / 2 FROM t, (SELECT 7 AS x INTERSECT SELECT b FROM t) common",
+        "SELECT x / 2 FROM (SELECT a + 1 AS x FROM t INTERSECT SELECT b FROM t WHERE b > 0) s",
+        "SELECT a / 2 FROM t NATURAL RIGHT JOIN (SELECT b AS a FROM t) other",
+        "SELECT a / 2 FROM t LEFT JOIN (SELECT DISTINCT b AS a FROM t) other USING (a)",
+        "SELECT j.a / 2 FROM (t JOIN (SELECT b AS a FROM t) other USING (a)) j",
+        "SELECT j.a / 2 FROM t JOIN (SELECT b AS a FROM t) other USING (a) AS j",
+        "SELECT a / 2, b / 2 FROM (SELECT 7 AS b) seven LEFT JOIN t USING (b)",
+        "WITH w AS (SELECT * FROM t JOIN (SELECT b AS a FROM t) o USING (a)) SELECT a / 2 FROM w",
+        "WITH w AS (SELECT a FROM t EXCEPT SELECT b FROM t) SELECT x.a / 2 FROM w x, w y",
+        "SELECT a / 2 FROM (SELECT a FROM t EXCEPT SELECT b FROM t) s GROUP BY ROLLUP (a)",
+        "SELECT a / 2, coalesce(7, b) / 2 FROM t",
+        "SELECT a / 2, CASE WHEN true THEN 7 ELSE b END / 2 FROM t",
+        "SELECT x / 2 FROM t, LATERAL (VALUES (a), (b)) v(x)",
+        "SELECT x / 2 FROM (SELECT a FROM t UNION ALL SELECT nullif(7, b) FROM t) s(x)",
         "SELECT a / 2, nullif(7, b) / 2 FROM t"
       })
-  @KnownBug(id = "DOC82", symptom = "the searched columns")
   void findsAColumnThatOnlyGivesAnOperandItsType(String query) {
     findsTheColumnsOfIntegerDivisions("ab", query);
   }
@@ -158,7 +179,6 @@ final class InferredColumnCheckTest {
             .analyze(
                 new StatementText(query),
                 new AnalysisContext(catalog, List.of("store"), ZoneOffset.UTC, List.of()));
-    return SchemaAssumption.listAssumptions(
-        ((Statement.Query) statement).query().getTemplate().getPlan());
+    return SchemaAssumption.listAssumptions(((Statement.Query) statement).query().getTemplate());
   }
 }

@@ -47,7 +47,10 @@ public final class PlanCopier {
           factory.countRepeatedNodes(1);
           PlanExpressions.getOwn(node).forEach(factory::repeatExpression);
         });
-    return new PlanCopier(factory::copyColumn, factory::createRelationId).copyNode(plan);
+    PlanCopier copier = new PlanCopier(factory::copyColumn, factory::createRelationId);
+    PlanNode copy = copier.copyNode(plan);
+    factory.getTypeDependencies().copySources(copier.copies);
+    return copy;
   }
 
   /**

@@ -32,6 +32,7 @@ public final class PlanFactory {
   private final FunctionRegistry functions;
   private final ParameterTable parameters;
   private final Laziness laziness;
+  private final TypeDependencies typeDependencies = new TypeDependencies();
   private int columnCount;
   private int relationCount;
   private int repeatedNodeCount;
@@ -52,6 +53,11 @@ public final class PlanFactory {
 
   public Laziness getLaziness() {
     return laziness;
+  }
+
+  /** Returns the graph to which the binder adds the dependencies that its plan does not show. */
+  public TypeDependencies getTypeDependencies() {
+    return typeDependencies;
   }
 
   public int getColumnCount() {

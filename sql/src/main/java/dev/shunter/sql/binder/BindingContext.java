@@ -214,7 +214,15 @@ public final class BindingContext {
   /** Returns a reference to {@code field}, and records its use for the check of column grants. */
   Expression createReference(Field field) {
     useRecorders.getOrDefault(field.column(), () -> {}).run();
+    recordTypeSources(field);
     return new Expression.ColumnReference(field.column());
+  }
+
+  /** Records them only for a field that is used, since it can share its column with an input. */
+  void recordTypeSources(Field field) {
+    if (!field.typeSources().isEmpty()) {
+      factory.getTypeDependencies().addSources(field.column(), field.typeSources());
+    }
   }
 
   /** Remembers the fields of this instance of a whole-row value, under their aliases. */

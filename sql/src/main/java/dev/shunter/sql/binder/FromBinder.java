@@ -92,6 +92,7 @@ final class FromBinder {
             inner instanceof FromItem.FunctionTable table
                 ? bindFunctions(table, alias, preceding)
                 : bindItem(inner, preceding);
+        source.fields().forEach(context::recordTypeSources);
         List<String> ownNames = source.fields().stream().map(Field::name).toList();
         List<String> names = renameColumns(ownNames, columnNames, "table " + quote(alias), offset);
         Source renamed =

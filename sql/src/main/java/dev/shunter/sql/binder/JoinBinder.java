@@ -4,6 +4,7 @@ import static dev.shunter.sql.lexer.SqlErrors.quote;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Coalesce;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -115,10 +116,14 @@ final class JoinBinder {
       Expression value = mergeValues(join.type(), pair, terms.coercer);
       equalities.add(
           new OperatorBinder(terms).createOperation("=", pair.getFirst(), pair.getLast()));
+      List<Column> typeSources = List.of(first.column(), second.column());
       if (value instanceof ColumnReference(var column)) {
-        merged.add(column.equals(first.column()) ? first : second);
+        Field source = column.equals(first.column()) ? first : second;
+        merged.add(new Field(source.qualifier(), name, column, typeSources));
       } else {
-        merged.add(new Field("", name, context.getFactory().createColumn(name, value.type())));
+        merged.add(
+            new Field(
+                "", name, context.getFactory().createColumn(name, value.type()), typeSources));
         assignments.add(new Assignment(merged.getLast().column(), value));
         context.recordMergedValue(merged.getLast().column(), value);
       }

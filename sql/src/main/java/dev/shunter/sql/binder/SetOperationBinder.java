@@ -46,6 +46,13 @@ final class SetOperationBinder {
       return BoundQuery.createFromPlan(
           operation.isAll() ? union : removeDuplicateRows(union), names);
     }
+    List<Column> rightColumns = inputs.getLast().columns();
+    for (int index = 0; index < columns.size(); index++) {
+      context
+          .getFactory()
+          .getTypeDependencies()
+          .addSources(columns.get(index), List.of(rightColumns.get(index)));
+    }
     PlanNode left =
         Nodes.createProject(inputs.getFirst(), columns, convertColumns(inputs.getFirst(), types));
     JoinKind kind = operation.operator() == SetOperator.INTERSECT ? JoinKind.SEMI : JoinKind.ANTI;

@@ -148,6 +148,26 @@ final class InferredQueriesTest {
     assertThat(readValue(policy, template.formatted(BACKEND + "." + name))).isEqualTo("1500");
   }
 
+  /** DOC82. No query reads the document with the fraction. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT price / 2 FROM (SELECT 7::bigint AS price) s JOIN %s USING (price) WHERE _id = 7",
+        "SELECT price / 2 FROM (SELECT 7 AS price) s NATURAL LEFT JOIN (SELECT DISTINCT price FROM %s) p",
+        "SELECT x / 2 FROM (SELECT 7 AS x INTERSECT SELECT price FROM %s WHERE _id = 7) s",
+        "SELECT x / 2 FROM (SELECT 7 AS x EXCEPT SELECT price FROM %s WHERE _id = 8) s",
+        "SELECT nullif(7, price) / 2 FROM %s WHERE _id = 8"
+      })
+  void searchesAColumnThatOnlyGivesAnOperandItsType(String template) throws Exception {
+    String name = createPrices(3000);
+    String query = template.formatted(BACKEND + "." + name);
+    assertThat(readValue("push", query)).isEqualTo("3");
+
+    getCollection(name).updateOne(Filters.eq(1500), Updates.set("price", 10.5));
+
+    assertThat(readValue("push", query)).isEqualTo("3.5");
+  }
+
   /**
    * KA16. The search takes far longer than the look-ups, so the fraction nearly always arrives
    * after it has passed the first document, and before the snapshot.

@@ -11,7 +11,6 @@ that document lacked it. A view that named it kept getting 42703. 98c91eca answe
 
 **Cost.** If a field is rare or gone, that discovery scans the collection for up to 5 s, or for 100 ms once the discovery has taken long; not measured.
 
-**Limits.** The former key is kept in memory, so a replacement while no planner runs is only sampled. A field that this search misses
-returns when a query of the table names it; a view does not search for it (KA15).
+**Limits.** A field that this search misses returns when a query or a view names it (KA15, DOC85).
 
 **Test.** `InferredQueriesTest.keepsARareFieldOfAReplacedCollection`.

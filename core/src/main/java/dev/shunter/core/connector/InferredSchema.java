@@ -128,11 +128,15 @@ public final class InferredSchema {
    * list the backend's tables, and pass those that are missing to {@link #removeTable}.
    */
   public Set<String> listRemovalCandidates() {
-    return facts.size() < REMOVAL_THRESHOLD
-        ? Set.of()
-        : facts.stream()
-            .map(fact -> fact.substring(0, fact.indexOf(SEPARATOR)))
-            .collect(Collectors.toSet());
+    return facts.size() < REMOVAL_THRESHOLD ? Set.of() : listTables("");
+  }
+
+  /** Returns the tables that have facts and start with {@code prefix}. */
+  public Set<String> listTables(String prefix) {
+    return facts.tailSet(prefix).stream()
+        .takeWhile(fact -> fact.startsWith(prefix))
+        .map(fact -> fact.substring(0, fact.indexOf(SEPARATOR)))
+        .collect(Collectors.toSet());
   }
 
   public void removeTable(String table) {

@@ -108,9 +108,16 @@ final class SessionAnalysis {
 
   private void discoverNames(String text, SqlException error) {
     if (error instanceof UndefinedColumnException undefined) {
+      // A reader of a view needs no grant on its tables, and did not choose the column name.
+      boolean isInReadableView =
+          undefined.getEnclosingViews().stream()
+              .anyMatch(view -> session.getUser().canReadRelation(view.schema(), view.name()));
       List<Table> readableTables =
           undefined.getCandidateTables().stream()
-              .filter(table -> session.getUser().canReadRelation(table.schema(), table.name()))
+              .filter(
+                  table ->
+                      isInReadableView
+                          || session.getUser().canReadRelation(table.schema(), table.name()))
               .distinct()
               .toList();
       services.backends().searchColumn(readableTables, undefined.getColumnName());

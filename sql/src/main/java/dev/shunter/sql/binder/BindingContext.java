@@ -3,8 +3,6 @@ package dev.shunter.sql.binder;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.catalog.View.Creation;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
@@ -14,6 +12,7 @@ import dev.shunter.core.type.Type;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
+import dev.shunter.sql.UndefinedColumnException;
 import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanCopier;
@@ -200,13 +199,13 @@ public final class BindingContext {
   }
 
   /** Creates a column whose use fails, so that its absence cannot change the meaning of a view. */
-  Column createDroppedColumn(String name) {
+  Column createDroppedColumn(String name, List<Table> candidateTables) {
     Column column = factory.createColumn(name, Type.TEXT);
     useRecorders.put(
         column,
         () -> {
-          throw new SqlException(
-              SqlState.UNDEFINED_COLUMN, "column " + SqlErrors.quote(name) + " no longer exists");
+          throw new UndefinedColumnException(
+              "column " + SqlErrors.quote(name) + " no longer exists", name, candidateTables);
         });
     return column;
   }

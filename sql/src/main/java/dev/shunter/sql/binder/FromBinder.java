@@ -22,6 +22,7 @@ import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.RelationName;
+import dev.shunter.sql.UndefinedColumnException;
 import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.ViewBarriers;
@@ -221,9 +222,13 @@ final class FromBinder {
             dependency.columnNames(), source.fields().stream().map(field -> field.name()).toList())
         .forEach(
             (storedName, name) -> columnsByName.putIfAbsent(storedName, columnsByName.get(name)));
+    List<Table> tables = source.plan() instanceof Scan scan ? List.of(scan.table()) : List.of();
     List<Column> columns =
         dependency.columnNames().stream()
-            .map(name -> columnsByName.computeIfAbsent(name, context::createDroppedColumn))
+            .map(
+                name ->
+                    columnsByName.computeIfAbsent(
+                        name, _ -> context.createDroppedColumn(name, tables)))
             .toList();
     return Source.createRelation(
         dependency.schema(), dependency.name(), source.plan(), dependency.columnNames(), columns);
@@ -270,6 +275,9 @@ final class FromBinder {
       }
       return Source.createRelation(view.schema(), view.name(), plan, names, plan.columns());
     } catch (SqlException error) {
+      if (error instanceof UndefinedColumnException undefined) {
+        undefined.addEnclosingView(name);
+      }
       // A position within the definition means nothing in the client's text.
       throw error
           .withPosition(offset + 1)

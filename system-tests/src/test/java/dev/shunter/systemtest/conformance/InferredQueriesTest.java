@@ -423,6 +423,78 @@ final class InferredQueriesTest {
         .doesNotContain("removed");
   }
 
+  /** DOC84. The nested field has the name because it appeared first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsColumnNamesOfAReplacedCollection(boolean competesBeforeReplacement) throws Exception {
+    String name = "events" + collectionCount++;
+    String query = "SELECT user_id || '/' || user_id_ FROM store." + name;
+    getCollection(name).insertOne(Document.parse("{_id: 1, user: {id: 'nested'}}"));
+    assertThat(readValue("learned", "SELECT user_id FROM store." + name)).isEqualTo("nested");
+    if (competesBeforeReplacement) {
+      getCollection(name).updateOne(Filters.eq(1), Updates.set("user_id", "flat"));
+      assertThat(readValue("learned", query)).isEqualTo("nested/flat");
+    }
+
+    for (int round = 0; round < 2; round++) {
+      replaceCollection(name, "{$set: {user_id: 'flat'}}");
+      assertThat(readValue("learned", query)).isEqualTo("nested/flat");
+    }
+
+    replaceCollection(name, "{$unset: 'user'}");
+    assertThat(readValue("learned", "SELECT user_id_ FROM store." + name)).isEqualTo("flat");
+    assertThat(catchThrowable(() -> readValue("learned", "SELECT user_id FROM store." + name)))
+        .hasFieldOrPropertyWithValue("SQLState", "42703");
+
+    replaceCollection(name, "{$unset: 'user_id'}");
+    replaceCollection(name, "{$set: {user_id: 'flat', 'user.id': 'nested'}}");
+    assertThat(readValue("learned", query)).isEqualTo("nested/flat");
+  }
+
+  /** DOC85. No sample adds a column for a flattened subdocument or for the key of a map. */
+  @ParameterizedTest
+  @CsvSource({"address->>'city', address", "labels_city, labels"})
+  void answersAViewOfANamedColumnAfterAReplacement(String expression, String field)
+      throws Exception {
+    String name = "places" + collectionCount++;
+    Document labels = new Document("city", "Oslo");
+    IntStream.range(0, 100).forEach(index -> labels.append("key" + index, index));
+    Document document =
+        new Document("address", new Document("city", "Oslo")).append("labels", labels);
+    String restoringStage = new Document("$set", document).toJson();
+    getCollection(name).insertOne(document);
+    assertThat(readValue("learned", "SELECT count(*) FROM store." + name)).isEqualTo("1");
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TEMP VIEW cities AS SELECT %s AS city FROM store.%s".formatted(expression, name));
+
+      replaceCollection(name, restoringStage);
+      assertThat(Queries.readValue(connection, "SELECT city FROM cities")).isEqualTo("Oslo");
+
+      replaceCollection(name, "{$unset: '%s'}".formatted(field));
+      assertThat(catchThrowable(() -> Queries.readValue(connection, "SELECT city FROM cities")))
+          .hasFieldOrPropertyWithValue("SQLState", "42703");
+
+      replaceCollection(name, restoringStage);
+      assertThat(Queries.readValue(connection, "SELECT city FROM cities")).isEqualTo("Oslo");
+    }
+  }
+
+  /** Returns once the planner has discovered the replacement, which a new field enforces. */
+  private void replaceCollection(String name, String stage) throws SQLException {
+    String marker = "marker" + collectionCount++;
+    getCollection(name)
+        .aggregate(
+            List.of(
+                Document.parse(stage),
+                new Document("$set", new Document(marker, 1)),
+                new Document("$out", name)))
+        .toCollection();
+    assertThat(readValue("learned", "SELECT %s FROM store.%s".formatted(marker, name)))
+        .isEqualTo("1");
+  }
+
   /** KA15. The first query that returns the document has the column. */
   @Test
   void returnsARareFieldOfAnOldDocument() throws Exception {

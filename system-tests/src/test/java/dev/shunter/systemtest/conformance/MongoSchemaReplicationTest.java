@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,33 @@ final class MongoSchemaReplicationTest {
       sandbox.kill(plannerName);
       sandbox.start(plannerName);
       assertThat(queryText(sandbox, 0, COLUMNS_QUERY)).isEqualTo(EXPECTED_COLUMNS);
+    }
+  }
+
+  /** DOC84. No running planner has seen the former collection. */
+  @Test
+  void keepsColumnNamesOfACollectionReplacedDuringARestart() throws Exception {
+    try (Sandbox sandbox = startSandbox();
+        MongoClient client = ((MongoDbServer) sandbox.getServers().getLast()).openClient()) {
+      MongoCollection<Document> items = client.getDatabase("store").getCollection("items");
+      items.insertOne(Document.parse("{_id: 1, user: {id: 'nested'}}"));
+      waitUntilServed(() -> queryText(sandbox, 0, "SELECT user_id FROM store.items"));
+      items.updateOne(new Document(), Document.parse("{$set: {user_id: 'flat'}}"));
+      String query = "SELECT user_id || '/' || user_id_ FROM store.items";
+      assertThat(queryText(sandbox, 0, query)).isEqualTo("nested/flat");
+      // A view is stored durably, and with it the preceding facts.
+      try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+        connection.createStatement().execute("CREATE VIEW public.user_ids AS " + query);
+      }
+
+      sandbox.getCluster().planners().forEach(planner -> sandbox.kill(planner.name()));
+      items.aggregate(List.of(new Document("$out", "items"))).toCollection();
+      sandbox.getCluster().planners().forEach(planner -> sandbox.start(planner.name()));
+
+      waitUntilServed(() -> queryText(sandbox, 0, "TABLE public.user_ids"));
+      assertThat(queryText(sandbox, 0, "TABLE public.user_ids")).isEqualTo("nested/flat");
+      waitUntilServed(() -> queryText(sandbox, 1, "TABLE public.user_ids"));
+      assertThat(queryText(sandbox, 1, query)).isEqualTo("nested/flat");
     }
   }
 

@@ -76,7 +76,7 @@ final class MongoCatalog {
         .forEach(one -> descriptions.put(one.getString("name").getValue(), one));
     if (!removalCandidates.isEmpty()) {
       schemaKeys.removeObsoleteFacts(
-          removalCandidates, descriptions.keySet().stream().map(this::assignSchemaKey).toList());
+          removalCandidates, Maps.toMap(descriptions.keySet(), this::assignSchemaKey));
     }
   }
 

@@ -3,12 +3,14 @@ package dev.shunter.connector.mongodb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.connector.mongodb.schema.InferredFields;
+import dev.shunter.connector.mongodb.schema.SchemaKeyHistory;
 import dev.shunter.core.connector.InferredNames;
 import dev.shunter.core.connector.InferredSchema;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -49,15 +51,27 @@ record SchemaKeys(InferredSchema schema, String database, Map<String, BsonDocume
     return key;
   }
 
-  /** Removes the facts of those {@code candidates} that belong to none of {@code currentKeys}. */
-  void removeObsoleteFacts(Set<String> candidates, List<String> currentKeys) {
+  /**
+   * Removes the facts of those {@code candidates} that belong to no current collection, nor to one
+   * from which a current collection has yet to inherit.
+   */
+  void removeObsoleteFacts(Set<String> candidates, Map<String, String> currentKeysByName) {
     Set<String> obsoleteKeys = new HashSet<>(candidates);
     obsoleteKeys.removeAll(Set.of(ALIASES_KEY, InferredNames.formatFactKey(database)));
-    currentKeys.forEach(
-        key ->
+    currentKeysByName.forEach(
+        (name, currentKey) -> {
+          SchemaKeyHistory history = new SchemaKeyHistory(schema, name);
+          String latestKey = Objects.requireNonNullElse(history.findLatestKey(), currentKey);
+          for (String key : List.of(currentKey, latestKey)) {
             obsoleteKeys.removeAll(
                 Set.of(
-                    key, InferredNames.formatFactKey(key), InferredFields.formatLiteralKey(key))));
+                    key,
+                    InferredNames.formatFactKey(key),
+                    InferredFields.formatLiteralKey(key),
+                    InferredFields.formatInheritedKey(key),
+                    history.formatFactKey(key)));
+          }
+        });
     obsoleteKeys.forEach(schema::removeTable);
   }
 

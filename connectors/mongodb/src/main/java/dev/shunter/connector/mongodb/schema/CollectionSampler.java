@@ -54,9 +54,6 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   private final Cache<String, Long> documentCounts =
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
-  private final Cache<String, String> latestKeysByName =
-      Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
-
   private final Cache<String, SharedCheck> sharedSamples =
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
@@ -105,7 +102,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       sampleNewViewDocuments(name, schemaKey, timeField, isReversible, sample);
     }
     fields.addSample(sample);
-    searchFormerFields(name, fields, readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT);
+    inheritFormerFields(name, fields, readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT);
     return isComplete;
   }
 
@@ -177,29 +174,41 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       searchFirstValues(name, fields, SHORT_SEARCH_TIMEOUT);
     }
     Duration searchTimeout = readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT;
-    searchFormerFields(name, fields, searchTimeout);
+    inheritFormerFields(name, fields, searchTimeout);
     if (newCount > tailSize) {
       searchFractions(name, fields, fields.listIntegerPaths(), newCount, searchTimeout, null);
     }
     return isComplete;
   }
 
-  /** Once per replacement, searches for the replaced table's fields that {@code fields} lacks. */
-  private void searchFormerFields(String name, InferredFields fields, Duration timeout) {
-    String formerKey = latestKeysByName.getIfPresent(name);
-    if (formerKey != null && !formerKey.equals(fields.getSchemaKey())) {
+  /**
+   * Once per replacement, keeps the replaced table's column names, and searches for its fields that
+   * {@code fields} lacks.
+   */
+  private void inheritFormerFields(String name, InferredFields fields, Duration timeout) {
+    SchemaKeyHistory history = new SchemaKeyHistory(schema, name);
+    String formerKey = history.findLatestKey();
+    if (fields.getSchemaKey().equals(formerKey)) {
+      return;
+    }
+    if (formerKey != null) {
+      InferredFields formerFields = new InferredFields(schema, formerKey);
+      if (!history.containsKey(fields.getSchemaKey())) {
+        fields.inheritNames(formerFields);
+      }
       long deadlineNanos = System.nanoTime() + timeout.toNanos();
-      List<String> paths = new ArrayList<>(new InferredFields(schema, formerKey).getPaths());
+      List<String> paths = new ArrayList<>(formerFields.getPaths());
       paths.removeAll(fields.getPaths());
       while (!paths.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
         Shape sample = searchPaths(name, fields, paths, deadlineNanos);
         fields.addSample(sample);
+        fields.inheritNamedColumns(sample, formerFields);
         if (!paths.removeAll(sample.listPaths().keySet())) {
           break;
         }
       }
     }
-    latestKeysByName.put(name, fields.getSchemaKey());
+    history.recordLatestKey(fields.getSchemaKey());
   }
 
   /** Without facts, which the server may have cleared, all documents count as new. */
@@ -437,12 +446,15 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   @Override
   public void searchColumn(Table table, String columnName, long deadlineNanos) {
     CollectionHandle handle = getHandle(table);
-    List<String> paths = listCandidatePaths(columnName);
-    if (handle.schemaKey() == null || paths.isEmpty()) {
+    if (handle.schemaKey() == null) {
       return;
     }
-    Shape sample = searchPaths(handle.name(), getFields(handle), paths, deadlineNanos);
-    getFields(handle).addNamedColumn(sample, columnName);
+    InferredFields fields = getFields(handle);
+    List<String> paths = fields.listMissingPaths(columnName, listCandidatePaths(columnName));
+    if (!paths.isEmpty()) {
+      Shape sample = searchPaths(handle.name(), fields, paths, deadlineNanos);
+      getFields(handle).addNamedColumn(sample, paths);
+    }
   }
 
   /** Returns a sample of the documents that have one of {@code paths}. */

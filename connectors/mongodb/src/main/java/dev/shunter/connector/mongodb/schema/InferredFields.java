@@ -6,7 +6,9 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.InferredTypes;
 import dev.shunter.core.type.Type;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonValue;
 
 /**
@@ -27,11 +30,15 @@ import org.bson.BsonValue;
 public final class InferredFields {
   private static final String ID_PATH = "_id";
   private static final String POSITION_PREFIX = "#";
+  private static final String NAME_PREFIX = "=";
   private static final String NULLABLE = "null";
 
   private final InferredSchema schema;
   private final String schemaKey;
   private final SortedMap<String, Set<String>> attributesByPath;
+
+  /** The column names of a replaced collection, by path. */
+  private final Map<String, String> inheritedNames = new HashMap<>();
 
   /** {@code schemaKey} identifies the collection among the facts of {@code schema}. */
   public InferredFields(InferredSchema schema, String schemaKey) {
@@ -39,6 +46,16 @@ public final class InferredFields {
     this.schemaKey = schemaKey;
     attributesByPath = schema.getAttributes(schemaKey);
     attributesByPath.putAll(schema.getAttributes(formatLiteralKey(schemaKey)));
+    schema
+        .getAttributes(formatInheritedKey(schemaKey))
+        .forEach(
+            (path, names) ->
+                inheritedNames.put(path, Collections.min(names).substring(NAME_PREFIX.length())));
+  }
+
+  /** Inherited names have their own key, because an older planner would read them as types. */
+  public static String formatInheritedKey(String schemaKey) {
+    return "inherited:" + schemaKey;
   }
 
   /** Fields with literal names have their own key, because an older planner would query them. */
@@ -106,12 +123,56 @@ public final class InferredFields {
         .toList();
   }
 
-  /** Adds the column {@code name}, even if another column holds its parent or its children. */
-  void addNamedColumn(Shape documents, String name) {
+  /**
+   * Returns the paths without a column that would get the column name {@code name}.
+   *
+   * @param candidatePaths the paths that flatten to {@code name}
+   */
+  List<String> listMissingPaths(String name, List<String> candidatePaths) {
+    List<String> paths =
+        Stream.concat(candidatePaths.stream(), inheritedNames.keySet().stream())
+            .filter(path -> getPreferredName(path).equals(name))
+            .distinct()
+            .toList();
+    return paths.stream().anyMatch(attributesByPath::containsKey) ? List.of() : paths;
+  }
+
+  /** Adds the first of {@code paths}, even if another column holds its parent or its children. */
+  void addNamedColumn(Shape documents, List<String> paths) {
     documents.listPaths().entrySet().stream()
-        .filter(entry -> formatName(entry.getKey()).equals(name))
+        .filter(entry -> paths.contains(entry.getKey()))
         .findFirst()
         .ifPresent(entry -> addColumn(entry.getKey(), entry.getValue()));
+  }
+
+  /** Adds the subdocuments and map keys that {@code former} has because a query named them. */
+  void inheritNamedColumns(Shape documents, InferredFields former) {
+    documents
+        .listPaths()
+        .forEach(
+            (path, shape) -> {
+              if (former.getPaths().contains(path) && former.isCovered(path)) {
+                addColumn(path, shape);
+              }
+            });
+  }
+
+  /**
+   * Keeps those column names of the replaced table that a new assignment could change. A name with
+   * a suffix is kept even while its field is absent, as in a collection that is still empty.
+   */
+  void inheritNames(InferredFields former) {
+    Map<String, String> names = new HashMap<>(former.inheritedNames);
+    names.entrySet().removeIf(entry -> entry.getValue().equals(formatName(entry.getKey())));
+    for (Field field : former.listFields("", false)) {
+      if (!field.name().equals(field.path()) || field.name().endsWith("_")) {
+        names.put(field.path(), field.name());
+      }
+    }
+    names.forEach(
+        (path, name) ->
+            schema.addAttribute(formatInheritedKey(schemaKey), path, NAME_PREFIX + name));
+    inheritedNames.putAll(names);
   }
 
   /** Returns the columns in order of first occurrence. Only a collection guarantees an id. */
@@ -119,12 +180,14 @@ public final class InferredFields {
     List<String> paths = new ArrayList<>(getPaths());
     paths.sort(Comparator.comparingInt(this::getPosition));
     paths = paths.subList(0, Math.min(paths.size(), Shape.MAXIMUM_COLUMN_COUNT));
-    // Of fields that appear together, a top-level one keeps its name, and a nested one gets a
-    // suffix.
+    // Of fields that appear together, one with an inherited name has precedence, then a top-level
+    // one.
     SequencedMap<String, String> preferredNames = new LinkedHashMap<>();
     paths.stream()
-        .sorted(Comparator.comparing(path -> path.contains(".")))
-        .forEachOrdered(path -> preferredNames.put(path, formatName(path)));
+        .sorted(
+            Comparator.comparing((String path) -> !inheritedNames.containsKey(path))
+                .thenComparing(path -> path.contains(".")))
+        .forEachOrdered(path -> preferredNames.put(path, getPreferredName(path)));
     Map<String, String> names =
         new InferredNames(schema, schemaKey).assignNames(preferredNames, Set.of());
     List<Field> fields = new ArrayList<>();
@@ -141,6 +204,10 @@ public final class InferredFields {
                   .withPath(path));
     }
     return List.copyOf(fields);
+  }
+
+  private String getPreferredName(String path) {
+    return inheritedNames.getOrDefault(path, formatName(path));
   }
 
   private static String formatName(String path) {

@@ -7,6 +7,7 @@ import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.Batch;
@@ -48,6 +49,7 @@ final class BackendLease {
   private volatile @Nullable DeferredSlots deferredSlots;
   private volatile boolean isMultiStatement;
   private volatile boolean isCancelled;
+  private volatile boolean isRunDiscarded;
   private boolean retainsResults;
   private List<PlanNode> plannedFragments = List.of();
   private int unfinishedFragmentCount;
@@ -305,7 +307,10 @@ final class BackendLease {
     finishSession();
   }
 
-  /** Verifies the snapshot, and releases the session and the slots. The results stay. */
+  /**
+   * Verifies the snapshot, and releases the session and the slots. The results stay. The cancelled
+   * session of a discarded run stays open until {@link #close}, for {@link #verifyAfterError}.
+   */
   void finishSession() {
     BackendSession currentSession;
     synchronized (this) {
@@ -313,11 +318,13 @@ final class BackendLease {
     }
     if (currentSession != null && !isCancelled) {
       verifySession(currentSession);
+    } else if (isRunDiscarded) {
+      return;
     }
     releaseSession();
   }
 
-  /** Reports only a lost snapshot: after any other failure, the query's own error stands. */
+  /** Throws unless the rows so far are proven to come from one snapshot. */
   void verifyAfterError() {
     BackendSession currentSession;
     synchronized (this) {
@@ -328,19 +335,25 @@ final class BackendLease {
         verifySession(currentSession);
       }
     } catch (SqlException exception) {
-      if (exception instanceof SnapshotChangedException) {
-        throw exception;
-      }
+      // The verification's own timeout is not the query's statement_timeout.
+      throw exception.getState() == SqlState.QUERY_CANCELED
+          ? new SnapshotChangedException(backend.getName())
+          : exception;
     }
   }
 
-  /** Aborts the session's statements and a wait for a slot. Does not block. */
-  synchronized void cancelSession() {
+  /**
+   * Aborts the session's statements and a wait for a slot. Does not block.
+   *
+   * @param discardsRun false if the run continues without any row of this session
+   */
+  synchronized void cancelSession(boolean discardsRun) {
     CompletableFuture<Boolean> grant = pendingGrant;
     if (grant != null) {
       grant.complete(false);
     }
     if (session != null && !isCancelled) {
+      isRunDiscarded = discardsRun;
       isCancelled = true;
       session.cancel();
     }

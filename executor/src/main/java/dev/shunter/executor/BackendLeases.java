@@ -109,7 +109,7 @@ final class BackendLeases {
     return Map.copyOf(snapshotIds);
   }
 
-  /** Throws if the rows that caused an error came from several states of a backend. */
+  /** Throws unless the rows that caused an error are proven for one state of each backend. */
   void verifyAfterError() {
     leases.forEach(BackendLease::verifyAfterError);
   }
@@ -130,7 +130,7 @@ final class BackendLeases {
   }
 
   void cancelAll() {
-    leases.forEach(BackendLease::cancelSession);
+    leases.forEach(lease -> lease.cancelSession(true));
   }
 
   void closeAll() {

@@ -82,7 +82,7 @@ final class Statement implements BatchSink {
       slotGrant.complete(false);
       sharedResult.complete(null);
       if (isExecuting) {
-        lease.cancelSession();
+        lease.cancelSession(isRunDiscarded);
       }
     }
   }

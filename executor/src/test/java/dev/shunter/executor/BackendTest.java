@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.BackendOverloadedException;
+import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -267,19 +269,61 @@ class BackendTest {
 
   @Test
   void reportsADataErrorOnlyIfItsRowsCameFromOneSnapshot() {
-    PlanNode zero = builder.createNumbers("a", 0);
-    Expression value = PlanBuilder.referTo(zero, 0);
-    PlanNode quotient =
-        new PlanNode.Project(
-            zero,
-            List.of(
-                new Assignment(
-                    builder.createColumn(Type.BIGINT),
-                    PlanBuilder.createOperation("/", value, value))));
+    PlanNode quotient = createDivisionByZero();
     assertThatThrownBy(() -> node.runPlan(quotient))
         .hasFieldOrPropertyWithValue("state", SqlState.DIVISION_BY_ZERO);
     node.getConnector("a").verificationError = new SnapshotChangedException("a");
     assertThatThrownBy(() -> node.runPlan(quotient)).isInstanceOf(SnapshotChangedException.class);
+  }
+
+  @Test
+  void reportsAFailedVerificationInsteadOfTheDataError() {
+    PlanNode quotient = createDivisionByZero();
+    for (SqlException error :
+        List.of(
+            new BackendOverloadedException("a", "too many reads are waiting"),
+            new PushdownRejectedException("a", "only scans fit between two commits"),
+            new SqlException(SqlState.FDW_UNABLE_TO_ESTABLISH_CONNECTION, "connection refused"))) {
+      node.getConnector("a").verificationError = error;
+      assertThatThrownBy(() -> node.runPlan(quotient)).isSameAs(error);
+    }
+  }
+
+  @Test
+  void requestsARetryIfTheVerificationOfADataErrorTimesOut() {
+    node.getConnector("a").verificationError = SqlException.createStatementTimeout();
+    assertThatThrownBy(() -> node.runPlan(createDivisionByZero()))
+        .isInstanceOf(SnapshotChangedException.class)
+        .hasFieldOrPropertyWithValue("retryable", true);
+  }
+
+  @Test
+  void verifiesASessionWhoseLastStatementCompletesAfterADataError() {
+    CancellationToken cancellation = new CancellationToken();
+    PlanNode plan =
+        builder.createRemote(
+            "a",
+            (_, _, sink) -> {
+              sink.accept(Rows.createBatch(new long[] {0}));
+              // Has the effect of a consumer that fails on this batch in another thread.
+              cancellation.cancel(new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero"));
+            });
+    node.getConnector("a").verificationError = new SnapshotChangedException("a");
+    Execution execution =
+        node.createExecution(cancellation, TestNode.LONG_TIMEOUT, Long.MAX_VALUE, false);
+    assertThatThrownBy(() -> node.runAndClose(execution, plan, FragmentControl.DEFAULT))
+        .isInstanceOf(SnapshotChangedException.class);
+  }
+
+  private PlanNode createDivisionByZero() {
+    PlanNode zero = builder.createNumbers("a", 0);
+    Expression value = PlanBuilder.referTo(zero, 0);
+    return new PlanNode.Project(
+        zero,
+        List.of(
+            new Assignment(
+                builder.createColumn(Type.BIGINT),
+                PlanBuilder.createOperation("/", value, value))));
   }
 
   private CompletableFuture<?> occupyOnlySlot() {

@@ -215,14 +215,27 @@ public final class PartialAggregation {
     }
     if (name.equals("avg")) {
       Type type = resultType.withoutModifiers();
-      List<Expression> operands =
-          List.of(
-              convert(addMerged("sum", "sum", call), type),
-              convert(addMerged("count", "sum", call), type));
-      Expression average = createScalar("/", operands.toArray(Expression[]::new));
-      return type.kind() == TypeKind.DOUBLE ? checkDeviation(average, call) : average;
+      Expression sum = convert(addMerged("sum", "sum", call), type);
+      Expression count = convert(addMerged("count", "sum", call), type);
+      return type.kind() == TypeKind.DOUBLE
+          ? checkDeviation(divideFloatSum(sum, count), call)
+          : createScalar("/", sum, count);
     }
     return name.matches("(var|stddev).*") ? splitVariance(call) : null;
+  }
+
+  /** Unlike {@code sum / count}, an average is 0 for a sum of -0, and underflows without error. */
+  private static Expression divideFloatSum(Expression sum, Expression count) {
+    Expression zero = new Literal(0.0, Type.DOUBLE);
+    Expression dividend = createScalar("+", sum, zero);
+    Expression magnitude = createScalar("abs", sum);
+    Expression bound = createScalar("*", count, new Literal(Double.MIN_VALUE, Type.DOUBLE));
+    // 2 * magnitude <= bound, in a form that cannot overflow.
+    Expression underflows =
+        new Comparison(
+            ComparisonOperator.LESS_OR_EQUAL, magnitude, createScalar("-", bound, magnitude));
+    return Predicates.createIf(
+        underflows, createScalar("*", dividend, zero), createScalar("/", dividend, count));
   }
 
   /** PostgreSQL's average of floats fails if the square of a finite deviation overflows. */

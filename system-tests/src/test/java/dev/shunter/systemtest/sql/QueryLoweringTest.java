@@ -1200,6 +1200,26 @@ class QueryLoweringTest {
         .anyMatch(line -> line.contains(") = (ARRAY["));
   }
 
+  /** QRY103. A plan may compute the average from a pushed sum and count. */
+  @Test
+  void averagesFloatsToZero() throws SQLException {
+    for (String value :
+        List.of(
+            "-volume * 0",
+            "CASE scan_id WHEN 1 THEN 5e-324::float8 ELSE 0 END",
+            "CASE WHEN scan_id <= 150 THEN -5e-324::float8 ELSE 0 END",
+            "CASE WHEN scan_id <= 151 THEN -5e-324::float8 ELSE 0 END",
+            "volume * 'Infinity'",
+            "volume * 'NaN'",
+            "nullif(volume, volume)")) {
+      assertSameOutcomes(
+          "UTC",
+          1,
+          "SELECT avg(%1$s)::text, sum(%1$s)::text FROM sales.scans JOIN billing.depots USING (depot_id)"
+              .formatted(value));
+    }
+  }
+
   /** QRY40. */
   @Test
   void distinguishesCollationsOfOneName() throws SQLException {

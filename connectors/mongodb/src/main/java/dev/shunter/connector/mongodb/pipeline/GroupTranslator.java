@@ -126,6 +126,9 @@ final class GroupTranslator {
 
   private Template sumValues(Operand argument) {
     Template value = argument.getValue();
+    if (argument.getType().kind() == TypeKind.DOUBLE) {
+      return sumDoubles(argument);
+    }
     if (argument.getType().kind() == TypeKind.NUMERIC && !hasSummableType(argument)) {
       Template addend =
           NumberFunctions.requireBounded(
@@ -140,9 +143,27 @@ final class GroupTranslator {
           case SMALLINT, INTEGER -> createCall("$toLong", value);
           case BIGINT -> NumberFunctions.toExactDecimal(argument);
           case NUMERIC -> createCall("$toDecimal", value);
-          case DOUBLE -> createCall("$toDouble", value);
           default -> throw new UnsupportedException();
         });
+  }
+
+  /** {@code $sum} ignores an overflow, and starts from 0, so it is never -0. */
+  private Template sumDoubles(Operand argument) {
+    Template value = createCall("$toDouble", argument.getValue());
+    Template isOtherValue =
+        createCall(
+            "$cond",
+            createCall("$eq", value, 0),
+            createCall("$ne", createCall("$toString", value), "-0"),
+            argument.testPresence());
+    return createCall(
+        "$cond",
+        addAccumulator("$max", isOtherValue),
+        NumberFunctions.requireValue(
+            addAccumulator("$sum", value),
+            // The difference is NaN unless the sum is finite.
+            sum -> createCall("$eq", createCall("$subtract", sum, sum), 0)),
+        new BsonDouble(-0.0));
   }
 
   /** An exact average is divided in Shunter, because its scale follows PostgreSQL's rules. */

@@ -75,12 +75,18 @@ final class AggregateTranslator {
                     addItem("max(abs(" + value + "))"),
                     "%1$s <= " + Floats.SAFE_AVERAGE_MAGNITUDE,
                     checkedSum + " / " + count)
-                : checkedSum;
+                : isFloat ? restoreNegativeZero(checkedSum, value) : checkedSum;
         yield new Term(
             type, "CASE WHEN " + count + " > 0 THEN " + result + " END", argument.scale());
       }
       default -> throw new UnsupportedPushdownException(name);
     };
+  }
+
+  /** Cypher's sum starts from 0, whereas in SQL it is -0 if every {@code value} is. */
+  private String restoreNegativeZero(String sum, String value) {
+    return "CASE WHEN %s < 0 THEN -1.0 * abs(%2$s) ELSE %2$s END"
+        .formatted(addItem("max(1.0 / (" + value + "))"), sum);
   }
 
   /** Cypher may tell the two float zeros apart, which SQL groups together. */

@@ -96,6 +96,10 @@ record AggregateTranslator(CompensatingDialect dialect) {
     if (call.name().equals("avg")) {
       String magnitude = formatAggregate("max", "abs(" + argument.text() + ")", call);
       failureCondition += " OR " + magnitude + " > " + Floats.SAFE_AVERAGE_MAGNITUDE;
+    } else {
+      // An engine's sum starts from 0, whereas PostgreSQL's is -0 if every value is.
+      String reciprocal = formatAggregate("max", "(1 / " + argument.text() + ")", call);
+      result = "(CASE WHEN %s < 0 THEN -abs(%2$s) ELSE %2$s END)".formatted(reciprocal, result);
     }
     return new SqlExpression(dialect.formatGuard(failureCondition, result), Type.DOUBLE);
   }

@@ -43,3 +43,5 @@ CREATE TABLE sales.meetings (kind sales.date);
 CREATE TYPE sales.item AS (sku text, quantity integer);
 CREATE TABLE sales.parcels AS SELECT 1 AS id, ('a', 2)::sales.item AS item UNION ALL SELECT 2, NULL;
 ANALYZE;
+CREATE TABLE sales.words AS SELECT w COLLATE "de-x-icu" AS german, w COLLATE "C" AS code, w COLLATE "POSIX" AS posix,
+  w::name COLLATE "C" AS label, w::name AS plain_label, w AS plain FROM unnest(ARRAY['Äpfel', 'apfel', NULL]) w;

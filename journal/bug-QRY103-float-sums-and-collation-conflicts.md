@@ -30,6 +30,5 @@ A `name` that is computed from text now keeps that text's collation, and `ARRAY[
 
 - A conflict is not reported if a `COLLATE` clause reaches it through a column, or if it arises within an aggregate's arguments or one operand of a set operation.
 - A sort or grouping of a conflicting `UNION ALL` gets 42P21 instead of 42P22.
-- The constant `'x'::text::name` is folded first, so it has "C" instead of the default, and conflicts where it should not.
 
 **Tests.** In `QueryLoweringTest`: `rejectsOnlyConflictingCollations`; `rejectsCollationsThatConflictThroughAColumn` is expected to fail.

@@ -13,4 +13,5 @@ over tables of those sizes had reached a timeout of 15 s, and now took 0.3 to 1.
 **Cost.** Two arrays per comparison, also outside a join; not measured. Booleans, enums, arrays and other types outside
 `PostgresDialect.HASHED_ELEMENT_KINDS` keep the old form, so a join on only such keys is still a nested loop.
 
-**Tests.** `QueryLoweringTest.sendsANullSafeJoinInAHashableForm` and `comparesNullSafeKeysOfEachType`.
+**Tests.** `QueryLoweringTest.sendsANullSafeJoinInAHashableForm` and `comparesNullSafeKeysOfEachType`;
+`avoidsANestedLoopForANullSafeJoinOfArrays` is expected to fail.

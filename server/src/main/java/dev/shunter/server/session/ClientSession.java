@@ -410,6 +410,11 @@ final class ClientSession implements Session, SessionContext {
   }
 
   @Override
+  public int getEnumOid(Type enumType) {
+    return views.getCatalog().getTypeOid(enumType);
+  }
+
+  @Override
   public Duration getStatementTimeout() {
     return getUser().limits().limitTimeout(settings.getValues().getStatementTimeout());
   }

@@ -1137,12 +1137,22 @@ class QueryLoweringTest {
         """);
   }
 
+  /** QRY58. */
+  @Test
+  void describesEnumsOfOneNameAndFirstLabel() throws SQLException {
+    assertDistinctColumnTypes("SELECT 'new'::sales.phase, 'new'::billing.phase");
+  }
+
   @Test
   @KnownBug(id = "QRY58", symptom = "the type of the second column")
-  void describesEnumsOfOneNameAndFirstLabel() throws SQLException {
+  void describesArraysOfEnumsOfOneNameAndFirstLabel() throws SQLException {
+    assertDistinctColumnTypes("SELECT '{new}'::sales.phase[], '{new}'::billing.phase[]");
+  }
+
+  private static void assertDistinctColumnTypes(String query) throws SQLException {
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
         var statement = connection.createStatement();
-        var rows = statement.executeQuery("SELECT 'new'::sales.phase, 'new'::billing.phase")) {
+        var rows = statement.executeQuery(query)) {
       assertThat(rows.getMetaData().getColumnTypeName(2))
           .as("the type of the second column")
           .isNotEqualTo(rows.getMetaData().getColumnTypeName(1));
@@ -1198,6 +1208,30 @@ class QueryLoweringTest {
         .as("the statements that the backends get")
         .noneMatch(line -> line.contains("IS NOT DISTINCT FROM"))
         .anyMatch(line -> line.contains(") = (ARRAY["));
+  }
+
+  @Test
+  @KnownBug(id = "QRY84", symptom = "the backend's plan")
+  void avoidsANestedLoopForANullSafeJoinOfArrays() throws SQLException {
+    String statement;
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      Sql.executeStatement(connection, "SET shunter.policy = 'push'");
+      String text =
+          "EXPLAIN SELECT count(*) FROM sales.orders a JOIN sales.orders b ON a.items IS NOT DISTINCT FROM b.items";
+      statement =
+          Queries.readRows(connection, text).stream()
+              .map(row -> row.getFirst().strip())
+              .filter(line -> line.startsWith("|"))
+              .map(line -> line.substring(1))
+              .collect(joining("\n"));
+    }
+    assertThat(statement).contains("JOIN");
+    try (Connection connection = reference.openConnection()) {
+      Sql.executeStatement(connection, "SET enable_nestloop = off");
+      assertThat(Queries.readRows(connection, "EXPLAIN " + statement).toString())
+          .as("the backend's plan")
+          .doesNotContain("Nested Loop");
+    }
   }
 
   /** QRY103. A plan may compute the average from a pushed sum and count. */

@@ -90,6 +90,32 @@ class SiteQueueTest {
   }
 
   @Test
+  void clientBacklogDrainsWithoutARefusalDuringARecovery() {
+    site.clients.startRecovery();
+    assertClientBacklogIsServed();
+  }
+
+  /** A lost majority starts no recovery on a planner that keeps running. */
+  @Test
+  @KnownBug(id = "HIST53", symptom = "refused queries")
+  void clientBacklogDrainsWithoutARefusalOnAWarmPlanner() {
+    assertClientBacklogIsServed();
+  }
+
+  /** A pool sends the arrivals of an outage of 8 s, and continues at half the site's capacity. */
+  private void assertClientBacklogIsServed() {
+    site.openPool("pool", 5000);
+    for (int index = 0; index < 8 * 0.5 * CAPACITY; index++) {
+      site.addQuery("pool", index % LOOKUP_FLOW_COUNT, LOOKUP_MILLIS);
+    }
+    runLookups(20, 0.5);
+    assertThat(site.queries.stream().filter(query -> query.isRefused).count())
+        .as("refused queries")
+        .isZero();
+    assertThat(site.getP99Millis(query -> query.arrivalMillis > 15_000)).isLessThan(100);
+  }
+
+  @Test
   void siteNearItsCapacityRefusesNothing() {
     site.openPool("pool", 640);
     runLookups(10, 2);

@@ -7,7 +7,7 @@
 **Cause.** 98c91eca records no removals, and a name without a removal owned everything that is stored under it.
 
 **Fix.** `NameHistory` records when a hand-written name enters the users file after the first load. What 98c91eca stored for the name before that time belongs to no account.
-A planner with a new disk adopts its peers' records. This alone took the views of an account that only one planner's first file lacked.
+A planner with a new disk adopts its peers' records (see [ADM98](bug-ADM98-name-histories-of-peers.md)). This alone took the views of an account that only one planner's first file lacked.
 So the record is dropped if a peer has had the name since its own first load, and while a member runs 98c91eca, which may have had it too.
 
 **Cost.** A hand-written account that every planner's first file after the upgrade lacks by mistake loses its views and history.

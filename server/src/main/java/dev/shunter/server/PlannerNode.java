@@ -42,6 +42,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -179,6 +180,7 @@ public final class PlannerNode implements AutoCloseable {
   private NodeServices startServices(LiveConfiguration live) throws IOException {
     ServerConfiguration root = live.getConfiguration();
     ClusterOptions options = ConfigurationLoader.createClusterOptions(root);
+    boolean hasNewDisk = Files.notExists(options.dataDirectory());
     // Without a users file, every local user is an administrator anyway.
     ClusterNode<Model> cluster =
         own(
@@ -212,7 +214,7 @@ public final class PlannerNode implements AutoCloseable {
                 cluster, executor, backends, engineOptions, log, new BackendMetrics(meters)));
     Path namesFile = root.node().dataDirectory().resolve("user-names.json");
     AccountRegistry accounts =
-        own(new AccountRegistry(namesFile, live::getUsers, cluster, nodeName));
+        own(new AccountRegistry(namesFile, hasNewDisk, live::getUsers, cluster, nodeName));
     live.addUserListener(accounts::applyUsers);
     return new NodeServices(
         root.node().name(),

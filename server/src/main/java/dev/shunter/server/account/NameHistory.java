@@ -65,6 +65,15 @@ record NameHistory(
       return new Removal(removedAt, time, periods);
     }
 
+    /** Tests whether this removal is later than the name's return after {@code earlier}. */
+    boolean followsReuse(Removal earlier) {
+      return earlier.reusedAt != null && removedAt.isAfter(earlier.reusedAt);
+    }
+
+    private Removal selectLater(Removal other) {
+      return other.followsReuse(this) ? other : this;
+    }
+
     private boolean endsOwnership(Instant creationTime) {
       // Another planner can load the removal later, and create views until then.
       return !creationTime.isAfter(Objects.requireNonNullElse(reusedAt, removedAt))
@@ -141,13 +150,7 @@ record NameHistory(
               || isMissedRemoval(name, removal, hasLdap)) {
             nextRemovals.put(name, removal);
           } else if (removal.reusedAt() != null && removal.removedAt().isBefore(startTime)) {
-            nextRemovals.merge(
-                name,
-                removal,
-                (own, other) ->
-                    own.reusedAt() != null && other.removedAt().isAfter(own.reusedAt())
-                        ? other
-                        : own);
+            nextRemovals.merge(name, removal, Removal::selectLater);
           }
         });
     boolean adoptsPeriod =
@@ -158,16 +161,31 @@ record NameHistory(
         adoptsPeriod ? peer.unauthenticatedUntil : unauthenticatedUntil,
         Map.copyOf(
             Maps.filterEntries(
-                additions, entry -> !peer.hasOriginalAccount(entry.getKey(), entry.getValue()))),
+                additions, entry -> !isRefutedAddition(entry.getKey(), entry.getValue(), peer))),
         firstLoadTime);
   }
 
-  /** Tests whether every users file has had {@code name}, and the first precedes {@code time}. */
-  private boolean hasOriginalAccount(String name, Instant time) {
-    return name.equals(accountIds.get(name))
-        && !additions.containsKey(name)
-        && !removals.containsKey(name)
-        && firstLoadTime.isBefore(time);
+  /** Tests whether {@code peer} had {@code name} before this planner added it at {@code time}. */
+  private boolean isRefutedAddition(String name, Instant time, NameHistory peer) {
+    boolean isOriginalName =
+        name.equals(peer.accountIds.get(name)) && !peer.additions.containsKey(name);
+    Removal removal = peer.removals.get(name);
+    if (time.equals(firstLoadTime)) {
+      // A new disk saw no file without the name, and adopts a removal that precedes its start.
+      return peer.unauthenticatedUntil == null
+          || (isOriginalName && (removal == null || removal.removedAt().isBefore(time)));
+    }
+    return isOriginalName && removal == null && peer.firstLoadTime.isBefore(time);
+  }
+
+  /** Adds the removal of {@code name} that {@code peer} has, if it is the later one. */
+  NameHistory adoptReuse(String name, NameHistory peer) {
+    Map<String, Removal> nextRemovals = new HashMap<>(removals);
+    if (peer.removals.get(name) instanceof Removal removal) {
+      nextRemovals.merge(name, removal, Removal::selectLater);
+    }
+    return new NameHistory(
+        accountIds, nextRemovals, unauthenticatedUntil, additions, firstLoadTime);
   }
 
   /** Adds the additions of {@code peer} that precede {@code startTime}. */

@@ -46,6 +46,7 @@ class AccountContinuityTest {
     private volatile UserDirectory users;
     private volatile boolean isPartitioned;
     private volatile boolean hasEarlierFormat;
+    private boolean hasNewDisk;
     private AccountRegistry registry;
 
     Planner(String name, List<Member> members) throws IOException {
@@ -68,7 +69,7 @@ class AccountContinuityTest {
                     ? 3
                     : method.invoke(node, arguments);
               });
-      registry = new AccountRegistry(getHistoryFile(), () -> users, proxy, name);
+      registry = new AccountRegistry(getHistoryFile(), hasNewDisk, () -> users, proxy, name);
     }
 
     Path getHistoryFile() {
@@ -183,6 +184,51 @@ class AccountContinuityTest {
     first.startRegistry(BASE_USERS);
     first.reloadUsers(INCOMPLETE_USERS);
     first.reloadUsers(BASE_USERS);
+    first.waitForAccess();
+  }
+
+  /** ADM99. */
+  @Test
+  void restoresAnAccountAfterTwoRemovalsDuringAPartition() throws Exception {
+    second.startRegistry(BASE_USERS);
+    first.isPartitioned = true;
+    first.startRegistry(BASE_USERS);
+    for (String text : List.of(INCOMPLETE_USERS, BASE_USERS, INCOMPLETE_USERS, BASE_USERS)) {
+      first.reloadUsers(text);
+    }
+    first.isPartitioned = false;
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .untilAsserted(() -> assertThat(first.checkAccess()).containsOnly(true));
+  }
+
+  /** ADM98. */
+  @Test
+  void deniesAccessToANameThatIsFirstReusedOnANewDisk() throws Exception {
+    first.startRegistry(INCOMPLETE_USERS);
+    second.hasNewDisk = true;
+    second.startRegistry(BASE_USERS);
+    second.registry.waitForPeerHistories();
+    first.reloadUsers(BASE_USERS);
+    first.registry.waitForPeerHistories();
+    assertThat(second.checkAccess()).containsOnly(false);
+    assertThat(first.checkAccess()).containsOnly(false);
+  }
+
+  @Test
+  void keepsAnAccountOnANewDiskThatStartsBeforeItsUpgradedPeer() throws Exception {
+    second.hasNewDisk = true;
+    second.startRegistry(BASE_USERS);
+    first.startRegistry(BASE_USERS);
+    second.registry.waitForPeerHistories();
+    assertThat(second.checkAccess()).containsOnly(true);
+  }
+
+  @Test
+  void keepsAnAccountOnANewDiskBesideAMemberOfAnEarlierRelease() throws Exception {
+    first.hasNewDisk = true;
+    first.hasEarlierFormat = true;
+    first.startRegistry(BASE_USERS);
     first.waitForAccess();
   }
 

@@ -26,10 +26,10 @@ class AccountRegistryTest {
           new ClusterCall<>(
               cluster.earlier,
               "earlier",
-              "users.names.1",
+              "users.names.2",
               String.class,
-              NameHistory[].class,
-              _ -> List.of(history));
+              AccountRecords.Snapshot[].class,
+              _ -> List.of(new AccountRecords.Snapshot(history, Map.of())));
       waitUntil(
           () ->
               assertThat(directory.resolve("current/shunter-data/user-names.json"))

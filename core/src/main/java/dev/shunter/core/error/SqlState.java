@@ -113,6 +113,14 @@ public enum SqlState {
     return code.startsWith("22") || this == CARDINALITY_VIOLATION;
   }
 
+  /**
+   * Tests whether this error is a lack of resources, an operator intervention or an I/O error, none
+   * of which shows that the statement is invalid.
+   */
+  public boolean isTransient() {
+    return code.startsWith("53") || code.startsWith("57") || code.startsWith("58");
+  }
+
   /** Returns the five-character code. */
   public String getCode() {
     return code;

@@ -72,7 +72,10 @@ record ViewRegressionCheck(
       QueryTemplate template = analyzeView(currentCatalog, view);
       ownerGrantCheck.accept(template, currentCatalog);
       return template;
-    } catch (SqlException _) {
+    } catch (SqlException error) {
+      if (error.getState().isTransient()) {
+        throw error;
+      }
       return null;
     }
   }

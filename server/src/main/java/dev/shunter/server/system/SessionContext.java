@@ -91,7 +91,10 @@ public interface SessionContext extends ObjectNameResolver {
     }
   }
 
-  /** Returns no columns for an invalid view; throws HV00N if its backend was never reachable. */
+  /**
+   * Returns no columns for an invalid view; throws a transient error of its analysis, or HV00N if
+   * its backend was never reachable.
+   */
   default List<TableColumn> requireColumns(Relation relation) {
     View view = relation.view();
     if (view == null) {
@@ -99,9 +102,10 @@ public interface SessionContext extends ObjectNameResolver {
     }
     try {
       return ViewColumns.deriveColumns(getServices().analyzer(), getCatalog(), view);
-    } catch (BackendUnavailableException unavailable) {
-      throw unavailable;
-    } catch (SqlException _) {
+    } catch (SqlException error) {
+      if (error instanceof BackendUnavailableException || error.getState().isTransient()) {
+        throw error;
+      }
       return List.of();
     }
   }

@@ -1,0 +1,96 @@
+package dev.shunter.server.backend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import dev.shunter.core.catalog.View;
+import dev.shunter.core.concurrent.WorkMeter;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.server.NodeServices;
+import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.server.catalog.Relation;
+import dev.shunter.server.system.SessionContext;
+import dev.shunter.server.system.SystemFunctions;
+import dev.shunter.sql.StatementAnalyzer;
+import java.lang.reflect.InvocationHandler;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** CORE92: a transient error during the analysis of a view does not make the view invalid. */
+class ViewAnalysisFailureTest {
+  private static final View VALID_VIEW =
+      new View("reports", "valid", "SELECT 1 n" + " UNION ALL SELECT 1".repeat(100), null);
+  private static final View INVALID_VIEW = new View("reports", "invalid", "TABLE missing", null);
+
+  private final CatalogSnapshot catalog = createCatalog(List.of(VALID_VIEW, INVALID_VIEW));
+
+  private static final class FailingMeter extends WorkMeter {
+    private final SqlState state;
+
+    FailingMeter(SqlState state) {
+      this.state = state;
+    }
+
+    @Override
+    public void checkLimits() {
+      throw new SqlException(state, "injected failure");
+    }
+
+    void assertErrorPropagates(Runnable action) {
+      runAsCurrent(() -> assertThatThrownBy(action::run))
+          .isInstanceOfSatisfying(
+              SqlException.class, error -> assertThat(error.getState()).isEqualTo(state));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OUT_OF_MEMORY", "QUERY_CANCELED"})
+  void failsTheListingOfColumns(SqlState state) {
+    SessionContext session = createSession();
+    Relation relation = catalog.findRelation("reports", "valid");
+
+    new FailingMeter(state).assertErrorPropagates(() -> session.listColumns(relation));
+
+    assertThat(session.listColumns(relation)).hasSize(1);
+  }
+
+  @Test
+  void listsAnInvalidViewWithoutColumns() {
+    assertThat(createSession().listColumns(catalog.findRelation("reports", "invalid"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OUT_OF_MEMORY", "QUERY_CANCELED"})
+  void failsAReloadThatWouldBreakTheView(SqlState state) {
+    List<View> nextViews = List.of(new View("reports", "valid", INVALID_VIEW.definition(), null));
+    var check =
+        new ViewRegressionCheck(catalog, createCatalog(nextViews), _ -> false, (_, _) -> {});
+
+    new FailingMeter(state)
+        .assertErrorPropagates(() -> check.rejectRegressions(List.of(), nextViews));
+  }
+
+  private static CatalogSnapshot createCatalog(List<View> views) {
+    return new CatalogSnapshot(1, List.of(), List.of(), views, Map.of());
+  }
+
+  /** Returns a session that has only a catalog, an analyzer and the default methods. */
+  private SessionContext createSession() {
+    var analyzer = new StatementAnalyzer(SystemFunctions.createRegistry());
+    var services =
+        new NodeServices(null, null, null, null, null, null, analyzer, null, null, null, null);
+    return Reflection.newProxy(
+        SessionContext.class,
+        (proxy, method, arguments) ->
+            switch (method.getName()) {
+              case "getServices" -> services;
+              case "getCatalog" -> catalog;
+              default -> InvocationHandler.invokeDefault(proxy, method, arguments);
+            });
+  }
+}

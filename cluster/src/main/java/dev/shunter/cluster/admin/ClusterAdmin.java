@@ -20,10 +20,13 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's connection to a cluster. Each operation retries until it succeeds or times out. */
@@ -203,24 +206,37 @@ public final class ClusterAdmin implements AutoCloseable {
     }
   }
 
-  /** Returns the first description that names a leader, or else any. */
+  /**
+   * Returns the first description that names a leader, or else any. The contacts after the first
+   * are asked concurrently, so that their timeouts do not add up.
+   */
   private List<MemberStatus> describeCluster() throws IOException {
     List<MemberStatus> members = List.of();
     List<String> failures = new ArrayList<>();
+    Map<Member, CompletableFuture<byte[]>> calls = new HashMap<>();
     for (Member contact : contacts) {
       try {
-        members = waitForResponse(startCall(contact, new Describe(), DESCRIBE_TIMEOUT)).members();
+        members =
+            waitForResponse(calls.computeIfAbsent(contact, this::startDescribeCall)).members();
       } catch (IOException e) {
-        failures.add(e.getMessage());
+        failures.add(
+            e.getCause() instanceof TimeoutException
+                ? "the request to " + contact.name() + " timed out"
+                : e.getMessage());
       }
       if (members.stream().anyMatch(MemberStatus::isLeader)) {
         break;
       }
+      contacts.forEach(other -> calls.computeIfAbsent(other, this::startDescribeCall));
     }
     if (members.isEmpty()) {
       throw new IOException("no member responds: " + String.join("; ", failures));
     }
     return members;
+  }
+
+  private CompletableFuture<byte[]> startDescribeCall(Member contact) {
+    return startCall(contact, new Describe(), DESCRIBE_TIMEOUT);
   }
 
   private CompletableFuture<byte[]> startCall(Member member, AdminRequest request, Duration limit) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Calls members' services from a process that is not a member. Thread-safe. */
@@ -19,11 +20,13 @@ public final class Client implements AutoCloseable, Transport.Listener {
     calls = new Calls(transport);
   }
 
+  /** {@code timeout} includes the connection attempt and the handshake. */
   public CompletableFuture<byte[]> startCall(
       Member member, String service, byte[] payload, Duration timeout) {
     return CompletableFuture.completedFuture(member)
         .thenComposeAsync(transport::connect, transport::executeTask)
-        .thenCompose(_ -> calls.startCall(member.name(), service, payload, timeout));
+        .thenCompose(_ -> calls.startCall(member.name(), service, payload, timeout))
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   @Override

@@ -77,6 +77,24 @@ class PartialConnectivityTest {
     }
   }
 
+  /** CORE90: the other follower forwards the change. */
+  @Test
+  void changesDefinitionsOnAFollowerThatIsCutOffFromTheLeader() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3)) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      int leader = cluster.findLeader();
+      int follower = (leader + 1) % 3;
+      cluster.cutLink(leader, follower);
+
+      storeDefinition(cluster.getNode(follower), "view", 10);
+
+      for (int index = 0; index < 3; index++) {
+        assertThat(readDefinitionKeys(cluster.getNode(index))).containsExactly("view");
+      }
+    }
+  }
+
   /**
    * CORE8: the entry takes longer than both the failure detector and the timeout of a small call.
    */

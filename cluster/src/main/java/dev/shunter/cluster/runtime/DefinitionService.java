@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class DefinitionService implements DefinitionStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(DefinitionService.class);
   private static final String APPEND_SERVICE = "definitions.append";
+  private static final String FORWARD_SERVICE = "definitions.forward";
   private static final String ACTIVATE_SERVICE = "definitions.activate";
   private static final Codec<Command> CODEC = new Codec<>(Command.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
@@ -50,6 +51,15 @@ public final class DefinitionService implements DefinitionStore {
               Calls.waitForResult(
                   supervisor.getIncarnation().getRaftLog().appendCommand(CODEC.decode(payload)),
                   "the commit");
+              return new byte[0];
+            });
+    supervisor
+        .getCalls()
+        .registerService(
+            FORWARD_SERVICE,
+            Thread::startVirtualThread,
+            payload -> {
+              sendToLeader(payload);
               return new byte[0];
             });
     supervisor
@@ -102,8 +112,8 @@ public final class DefinitionService implements DefinitionStore {
     long deadlineNanos = System.nanoTime() + COMMIT_TIMEOUT.toNanos();
     try {
       while (!isDecided.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
-        if (getReplica().getStatus().leader() instanceof String leader) {
-          supervisor.getCalls().notifyService(leader, APPEND_SERVICE, payload);
+        if (!sendToLeader(payload)) {
+          forwardThroughPeer(payload);
         }
         Polling.waitUntil(isDecided, CALL_TIMEOUT);
       }
@@ -112,6 +122,28 @@ public final class DefinitionService implements DefinitionStore {
     }
     if (!isDecided.getAsBoolean()) {
       throw new NoQuorumException("no majority confirmed the change");
+    }
+  }
+
+  /** Returns false if this node reaches no leader. */
+  private boolean sendToLeader(byte[] payload) {
+    String leader = getReplica().getStatus().leader();
+    if (leader != null) {
+      supervisor.getCalls().notifyService(leader, APPEND_SERVICE, payload);
+    }
+    return leader != null;
+  }
+
+  /** A random choice lets a retry avoid a peer that lacks {@link #FORWARD_SERVICE}. */
+  private void forwardThroughPeer(byte[] payload) {
+    List<String> peers =
+        getReplica().getStatus().reachableMembers().entrySet().stream()
+            .filter(peer -> peer.getValue().raft().leader() != null)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!peers.isEmpty()) {
+      String peer = peers.get(ThreadLocalRandom.current().nextInt(peers.size()));
+      supervisor.getCalls().notifyService(peer, FORWARD_SERVICE, payload);
     }
   }
 

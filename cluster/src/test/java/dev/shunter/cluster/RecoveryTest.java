@@ -1,5 +1,7 @@
 package dev.shunter.cluster;
 
+import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
+import static dev.shunter.cluster.LocalCluster.storeDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -117,6 +119,26 @@ class RecoveryTest {
     }
     cluster.commitRecords(1, 1);
     cluster.assertRecordsTrainedOnce();
+  }
+
+  /** OPS91. Node 1 learns the cluster's view from node 0, but receives no Raft entry. */
+  @Test
+  void refusesAForcedRecoveryFromAnEmptyLog() throws Exception {
+    storeDefinition(cluster.getNode(0), "view", 10);
+    cluster.close();
+    cluster.wipeDisk(1);
+    cluster.startNode(0);
+    cluster.startNode(1);
+    cluster.waitForRefusal(1, "waits for node2");
+    try (var admin = cluster.connectAdmin()) {
+      cluster.stopNode(0);
+      cluster.waitForRefusal(1, "waits for node0");
+      assertThatThrownBy(() -> admin.forceRecovery(Set.of("node0", "node2")))
+          .hasMessageContaining("no reachable node has Raft state in use");
+    }
+
+    cluster.startAndWait(0, 2);
+    assertThat(readDefinitionKeys(cluster.getNode(0))).contains("view");
   }
 
   @Test

@@ -56,7 +56,12 @@ public record ForcedRecovery(String coordinator, View view) {
   }
 
   private static void checkRequest(String localName, ReplicaStatus status, Set<String> lostNames) {
-    if (status.view().clusterId() == 0) {
+    // A node learns the view from its peers before it receives any Raft entry.
+    boolean areAllLogsEmpty =
+        status.raft().isLogEmpty()
+            && status.reachableMembers().values().stream()
+                .allMatch(member -> member.raft().isLogEmpty());
+    if (status.view().clusterId() == 0 || areAllLogsEmpty) {
       throw new IllegalArgumentException(
           "no reachable node has Raft state in use; raft.quarantined in their data directories may hold the only copy. To found an empty cluster, move those data directories aside, and list only these nodes in cluster.members");
     }

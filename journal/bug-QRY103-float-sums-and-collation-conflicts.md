@@ -21,14 +21,9 @@ The new tests also showed the second in ClickHouse and the stand-in, and an `avg
 
 **Cause.** `CollationResolver` chose the most restrictive of several implicit collations, and never reported a conflict.
 
-**Fix.** It tracks all of them. A comparison or search raises 42P22 when it is evaluated; a key of a sort, grouping or set operation raises 42P21.
-A `name` that is computed from text now keeps that text's collation, and `ARRAY[...]` checks its `COLLATE` clauses.
+**Fix.** A `name` that is computed from text keeps that text's collation, which changes `lower` and `upper`. Conflicts are still answered.
 
-**Cost.** A join of two differently collated columns, which PostgreSQL rejects too, now needs `COLLATE`.
+**Undone attempt.** Commit 5c245cff tracked all collations of a value, and raised 42P22 or 42P21. It matched PostgreSQL in 75 of 82 statements: in a plan, a subquery's column looks like one that the binder added, and the two follow different rules.
+It also rejected joins and unions of two differently collated columns. 98c91eca documents that those work, and their answer is the same under either deterministic collation, so programs would break without a gain.
 
-**Open.** The resolver sees a plan, in which a subquery's column looks like one that the binder added. The two follow different rules, so:
-
-- A conflict is not reported if a `COLLATE` clause reaches it through a column, or if it arises within an aggregate's arguments or one operand of a set operation.
-- A sort or grouping of a conflicting `UNION ALL` gets 42P21 instead of 42P22.
-
-**Tests.** In `QueryLoweringTest`: `rejectsOnlyConflictingCollations`; `rejectsCollationsThatConflictThroughAColumn` is expected to fail.
+**Tests.** In `QueryLoweringTest`: `derivesTheCollationOfMixedOperands`; `rejectsConflictingCollations` is expected to fail.

@@ -12,7 +12,6 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.AsciiOnlyFunction;
 import dev.shunter.core.function.CollatedComparison;
 import dev.shunter.core.plan.AggregateCall;
-import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.plan.SortKey;
@@ -28,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * Derives the collation of each text value of a bound plan, as PostgreSQL does. Under "C", case
@@ -45,9 +43,6 @@ public final class CollationResolver {
 
   private static final Pattern CHARACTER_CLASS_FUNCTION =
       Pattern.compile("lower|upper|initcap|casefold|regexp_.*|~~\\*|!?~\\*?");
-  private static final Pattern SEARCH_FUNCTION =
-      Pattern.compile(
-          "!?~~|strpos|position|replace|split_part|starts_with|string_to_array|array_(positions?|remove|replace)|@>|<@|&&");
   private static final Pattern EQUALITY_FREE_FUNCTION =
       Pattern.compile(
           "\\|\\||concat.*|.*length|cardinality|record_field|array_(subscript|slice)|unnest|pg_typeof|num_(non)?nulls|.*to_jsonb?|jsonb?_build_.*");
@@ -64,18 +59,9 @@ public final class CollationResolver {
 
   /**
    * A record has the collation of its most restrictive field, which decides if it can be compared.
-   *
-   * @param sourceNames the collations other than the default that the value is derived from
-   * @param hasClause whether a COLLATE clause is among the sources, also through a column. A plan
-   *     does not show if that column ends a subquery, where the clause would stop deciding.
    */
   private record Collation(
-      String name,
-      boolean isExplicit,
-      boolean isNondeterministic,
-      List<Collation> fields,
-      Set<String> sourceNames,
-      boolean hasClause) {
+      String name, boolean isExplicit, boolean isNondeterministic, List<Collation> fields) {
     static final Collation NONE = new Collation(DEFAULT, false);
     static final Comparator<Collation> PRECEDENCE =
         Comparator.comparing(Collation::isExplicit)
@@ -84,46 +70,22 @@ public final class CollationResolver {
             .thenComparing(Collation::isAscii);
 
     Collation(String name, boolean isExplicit) {
-      this(name, isExplicit, false);
-    }
-
-    Collation(String name, boolean isExplicit, boolean isNondeterministic) {
-      this(
-          name,
-          isExplicit,
-          isNondeterministic,
-          List.of(),
-          name.equals(DEFAULT) ? Set.of() : Set.of(name),
-          isExplicit);
+      this(name, isExplicit, false, List.of());
     }
 
     static Collation createFromColumn(ColumnCollation column) {
       return column.fields().isEmpty()
-          ? new Collation(column.name(), false, !column.isDeterministic())
+          ? new Collation(column.name(), false, !column.isDeterministic(), List.of())
           : createForRecord(column.fields().stream().map(Collation::createFromColumn).toList());
     }
 
     static Collation createForRecord(List<Collation> fields) {
       Collation strictest = fields.stream().max(PRECEDENCE).orElse(NONE);
-      return new Collation(
-          strictest.name, false, strictest.isNondeterministic, fields, Set.of(), false);
+      return new Collation(strictest.name, false, strictest.isNondeterministic, fields);
     }
 
     Collation toImplicit() {
-      return new Collation(name, false, isNondeterministic, fields, sourceNames, hasClause);
-    }
-
-    Collation withSources(Set<String> names, boolean includesClause) {
-      return new Collation(name, isExplicit, isNondeterministic, fields, names, includesClause);
-    }
-
-    boolean hasConflict() {
-      return !hasClause && sourceNames.size() > 1;
-    }
-
-    CollationConflict createConflict() {
-      return new CollationConflict(
-          sourceNames.stream().sorted().collect(Collectors.joining("\" and \"", "\"", "\"")));
+      return new Collation(name, false, isNondeterministic, fields);
     }
 
     boolean isAscii() {
@@ -141,7 +103,7 @@ public final class CollationResolver {
 
   private CollationResolver() {}
 
-  /** Returns {@code plan} without COLLATE clauses, or raises 0A000 or 42P21. */
+  /** Returns {@code plan} without COLLATE clauses, or raises 0A000. */
   public static PlanNode resolveCollations(PlanNode plan) {
     return new CollationResolver().resolveNode(plan);
   }
@@ -201,14 +163,6 @@ public final class CollationResolver {
               List.of(
                   Nodes.createReferences(
                       indexes.stream().map(definition.columns()::get).toList())));
-      // In a bound plan, only INTERSECT and EXCEPT are such joins with NOT_DISTINCT.
-      case PlanNode.Join join when join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI ->
-          Expressions.splitConjuncts(join.condition()).stream()
-              .filter(
-                  match ->
-                      match instanceof Expression.Comparison(var operator, _, _)
-                          && operator == ComparisonOperator.NOT_DISTINCT)
-              .forEach(match -> checkConflict(combineCollations(Expressions.getChildren(match))));
       case PlanNode.Sort sort -> checkSortKeys(sort.keys());
       case PlanNode.Aggregate aggregate -> {
         checkEquality(aggregate.keys());
@@ -248,8 +202,7 @@ public final class CollationResolver {
       collationsByValue.put(bound, new Collation(name, true));
       return operands.getFirst();
     }
-    if (collation.isExplicit
-        && !(bound instanceof Expression.Constructor && bound.type().kind() == TypeKind.RECORD)) {
+    if (collation.isExplicit && !(bound instanceof Expression.Constructor)) {
       checkExplicitCollations(Expressions.getChildren(bound), collation);
     }
     if (collation.equals(Collation.NONE)) {
@@ -286,29 +239,10 @@ public final class CollationResolver {
       if (collation.isForeign()) {
         throw createRefusal(call.function().getName(), collation);
       } else if (collation.isAscii()) {
-        value = new Call(new AsciiOnlyFunction(call.function()), call.arguments(), call.type());
+        return new Call(new AsciiOnlyFunction(call.function()), call.arguments(), call.type());
       }
     }
-    return collation.hasConflict() && requiresCollation(bound)
-        ? collation.createConflict().guardOperation(value)
-        : value;
-  }
-
-  /** The equality of citext uses the default collation. */
-  private static boolean requiresCollation(Expression value) {
-    return Expressions.getChildren(value).stream()
-            .noneMatch(operand -> operand.type().containsKind(TypeKind.CITEXT))
-        && (value instanceof Call call
-            ? isOrdering(call)
-                || usesCharacterClasses(call)
-                || SEARCH_FUNCTION.matcher(call.function().getName()).matches()
-            : comparesText(value));
-  }
-
-  private static void checkConflict(Collation collation) {
-    if (collation.hasConflict()) {
-      throw collation.createConflict().createError(SqlState.COLLATION_MISMATCH);
-    }
+    return value;
   }
 
   private void checkExplicitCollations(List<Expression> operands, Collation chosen) {
@@ -391,38 +325,23 @@ public final class CollationResolver {
   }
 
   private Collation combineCollations(List<Expression> values) {
-    List<Collation> collations = values.stream().map(this::getCollation).toList();
-    return collations.stream()
-        .max(Collation.PRECEDENCE)
-        .orElse(Collation.NONE)
-        .withSources(
-            collations.stream()
-                .flatMap(each -> each.sourceNames.stream())
-                .collect(Collectors.toSet()),
-            collations.stream().anyMatch(Collation::hasClause));
+    return values.stream().map(this::getCollation).max(Collation.PRECEDENCE).orElse(Collation.NONE);
   }
 
   private Collation getCollation(Expression value) {
     Collation ofType =
         value.type().containsKind(TypeKind.NAME) ? new Collation("C", false) : Collation.NONE;
-    if (!(value instanceof Expression.ColumnReference(var column))) {
-      return collationsByValue.getOrDefault(value, ofType);
-    }
-    // A subquery's column with a conflict has no collation, so another operand decides.
-    Collation collation = collationsByColumn.getOrDefault(column, ofType);
-    return collation.hasConflict() ? collation.withSources(Set.of(), false) : collation;
+    return value instanceof Expression.ColumnReference(var column)
+        ? collationsByColumn.getOrDefault(column, ofType)
+        : collationsByValue.getOrDefault(value, ofType);
   }
 
   private void checkSortKeys(List<SortKey> keys) {
-    for (SortKey key : keys) {
-      Collation collation = collationsByColumn.getOrDefault(key.column(), Collation.NONE);
-      checkConflict(collation);
-      checkOrdering(collation);
-    }
+    keys.forEach(
+        key -> checkOrdering(collationsByColumn.getOrDefault(key.column(), Collation.NONE)));
   }
 
   private void checkEquality(List<Column> keys) {
-    keys.forEach(key -> checkConflict(collationsByColumn.getOrDefault(key, Collation.NONE)));
     Collation collation = combineCollations(Nodes.createReferences(keys));
     if (collation.isNondeterministic) {
       throw createRefusal("grouping", collation);

@@ -22,6 +22,11 @@ class ViewLookupTest {
   @ValueSource(
       strings = {
         "select id from orders where note <> 'x'",
+        "select o.id, e from orders o cross join jsonb_array_elements(to_jsonb(note)) e join customers c on c.id = customer",
+        "select id, d from orders, generate_series(created, now(), interval '1 day') d where extract(isodow from d) < 6",
+        "select id, e from orders, regexp_split_to_table(note, ',') e where e <> 'x'",
+        "select * from (select id, ntile(4) over (partition by id) as n from orders) o where n = 1",
+        "select id, percentile_cont(0.5) within group (order by quantity) as n from orders group by 1 having count(*) > 1",
         "select id, e from orders, jsonb_array_elements(to_jsonb(note)) e where quantity > 1",
         "select o.id, e" + JOIN + ", jsonb_array_elements(to_jsonb(note)) e",
         "select id, e from orders, unnest(array[note]) e where e <> 'x'",

@@ -14,6 +14,7 @@ import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
+import dev.shunter.core.plan.PlanNode.Apply;
 import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
@@ -160,9 +161,8 @@ public final class ViewBarriers {
     boolean seesHiddenRows =
         isBelowCondition
             || node instanceof Filter
-            || (node instanceof Join join
-                && join.kind() != JoinKind.SINGLE
-                && join.kind() != JoinKind.MARK);
+            || (node instanceof Join join && canJoinHideRows(join.kind()))
+            || (node instanceof Apply apply && canJoinHideRows(apply.kind()));
     // An input row for which a table function returns no row is hidden too.
     boolean isInputBelowCondition =
         seesHiddenRows || (node instanceof Expand expand && !expand.isOuter());
@@ -170,6 +170,10 @@ public final class ViewBarriers {
             && PlanExpressions.getOwn(node).stream().anyMatch(ViewBarriers::canExpressionFail))
         || Plans.getChildren(node).stream()
             .anyMatch(child -> canFailOnHiddenRow(child, isInputBelowCondition, unusedColumns));
+  }
+
+  private static boolean canJoinHideRows(JoinKind kind) {
+    return kind != JoinKind.SINGLE && kind != JoinKind.MARK;
   }
 
   private static Set<Column> removeUsedColumns(Set<Column> columns, PlanNode node) {

@@ -44,7 +44,9 @@ public final class PlanNormalizer {
    */
   public static NormalForms normalizePlan(
       PlanNode bound, PlanFactory factory, boolean hasFixedOffset) {
-    PlanNode plan = ConstantHoister.hoistConstants(bound, factory.getParameters());
+    PlanNode plan =
+        ConstantHoister.hoistConstants(
+            SettingOperands.holdOperations(bound), factory.getParameters());
     if (factory.getLaziness().includes(Laziness.OVERFLOWS)) {
       plan = AggregateOverflows.deferOverflows(plan, factory);
       plan = PlanExpressions.mapAll(plan, LazyEvaluation::holdOverflows);
@@ -76,6 +78,7 @@ public final class PlanNormalizer {
       PlanNode decorrelated, PlanFactory factory, boolean hasFixedOffset) {
     PlanNode plan = liftExpressions(decorrelated, factory);
     plan = CastUnwrapper.unwrapCasts(JoinSimplifier.simplifyJoins(plan), factory, hasFixedOffset);
+    plan = TableFunctionLifter.liftTableFunctions(plan);
     plan = FilterPushdown.pushFilters(ProjectionLifter.liftProjections(plan));
     plan = WindowTopN.limitWindows(plan, factory.getParameters());
     plan = new ColumnPruner(true).pruneColumns(ConstantHoister.hoistMergedConstants(plan, factory));

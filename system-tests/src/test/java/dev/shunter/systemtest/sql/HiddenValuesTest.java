@@ -462,6 +462,89 @@ class HiddenValuesTest {
             + " FROM sales.keyless GROUP BY 1, 2");
   }
 
+  /** USER103. */
+  @Test
+  void evaluatesATableFunctionOnlyForTheRowsThatItsJoinsKeep() throws SQLException {
+    String elements =
+        "SELECT id, salary, e AS grades FROM sales.keyless s CROSS JOIN jsonb_array_elements_text("
+            + "CASE id WHEN 9 THEN jsonb 'null' ELSE '[5, 6]' END) e";
+    String[] definitions = {
+      elements + OPEN_TEAMS,
+      elements + " LEFT JOIN billing.teams USING (team) WHERE is_open IS NOT FALSE",
+      elements.replace("FROM", "FROM billing.teams t,") + " WHERE t.team = s.team AND is_open",
+      elements + " WHERE team IN (SELECT team FROM billing.teams WHERE is_open)",
+      elements + " WHERE team NOT IN (SELECT team FROM billing.teams WHERE NOT is_open)",
+      elements + " WHERE EXISTS (SELECT FROM billing.teams WHERE team = s.team AND is_open)",
+      COLUMNS + "(" + elements.replace("id,", "id, team,") + ") s" + OPEN_TEAMS
+    };
+    assertNoLeaks("elements", definitions);
+    try (Connection viewer = connectViewer()) {
+      for (int index = 0; index < definitions.length; index++) {
+        String text = "SELECT * FROM reports.elements_%d WHERE id IN (1, 9) ORDER BY grades";
+        assertThat(readOutcome(viewer, text.formatted(index)))
+            .as(definitions[index])
+            .isEqualTo("[[1, 10, 5], [1, 10, 6]]");
+      }
+    }
+  }
+
+  /** USER104. */
+  @Test
+  void revealsNoRowThatARecursiveSubqueryHides() throws SQLException {
+    assertNoLeaks(
+        "recursive",
+        COLUMNS
+            + "(SELECT id, team, salary, max(salary / (id - 9)) AS grades FROM sales.keyless GROUP BY 1, 2, 3) s"
+            + " WHERE EXISTS (WITH RECURSIVE r AS (SELECT team, is_open FROM billing.teams WHERE team = s.team"
+            + " UNION SELECT t.team, t.is_open FROM r JOIN billing.teams t ON t.team = r.team)"
+            + " SELECT FROM r WHERE is_open)");
+  }
+
+  @Test
+  @KnownBug(id = "USER105", symptom = "the views that reveal a row")
+  void revealsNoHiddenRowThroughAnEscapedNulInJson() throws SQLException {
+    assertNoLeaks(
+        "escape",
+        COLUMNS
+            + "sales.keyless WHERE (CASE id WHEN 9 THEN json '{\"a\": \"\\u0000\"}' END) ->> 'a' = 'b'");
+  }
+
+  /** USER106. A final escape character is an error only for a text that matches up to it. */
+  @Test
+  void revealsNoHiddenTextThroughASettingAsAPattern() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      for (String condition :
+          List.of(
+              "label LIKE current_setting('app.search')",
+              "NOT (label NOT ILIKE '%' || current_setting('app.search'))",
+              "label LIKE ANY (string_to_array(current_setting('app.search'), ','))")) {
+        replaceFailingView(
+            "team IN (SELECT team FROM billing.teams WHERE is_open) AND " + condition);
+        for (String pattern : List.of("mer\\", "other\\", "1")) {
+          Sql.executeStatement(viewer, "SET app.search = '" + pattern + "'");
+          assertThat(readOutcome(viewer, "SELECT id FROM reports.failing"))
+              .as("%s for %s", condition, pattern)
+              .isEqualTo(pattern.equals("1") ? "[[1]]" : "[]");
+        }
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "USER106", symptom = "22025")
+  void revealsNoHiddenTextThroughASettingOfASubquery() throws SQLException {
+    TwoBackendFixture.runScript(
+        SharedFixtures.openConnection(sandbox, 0),
+        "CREATE VIEW reports.searched AS SELECT id FROM (SELECT current_setting('app.search') AS pattern) p,"
+            + " sales.staff"
+            + OPEN_TEAMS
+            + " AND label LIKE pattern");
+    try (Connection viewer = connectViewer()) {
+      Sql.executeStatement(viewer, "SET app.search = 'mer\\'");
+      assertThat(readOutcome(viewer, "TABLE reports.searched")).isEqualTo("[]");
+    }
+  }
+
   /** USER90. The product overflows for the salaries 90 and 40, of which only 90 is hidden. */
   @Test
   void revealsNoHiddenRowThroughAnOverflowInAnAggregate() throws SQLException {

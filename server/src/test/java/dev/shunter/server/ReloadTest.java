@@ -46,7 +46,7 @@ class ReloadTest {
     live.close();
   }
 
-  /** ADM101. A second read of the pipe would block, since it has no second writer. */
+  /** ADM101, ADM110. A second read of the pipe would block, since it has no second writer. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void readsASecretInANamedPipeOnce(boolean isUsersFile) throws Exception {
@@ -54,14 +54,14 @@ class ReloadTest {
     Path pipe = directory.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     Files.writeString(directory.resolve("suffix"), "ts");
-    String references = "'${file:pipe}${file:suffix}'";
+    String references = "'${file:pipe}epo${file:pipe}${file:suffix}'";
     if (isUsersFile) {
       Files.writeString(usersFile, BASE_USERS.replace("reports", references));
     } else {
       Files.writeString(
           configurationFile, BASE_CONFIGURATION.replace("backend-secret", references));
     }
-    Thread.startVirtualThread(new FutureTask<>(() -> Files.writeString(pipe, "repor")));
+    Thread.startVirtualThread(new FutureTask<>(() -> Files.writeString(pipe, "r")));
 
     assertTimeoutPreemptively(
         Duration.ofSeconds(30),

@@ -10,8 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
@@ -28,6 +30,9 @@ final class ScalarParser {
 
   private final Path baseDirectory;
   private final Consumer<Path> referenceListener;
+
+  /** A named pipe can be read only once. */
+  private final Map<Path, String> secretsByFile = new HashMap<>();
 
   ScalarParser(Path baseDirectory, Consumer<Path> referenceListener) {
     this.baseDirectory = baseDirectory;
@@ -83,7 +88,8 @@ final class ScalarParser {
       return value;
     }
     if (isClosed && reference.startsWith("file:")) {
-      return readSecretFile(resolvePath(reference.substring("file:".length())));
+      return secretsByFile.computeIfAbsent(
+          resolvePath(reference.substring("file:".length())), this::readSecretFile);
     }
     throw new IllegalArgumentException(
         "expected ${env:NAME} or ${file:PATH}; write $${ for a literal ${");

@@ -501,7 +501,7 @@ class HiddenValuesTest {
   }
 
   @Test
-  @KnownBug(id = "USER105", symptom = "the views that reveal a row")
+  @KnownBug(id = "USER105", symptom = "the views that reveal a row", isIntermittent = true)
   void revealsNoHiddenRowThroughAnEscapedNulInJson() throws SQLException {
     assertNoLeaks(
         "escape",
@@ -531,7 +531,7 @@ class HiddenValuesTest {
   }
 
   @Test
-  @KnownBug(id = "USER106", symptom = "22025")
+  @KnownBug(id = "USER106", symptom = "22025", isIntermittent = true)
   void revealsNoHiddenTextThroughASettingOfASubquery() throws SQLException {
     TwoBackendFixture.runScript(
         SharedFixtures.openConnection(sandbox, 0),

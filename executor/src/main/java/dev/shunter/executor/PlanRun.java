@@ -116,7 +116,7 @@ final class PlanRun implements FragmentRunner {
     try {
       failure.throwIfCancelled();
     } catch (SqlException error) {
-      if (error.getState().isDataError()) {
+      if (error.getState().canDependOnRows()) {
         leases.verifyAfterError();
       }
       throw error;

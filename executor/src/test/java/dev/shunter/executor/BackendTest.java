@@ -315,6 +315,48 @@ class BackendTest {
         .isInstanceOf(SnapshotChangedException.class);
   }
 
+  /** HIST60. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PROGRAM_LIMIT_EXCEEDED",
+        "STATEMENT_TOO_COMPLEX",
+        "UNDEFINED_OBJECT",
+        "UNDEFINED_TABLE",
+        "INVALID_SCHEMA_NAME",
+        "FEATURE_NOT_SUPPORTED"
+      })
+  void verifiesOtherErrorsThatRowValuesCause(SqlState state) {
+    PlanNode plan = createFailureAfterFirstRow(state);
+    assertThatThrownBy(() -> node.runPlan(plan)).hasFieldOrPropertyWithValue("state", state);
+    node.getConnector("a").verificationError = new SnapshotChangedException("a");
+    assertThatThrownBy(() -> node.runPlan(plan)).isInstanceOf(SnapshotChangedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "QUERY_CANCELED",
+        "ADMIN_SHUTDOWN",
+        "INSUFFICIENT_RESOURCES",
+        "INSUFFICIENT_PRIVILEGE",
+        "FDW_UNABLE_TO_ESTABLISH_CONNECTION"
+      })
+  void reportsCancellationsAndRefusalsWithoutAVerification(SqlState state) {
+    node.getConnector("a").verificationError = new SnapshotChangedException("a");
+    assertThatThrownBy(() -> node.runPlan(createFailureAfterFirstRow(state)))
+        .hasFieldOrPropertyWithValue("state", state);
+  }
+
+  private PlanNode createFailureAfterFirstRow(SqlState state) {
+    return builder.createRemote(
+        "a",
+        (_, _, sink) -> {
+          sink.accept(Rows.createBatch(new long[] {0}));
+          throw new SqlException(state, "failure after the first row");
+        });
+  }
+
   private PlanNode createDivisionByZero() {
     PlanNode zero = builder.createNumbers("a", 0);
     Expression value = PlanBuilder.referTo(zero, 0);

@@ -120,6 +120,17 @@ public enum SqlState {
     return code.startsWith("53") || code.startsWith("57") || code.startsWith("58");
   }
 
+  /**
+   * Tests whether an expression or operator can raise this error for some rows and not for others.
+   * Excludes cancellations, exhausted resources, denied access and backend failures.
+   */
+  public boolean canDependOnRows() {
+    return switch (code.substring(0, 2)) {
+      case "0A", "3F", "42", "54" -> this != INSUFFICIENT_PRIVILEGE;
+      default -> isDataError();
+    };
+  }
+
   /** Returns the five-character code. */
   public String getCode() {
     return code;

@@ -4,7 +4,6 @@ import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSource;
@@ -87,14 +86,11 @@ final class ResultWriter {
     writer.begin('T').writeInt16(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       Type type = columns.get(index).type();
-      // An array keeps Type.getOid, which must match the element OID in its binary form.
-      int oid =
-          type.kind() == TypeKind.ENUM ? session.getEnumOid(type) : CatalogVectors.getOid(type);
       writer
           .writeString(columns.get(index).name())
           .writeInt32(0) // The OID of the source table.
           .writeInt16(0) // The number of the source column.
-          .writeInt32(oid)
+          .writeInt32(CatalogVectors.getOid(type))
           .writeInt16(Types.getLength(type))
           .writeInt32(Types.getTypeModifier(type))
           .writeInt16(formats.isBinary(index) ? 1 : 0);

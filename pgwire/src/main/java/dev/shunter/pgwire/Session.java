@@ -46,11 +46,6 @@ public interface Session extends AutoCloseable {
     return ClientEncoding.UTF8;
   }
 
-  /** Returns the OID that {@code pg_type} lists for {@code enumType}. */
-  default int getEnumOid(Type enumType) {
-    return enumType.getOid();
-  }
-
   /** Returns the timeout of a statement, which includes the sending of its rows; zero for none. */
   default Duration getStatementTimeout() {
     return Duration.ZERO;

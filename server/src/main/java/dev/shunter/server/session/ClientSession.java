@@ -410,11 +410,6 @@ final class ClientSession implements Session, SessionContext {
   }
 
   @Override
-  public int getEnumOid(Type enumType) {
-    return views.getCatalog().getTypeOid(enumType);
-  }
-
-  @Override
   public Duration getStatementTimeout() {
     return getUser().limits().limitTimeout(settings.getValues().getStatementTimeout());
   }

@@ -21,6 +21,8 @@ import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.plan.SortKey;
+import dev.shunter.core.type.Types;
+import dev.shunter.sql.Laziness;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.OrderedPlan;
 import dev.shunter.sql.algebra.PlanExpressions;
@@ -229,9 +231,17 @@ final class CorrelationPuller {
         conjuncts.add(conjunct);
       }
     }
-    return new Pulled(
-        builder.apply(Nodes.addColumns(pulled.plan(), computedKeys), Nodes.removeDuplicates(keys)),
-        conjuncts);
+    PlanNode groups =
+        builder.apply(Nodes.addColumns(pulled.plan(), computedKeys), Nodes.removeDuplicates(keys));
+    return factory.getLaziness().includes(Laziness.OVERFLOWS) && canAggregateOverflow(groups)
+        ? null
+        : new Pulled(groups, conjuncts);
+  }
+
+  private static boolean canAggregateOverflow(PlanNode node) {
+    return node instanceof Aggregate aggregate
+        && aggregate.calls().stream()
+            .anyMatch(call -> Types.isFloat(call.output().type()) && !Nodes.isExtremum(call));
   }
 
   private boolean canStay(Expression expression) {

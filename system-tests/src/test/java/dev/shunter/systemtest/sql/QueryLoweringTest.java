@@ -1224,6 +1224,23 @@ class QueryLoweringTest {
     }
   }
 
+  /** QRY111. Only the group with key 9 overflows, and no depot has that key. */
+  @Test
+  void ignoresAnOverflowInAGroupThatNoOuterRowSelects() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT depot_id, (SELECT sum(x) FROM %1$s WHERE k = depot_id) FROM billing.depots
+        SELECT depot_id, (SELECT avg(x) FROM %1$s WHERE k = depot_id) FROM billing.depots
+        SELECT depot_id, total FROM billing.depots, LATERAL (SELECT sum(x) AS total FROM %1$s WHERE k = depot_id GROUP BY x) t
+        SELECT scan_id, (SELECT sum(x) FROM %1$s WHERE k = depot_id) FROM sales.scans
+        SELECT depot_id, (SELECT sum(x) FROM %1$s WHERE k = depot_id + 5) FROM billing.depots
+        """
+            .formatted(
+                "(SELECT least(scan_id, 9) AS k, CASE WHEN scan_id > 9 THEN 1e308::float8 ELSE volume END AS x FROM sales.scans) s"));
+  }
+
   /** QRY103. A plan may compute the average from a pushed sum and count. */
   @Test
   void averagesFloatsToZero() throws SQLException {

@@ -6,8 +6,8 @@
 
 **Cause.** `CorrelationPuller` aggregates all groups before the join. It checked that no expression can fail, but not the aggregate itself.
 
-**Fix.** The lazy template that follows an overflow uses a domain join for a float aggregate, which aggregates only the outer rows' groups.
-The ordinary template is unchanged, as are window functions and aggregates of other types.
+**Fix.** The lazy template that follows an overflow uses a domain join for an aggregate or window function with a float, interval or money result, which computes only the outer rows' groups.
+The ordinary template is unchanged.
 
 **Cost.** A query with such a subquery and a real overflow runs once more before it fails. Not measured.
 

@@ -21,6 +21,7 @@ import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.plan.SortKey;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.Laziness;
 import dev.shunter.sql.algebra.Nodes;
@@ -239,9 +240,19 @@ final class CorrelationPuller {
   }
 
   private static boolean canAggregateOverflow(PlanNode node) {
-    return node instanceof Aggregate aggregate
-        && aggregate.calls().stream()
-            .anyMatch(call -> Types.isFloat(call.output().type()) && !Nodes.isExtremum(call));
+    return switch (node) {
+      case Aggregate aggregate ->
+          aggregate.calls().stream()
+              .anyMatch(call -> canSumOverflow(call.output()) && !Nodes.isExtremum(call));
+      case Window window -> window.calls().stream().anyMatch(call -> canSumOverflow(call.output()));
+      default -> false;
+    };
+  }
+
+  private static boolean canSumOverflow(Column output) {
+    return Types.isFloat(output.type())
+        || output.type().kind() == TypeKind.INTERVAL
+        || output.type().kind() == TypeKind.MONEY;
   }
 
   private boolean canStay(Expression expression) {

@@ -1234,6 +1234,8 @@ class QueryLoweringTest {
         SELECT depot_id, (SELECT sum(x) FROM %1$s WHERE k = depot_id) FROM billing.depots
         SELECT depot_id, (SELECT avg(x) FROM %1$s WHERE k = depot_id) FROM billing.depots
         SELECT depot_id, total FROM billing.depots, LATERAL (SELECT sum(x) AS total FROM %1$s WHERE k = depot_id GROUP BY x) t
+        SELECT depot_id, total FROM billing.depots, LATERAL (SELECT sum(x) OVER () AS total FROM %1$s WHERE k = depot_id) t
+        SELECT depot_id, (SELECT sum(CASE k WHEN 9 THEN interval '100000000 years' END) FROM %1$s WHERE k = depot_id) FROM billing.depots
         SELECT scan_id, (SELECT sum(x) FROM %1$s WHERE k = depot_id) FROM sales.scans
         SELECT depot_id, (SELECT sum(x) FROM %1$s WHERE k = depot_id + 5) FROM billing.depots
         """

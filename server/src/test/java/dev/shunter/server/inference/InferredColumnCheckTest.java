@@ -126,6 +126,14 @@ final class InferredColumnCheckTest {
     findsTheColumnsOfIntegerDivisions("ab", query);
   }
 
+  /** DOC94. */
+  @ParameterizedTest
+  @ValueSource(strings = {"seven.b", "ROLLUP (seven.b)"})
+  void findsAUsingColumnWhenGroupingByItsNarrowerInput(String key) {
+    findsTheColumnsOfIntegerDivisions(
+        "b", "SELECT b / 2 FROM (SELECT 7 AS b) seven LEFT JOIN t USING (b) GROUP BY " + key);
+  }
+
   @Test
   void samplesNewRowsOnlyForAReadOfAllColumns() {
     assertThat(listAssumptions("SELECT a, b FROM t")).isEmpty();

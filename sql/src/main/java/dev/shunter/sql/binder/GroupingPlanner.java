@@ -247,7 +247,11 @@ final class GroupingPlanner {
     if (field != null
         && context.findMergedValue(field.column()) instanceof Expression merged
         && inputFields.keySet().containsAll(Expressions.collectColumns(merged))) {
-      return translate(merged);
+      Expression translated = translate(merged);
+      for (Column keyOutput : Expressions.collectColumns(translated)) {
+        context.getFactory().getTypeDependencies().addSources(keyOutput, List.of(field.column()));
+      }
+      return translated;
     }
     if (field != null) {
       throw createError(

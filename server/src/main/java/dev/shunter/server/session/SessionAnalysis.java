@@ -45,6 +45,9 @@ final class SessionAnalysis {
   /** The SQLSTATE classes that no view causes: transactions, resources and interventions. */
   private static final Set<String> VIEW_INDEPENDENT_CLASSES = Set.of("25", "53", "57", "58");
 
+  /** Identifies a repeated error. The message of an undefined column does not name its table. */
+  private record ErrorKey(String message, List<RelationName> candidateTables) {}
+
   private final ClientSession session;
   private final NodeServices services;
   private volatile Supplier<Long> modelVersion = () -> 0L;
@@ -85,13 +88,13 @@ final class SessionAnalysis {
    * catalog: this planner may lag, and a backend may have changed since its discovery.
    */
   <T> T runWithCurrentCatalog(String text, Supplier<T> action) {
-    Set<String> errorMessages = new HashSet<>(0);
+    Set<ErrorKey> errorKeys = new HashSet<>(0);
     while (true) {
       long catalogVersion = session.views.getCatalog().getVersion();
       try {
         return action.get();
       } catch (SqlException error) {
-        if (!errorMessages.add(String.valueOf(error.getMessage())) || !updateViewsAfter(error)) {
+        if (!errorKeys.add(createErrorKey(error)) || !updateViewsAfter(error)) {
           throw error;
         }
         if (STALE_CATALOG_STATES.contains(error.getState())) {
@@ -104,6 +107,16 @@ final class SessionAnalysis {
         }
       }
     }
+  }
+
+  private static ErrorKey createErrorKey(SqlException error) {
+    List<Table> tables =
+        error instanceof UndefinedColumnException undefined
+            ? undefined.getCandidateTables()
+            : List.of();
+    return new ErrorKey(
+        String.valueOf(error.getMessage()),
+        tables.stream().map(table -> new RelationName(table.schema(), table.name())).toList());
   }
 
   private void discoverNames(String text, SqlException error) {

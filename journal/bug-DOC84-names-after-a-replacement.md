@@ -6,7 +6,7 @@
 
 **Cause.** A replacement has a new schema key. It inherited no names, and the search for former fields added only leaves that no column covers. A view's missing column started no search.
 
-**Fix.** `SchemaKeyHistory` stores the order of a collection's keys among the facts. A new key inherits the former one's column names, and the subdocuments and map keys that queries had named.
+**Fix.** `SchemaKeyHistory` stores the order of a collection's keys among the facts. A new key inherits the former one's column names.
 A view's missing column starts the same search as a query's, also for a user who may read only the view.
 
 **Cost.** Each replacement stores one more fact, and one for each nested or renamed field, under keys that older planners ignore. A suffix stays after the competing field is gone; a declaration removes it.

@@ -15,6 +15,7 @@ import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -479,6 +480,121 @@ final class InferredQueriesTest {
       replaceCollection(name, restoringStage);
       assertThat(Queries.readValue(connection, "SELECT city FROM cities")).isEqualTo("Oslo");
     }
+  }
+
+  /** DOC90. Replacements are more frequent than discoveries. */
+  @ParameterizedTest
+  @ValueSource(strings = {"address", "address_city_"})
+  void answersBesideReplacementsWithEqualDocuments(String column) throws Exception {
+    String name = createCollection("{address: {city: 'Oslo'}}");
+    if (column.endsWith("_")) {
+      getCollection(name).updateOne(new Document(), Updates.set("address_city", "Bergen"));
+    }
+    String query = "SELECT count(%s) FROM store.%s".formatted(column, name);
+    assertThat(readValue("learned", query)).isEqualTo("1");
+
+    AtomicBoolean isStopped = new AtomicBoolean();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> replacements =
+          executor.submit(
+              () -> {
+                for (int round = 0; round < 200 && !isStopped.get(); round++) {
+                  getCollection(name).aggregate(List.of(new Document("$out", name))).toCollection();
+                  TimeUnit.MILLISECONDS.sleep(50);
+                }
+                return null;
+              });
+      try {
+        do {
+          assertThat(readValue("learned", query)).isEqualTo("1");
+        } while (!replacements.isDone());
+      } finally {
+        isStopped.set(true);
+      }
+      replacements.get();
+    }
+  }
+
+  /** DOC91. */
+  @Test
+  void dropsAFlattenedColumnThatAReplacementDoesNotFit() throws Exception {
+    String name = createCollection("{_id: 1, address: {city: 'Oslo'}}");
+    getCollection(name).insertOne(Document.parse("{_id: 2}"));
+    assertThat(readValue("learned", "SELECT count(address) FROM store." + name)).isEqualTo("1");
+
+    replaceCollection(name, "{$set: {address: {$ifNull: ['$address', 'unknown']}}}");
+
+    assertThat(readValue("learned", "SELECT to_jsonb(t) FROM store." + name + " t WHERE _id = 2"))
+        .contains("unknown")
+        .doesNotContain("address_city");
+  }
+
+  /** DOC92. */
+  @Test
+  void keepsColumnNamesAcrossAnEmptyReplacement() throws Exception {
+    String name = createCollection("{user: {id: 'nested'}}");
+    getCollection(name).drop();
+    client.getDatabase(BACKEND).createCollection(name);
+    triggerDiscovery();
+
+    getCollection("staging").insertOne(Document.parse("{user: {id: 'nested'}, user_id: 'flat'}"));
+    getCollection("staging").aggregate(List.of(new Document("$out", name))).toCollection();
+    getCollection("staging").drop();
+    triggerDiscovery();
+
+    assertThat(readValue("learned", "SELECT user_id FROM store." + name)).isEqualTo("nested");
+  }
+
+  @Test
+  @KnownBug(id = "DOC92", symptom = "nested")
+  void keepsTheColumnNameOfAFieldThatAReloadInsertsLast() throws Exception {
+    String name = createCollection("{user_id: 'flat'}");
+    getCollection(name).drop();
+    triggerDiscovery();
+    getCollection(name).insertOne(Document.parse("{user: {id: 'nested'}}"));
+    triggerDiscovery();
+
+    getCollection(name).insertOne(Document.parse("{user_id: 'flat'}"));
+    triggerDiscovery();
+
+    assertThat(readValue("learned", "SELECT max(user_id) FROM store." + name)).isEqualTo("flat");
+  }
+
+  /** Fails if the replacement overlaps a discovery. */
+  @Test
+  @KnownBug(id = "DOC95", symptom = "column \"user_id\" does not exist", isIntermittent = true)
+  void keepsTheColumnNameOfAFieldThatAReplacementNests() throws Exception {
+    String name = createCollection("{user_id: 'moved'}");
+
+    replaceCollection(name, "{$project: {'user.id': '$user_id'}}");
+
+    assertThat(readValue("learned", "SELECT user_id FROM store." + name)).isEqualTo("moved");
+  }
+
+  /** DOC93. */
+  @Test
+  void searchesEachTableThatLacksAColumnOfOneName() throws Exception {
+    List<String> selects = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      selects.add("SELECT address FROM store." + createCollection("{address: {city: 'Oslo'}}"));
+    }
+    String query =
+        "SELECT count(address) FROM (%s) s".formatted(String.join(" UNION ALL ", selects));
+
+    assertThat(readValue("learned", query)).isEqualTo("4");
+  }
+
+  /** The query of an unknown table waits for a discovery of the whole database. */
+  private void triggerDiscovery() throws SQLException {
+    createCollection("{}");
+  }
+
+  /** Returns the name of a new collection with {@code document} that the planner has discovered. */
+  private String createCollection(String document) throws SQLException {
+    String name = "documents" + collectionCount++;
+    getCollection(name).insertOne(Document.parse(document));
+    assertThat(readValue("learned", "SELECT count(*) FROM store." + name)).isEqualTo("1");
+    return name;
   }
 
   /** Returns once the planner has discovered the replacement, which a new field enforces. */

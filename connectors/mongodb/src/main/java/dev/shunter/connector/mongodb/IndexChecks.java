@@ -58,8 +58,7 @@ final class IndexChecks {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterWrite(Duration.ofMinutes(1))
-            .build(
-                one -> sampler.inferFieldsAnew(one.collection()).equals(one.collection().fields()));
+            .build(one -> sampler.hasEqualFields(one.collection()));
     this.backend = backend;
     this.client = client;
   }

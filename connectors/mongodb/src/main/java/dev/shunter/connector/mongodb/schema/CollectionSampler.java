@@ -17,6 +17,7 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.type.Type;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -132,8 +133,24 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     }
   }
 
-  /** Returns the columns of {@code handle} by its current documents alone, and adds no fact. */
-  public List<Field> inferFieldsAnew(CollectionHandle handle) {
+  /**
+   * Tests whether the current documents have the columns of {@code handle}. A jsonb column of a
+   * flattened subdocument is not compared: it holds any value, and only a search adds it.
+   */
+  public boolean hasEqualFields(CollectionHandle handle) {
+    List<Field> actual = inferFieldsAnew(handle);
+    List<Field> expected = new ArrayList<>(handle.fields());
+    expected.removeIf(
+        field ->
+            field.type().equals(Type.JSONB)
+                && field.encoding() == Field.Encoding.NATIVE
+                && !actual.contains(field)
+                && actual.stream().anyMatch(child -> child.path().startsWith(field.path() + '.')));
+    return actual.equals(expected);
+  }
+
+  /** Infers paths and types from the current documents alone, and keeps the column names. */
+  private List<Field> inferFieldsAnew(CollectionHandle handle) {
     CollectionSampler sampler = new CollectionSampler(reader, sampleSize, errorTranslator);
     String schemaKey = Objects.requireNonNull(handle.schemaKey());
     try {
@@ -146,9 +163,9 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     } catch (MongoException exception) {
       throw errorTranslator.apply(exception);
     }
-    return sampler
-        .getFields(handle)
-        .listFields(handle.fields().getFirst().table(), handle.isView());
+    InferredFields fields = sampler.getFields(handle);
+    fields.inheritNames(getFields(handle));
+    return fields.listFields(handle.fields().getFirst().table(), handle.isView());
   }
 
   /**
@@ -202,7 +219,6 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       while (!paths.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
         Shape sample = searchPaths(name, fields, paths, deadlineNanos);
         fields.addSample(sample);
-        fields.inheritNamedColumns(sample, formerFields);
         if (!paths.removeAll(sample.listPaths().keySet())) {
           break;
         }
@@ -334,7 +350,10 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   @Override
   public boolean isOutdated(Table table) {
     CollectionHandle handle = getHandle(table);
-    return !getFields(handle).listFields(table.name(), handle.isView()).equals(handle.fields());
+    InferredFields fields = getFields(handle);
+    // The count comes first, because listFields would assign names to the new paths.
+    return fields.getColumnCount() != handle.fields().size()
+        || !fields.listFields(table.name(), handle.isView()).equals(handle.fields());
   }
 
   private static CollectionHandle getHandle(Table table) {

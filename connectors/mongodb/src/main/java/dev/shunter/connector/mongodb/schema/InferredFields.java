@@ -145,26 +145,17 @@ public final class InferredFields {
         .ifPresent(entry -> addColumn(entry.getKey(), entry.getValue()));
   }
 
-  /** Adds the subdocuments and map keys that {@code former} has because a query named them. */
-  void inheritNamedColumns(Shape documents, InferredFields former) {
-    documents
-        .listPaths()
-        .forEach(
-            (path, shape) -> {
-              if (former.getPaths().contains(path) && former.isCovered(path)) {
-                addColumn(path, shape);
-              }
-            });
-  }
-
   /**
    * Keeps those column names of the replaced table that a new assignment could change. A name with
-   * a suffix is kept even while its field is absent, as in a collection that is still empty.
+   * a suffix is kept even while its field is absent. An empty {@code former} keeps all names.
    */
   void inheritNames(InferredFields former) {
     Map<String, String> names = new HashMap<>(former.inheritedNames);
-    names.entrySet().removeIf(entry -> entry.getValue().equals(formatName(entry.getKey())));
-    for (Field field : former.listFields("", false)) {
+    List<Field> formerFields = former.listDiscoveredFields();
+    if (formerFields.stream().anyMatch(field -> !field.path().equals(ID_PATH))) {
+      names.entrySet().removeIf(entry -> entry.getValue().equals(formatName(entry.getKey())));
+    }
+    for (Field field : formerFields) {
       if (!field.name().equals(field.path()) || field.name().endsWith("_")) {
         names.put(field.path(), field.name());
       }
@@ -175,9 +166,24 @@ public final class InferredFields {
     inheritedNames.putAll(names);
   }
 
+  /** Omits the paths that no discovery has named: a query may have read them in a replacement. */
+  private List<Field> listDiscoveredFields() {
+    Set<String> paths = new TreeSet<>(getPaths());
+    paths.retainAll(new InferredNames(schema, schemaKey).listKeys());
+    return createFields(paths, "", false);
+  }
+
   /** Returns the columns in order of first occurrence. Only a collection guarantees an id. */
   public List<Field> listFields(String table, boolean isView) {
-    List<String> paths = new ArrayList<>(getPaths());
+    return createFields(getPaths(), table, isView);
+  }
+
+  int getColumnCount() {
+    return Math.min(getPaths().size(), Shape.MAXIMUM_COLUMN_COUNT);
+  }
+
+  private List<Field> createFields(Set<String> selectedPaths, String table, boolean isView) {
+    List<String> paths = new ArrayList<>(selectedPaths);
     paths.sort(Comparator.comparingInt(this::getPosition));
     paths = paths.subList(0, Math.min(paths.size(), Shape.MAXIMUM_COLUMN_COUNT));
     // Of fields that appear together, one with an inherited name has precedence, then a top-level

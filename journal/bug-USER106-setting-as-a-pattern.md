@@ -6,9 +6,10 @@
 
 **Cause.** A pattern without columns counts as unable to fail, so the condition ran below the join that hides rows.
 
-**Fix.** Behind a barrier, `SettingOperands` keeps each operation on a column and a setting that can fail above the view's other conditions and joins.
-Cost: it runs in Shunter, and the view is read whole; not measured. A comparison with a setting is unchanged.
+**Fix.** Behind a barrier, `ViewPatterns` validates a pattern without columns before any row is read. Cost: a malformed one gets 22025 also where PostgreSQL meets no text that raises it.
 
-**Open.** The setting is not traced through a subquery's column, and a join's key is not moved.
+**Undone attempt.** Keeping every fallible operation on a column and a setting above the view's joins [broke valid views](bug-USER110-setting-conditions-stop-guarding.md), and [still leaked](bug-USER111-setting-below-a-block.md).
 
-**Tests.** In `HiddenValuesTest`: `revealsNoHiddenTextThroughASettingAsAPattern`; `revealsNoHiddenTextThroughASettingOfASubquery` is expected to fail.
+**Open.** A reader can still choose a setting that makes another operation fail on hidden rows: a pattern that also has a column, a regular expression, or arithmetic.
+
+**Tests.** In `HiddenValuesTest`: `revealsNoHiddenTextThroughASettingAsAPattern`; `revealsNoHiddenTextThroughASettingInAPatternWithAColumn` is expected to fail.

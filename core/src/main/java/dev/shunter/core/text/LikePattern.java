@@ -83,8 +83,7 @@ public final class LikePattern {
       int element = index < elements.length ? elements[index] : Integer.MIN_VALUE;
       index++;
       if (element == DANGLING_ESCAPE) {
-        throw new SqlException(
-            INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+        throw createEscapeError();
       } else if (element == ANY_SEQUENCE) {
         retryIndex = index;
         retryPosition = position;
@@ -131,5 +130,18 @@ public final class LikePattern {
           .withHint("Escape string must be empty or one character.");
     }
     return escape.isEmpty() ? -1 : escape.codePointAt(0);
+  }
+
+  /** Raises 22025 if {@code pattern} ends with an escape character that escapes nothing. */
+  public static void checkEscapes(String pattern) {
+    int[] elements = new LikePattern(pattern, false).elements;
+    if (elements.length > 0 && elements[elements.length - 1] == DANGLING_ESCAPE) {
+      throw createEscapeError();
+    }
+  }
+
+  private static SqlException createEscapeError() {
+    return new SqlException(
+        INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
   }
 }

@@ -24,7 +24,6 @@ import dev.shunter.core.type.Type;
 import dev.shunter.sql.parameter.Constants;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,22 +83,16 @@ public final class LazyEvaluation {
 
   /** Makes the values in {@code expression} that can overflow see only rows that pass the joins. */
   public static Expression holdOverflows(Expression expression) {
-    return holdValues(
-        expression,
-        value ->
-            Constants.hasColumns(value)
-                && ExpressionProperties.getFailureMode(value) == FailureMode.OVERFLOW);
-  }
-
-  /** Makes the values in {@code expression} that {@code isHeld} accepts see only such rows. */
-  public static Expression holdValues(Expression expression, Predicate<Expression> isHeld) {
     if (Predicates.isJoinEquality(expression)) {
       return expression;
     }
     if (expression instanceof Expression.Predicate) {
-      return Expressions.mapChildren(expression, child -> holdValues(child, isHeld));
+      return Expressions.mapChildren(expression, LazyEvaluation::holdOverflows);
     }
-    return isHeld.test(expression)
+    boolean canOverflow =
+        Constants.hasColumns(expression)
+            && ExpressionProperties.getFailureMode(expression) == FailureMode.OVERFLOW;
+    return canOverflow
         ? new Call(LazyFunction.HOLD, List.of(expression), expression.type())
         : expression;
   }

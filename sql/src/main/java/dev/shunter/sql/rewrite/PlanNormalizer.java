@@ -44,9 +44,7 @@ public final class PlanNormalizer {
    */
   public static NormalForms normalizePlan(
       PlanNode bound, PlanFactory factory, boolean hasFixedOffset) {
-    PlanNode plan =
-        ConstantHoister.hoistConstants(
-            SettingOperands.holdOperations(bound), factory.getParameters());
+    PlanNode plan = ConstantHoister.hoistConstants(bound, factory.getParameters());
     if (factory.getLaziness().includes(Laziness.OVERFLOWS)) {
       plan = AggregateOverflows.deferOverflows(plan, factory);
       plan = PlanExpressions.mapAll(plan, LazyEvaluation::holdOverflows);
@@ -54,6 +52,7 @@ public final class PlanNormalizer {
     plan = liftExpressions(new ColumnPruner(false).pruneColumns(plan), factory);
     checkDepth(plan, 1);
     if (ViewBarriers.containsBarrier(plan)) {
+      plan = ViewPatterns.validatePatterns(plan, factory.getParameters());
       // A second run has no side effects, although its deferred constants count as volatile.
       if (factory.getLaziness() == Laziness.HIDDEN_ROWS) {
         plan = LateColumnReads.deferReads(plan, factory);

@@ -1,7 +1,9 @@
 package dev.shunter.sql.rewrite;
 
 import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.ExpressionProperties;
+import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Expand;
@@ -45,57 +47,66 @@ final class TableFunctionLifter {
   }
 
   private static PlanNode liftAboveFilter(Filter filter, PlanNode input) {
-    return input instanceof Expand expand && canCommute(expand, filter)
-        ? Plans.mapChildren(expand, child -> liftAboveFilter(filter, child))
+    return canCommute(input, filter)
+        ? Plans.mapChildren(input, child -> liftAboveFilter(filter, child))
         : new Filter(input, filter.predicate());
   }
 
   private static PlanNode liftAboveJoin(Join join, PlanNode left, PlanNode right) {
     JoinKind kind = join.kind();
-    if (kind != JoinKind.FULL
-        && kind != JoinKind.SINGLE
-        && left instanceof Expand expand
-        && canCommuteWithJoin(expand, join, right)) {
-      return Plans.mapChildren(expand, child -> liftAboveJoin(join, child, right));
+    if (kind != JoinKind.FULL && kind != JoinKind.SINGLE && canCommuteWithJoin(left, join, right)) {
+      return Plans.mapChildren(left, child -> liftAboveJoin(join, child, right));
     }
-    if (kind == JoinKind.INNER
-        && right instanceof Expand expand
-        && canCommuteWithJoin(expand, join, left)) {
-      return Plans.mapChildren(expand, child -> liftAboveJoin(join, left, child));
+    if (kind == JoinKind.INNER && canCommuteWithJoin(right, join, left)) {
+      return Plans.mapChildren(right, child -> liftAboveJoin(join, left, child));
     }
     return new Join(kind, left, right, join.condition(), join.mark());
   }
 
   /** Excludes a cross join, whose inputs a later join may connect through the function's output. */
-  private static boolean canCommuteWithJoin(Expand expand, Join join, PlanNode otherInput) {
-    List<Column> inputColumns = expand.input().columns();
-    return canCommute(expand, join)
-        && !PlanExpressions.isCorrelated(otherInput, getGeneratedColumns(expand))
-        && (PlanExpressions.isCorrelated(otherInput, inputColumns)
+  private static boolean canCommuteWithJoin(PlanNode node, Join join, PlanNode otherInput) {
+    return canCommute(node, join)
+        && !PlanExpressions.isCorrelated(otherInput, getGeneratedColumns(node))
+        && (PlanExpressions.isCorrelated(otherInput, node.columns())
             ? isInfallible(otherInput)
             : PlanExpressions.getOwn(join).stream()
-                .anyMatch(expression -> Predicates.usesAny(expression, inputColumns)));
+                .anyMatch(expression -> Predicates.usesAny(expression, node.columns())));
   }
 
-  /** The parent must not fail, since it then also sees the rows that generate nothing. */
-  private static boolean canCommute(Expand expand, PlanNode parent) {
-    List<Column> generatedColumns = getGeneratedColumns(expand);
-    return FallibleOperators.canOperatorFail(expand)
-        && !PlanProperties.isVolatile(expand)
+  /** The parent must not fail, since it then also sees the rows that {@code node} removes. */
+  private static boolean canCommute(PlanNode node, PlanNode parent) {
+    return isLiftable(node)
+        && !PlanProperties.isVolatile(node)
         && PlanExpressions.getOwn(parent).stream()
             .allMatch(
                 expression ->
-                    ExpressionProperties.isSafe(expression)
-                        && !Predicates.usesAny(expression, generatedColumns));
+                    isTotal(expression)
+                        && !Predicates.usesAny(expression, getGeneratedColumns(node)));
   }
 
-  private static List<Column> getGeneratedColumns(Expand expand) {
-    return expand.columns().stream().skip(expand.input().columns().size()).toList();
+  /** Tests for a table function that can fail, or a filter or table function above one. */
+  private static boolean isLiftable(PlanNode node) {
+    return switch (node) {
+      case Expand expand -> FallibleOperators.canOperatorFail(expand) || isLiftable(expand.input());
+      case Filter filter -> isLiftable(filter.input());
+      default -> false;
+    };
+  }
+
+  private static List<Column> getGeneratedColumns(PlanNode node) {
+    return node.columns().stream()
+        .skip(Plans.getChildren(node).getFirst().columns().size())
+        .toList();
+  }
+
+  private static boolean isTotal(Expression expression) {
+    return ExpressionProperties.getFailureMode(expression) == FailureMode.NEVER
+        && !ExpressionProperties.isVolatile(expression);
   }
 
   private static boolean isInfallible(PlanNode plan) {
     return !FallibleOperators.canOperatorFail(plan)
-        && PlanExpressions.getOwn(plan).stream().allMatch(ExpressionProperties::isSafe)
+        && PlanExpressions.getOwn(plan).stream().allMatch(TableFunctionLifter::isTotal)
         && Plans.getChildren(plan).stream().allMatch(TableFunctionLifter::isInfallible);
   }
 }

@@ -462,7 +462,7 @@ class HiddenValuesTest {
             + " FROM sales.keyless GROUP BY 1, 2");
   }
 
-  /** USER103. */
+  /** USER103, USER113. */
   @Test
   void evaluatesATableFunctionOnlyForTheRowsThatItsJoinsKeep() throws SQLException {
     String elements =
@@ -470,6 +470,8 @@ class HiddenValuesTest {
             + "CASE id WHEN 9 THEN jsonb 'null' ELSE '[5, 6]' END) e";
     String[] definitions = {
       elements + OPEN_TEAMS,
+      elements + OPEN_TEAMS + " AND e IS NOT NULL",
+      elements + " CROSS JOIN generate_series(id, id) n" + OPEN_TEAMS,
       elements + " LEFT JOIN billing.teams USING (team) WHERE is_open IS NOT FALSE",
       elements.replace("FROM", "FROM billing.teams t,") + " WHERE t.team = s.team AND is_open",
       elements + " WHERE team IN (SELECT team FROM billing.teams WHERE is_open)",
@@ -509,40 +511,87 @@ class HiddenValuesTest {
             + "sales.keyless WHERE (CASE id WHEN 9 THEN json '{\"a\": \"\\u0000\"}' END) ->> 'a' = 'b'");
   }
 
-  /** USER106. A final escape character is an error only for a text that matches up to it. */
+  /**
+   * USER106, USER111. A final escape character is an error only for a text that matches up to it.
+   */
   @Test
   void revealsNoHiddenTextThroughASettingAsAPattern() throws SQLException {
+    String match = "label LIKE current_setting('app.search')";
+    String joined = "sales.staff" + OPEN_TEAMS + " AND ";
+    assertNoPatternLeaks(
+        joined + match,
+        joined + "NOT (label NOT ILIKE '%' || current_setting('app.search'))",
+        joined + "label LIKE ANY (string_to_array(current_setting('app.search'), ','))",
+        "(SELECT current_setting('app.search') AS pattern) p, " + joined + "label LIKE pattern",
+        "(SELECT DISTINCT id, team FROM sales.staff WHERE " + match + ") s" + OPEN_TEAMS,
+        "sales.staff WHERE " + match + " AND team::text::integer = 1");
+  }
+
+  @Test
+  @KnownBug(id = "USER106", symptom = "the outcome for a hidden prefix", isIntermittent = true)
+  void revealsNoHiddenTextThroughASettingInAPatternWithAColumn() throws SQLException {
+    assertNoPatternLeaks(
+        "(SELECT DISTINCT id, team FROM sales.staff"
+            + " WHERE label LIKE left(label, 0) || current_setting('app.search')) s"
+            + OPEN_TEAMS);
+  }
+
+  private static void assertNoPatternLeaks(String... sources) throws SQLException {
     try (Connection viewer = connectViewer()) {
-      for (String condition :
-          List.of(
-              "label LIKE current_setting('app.search')",
-              "NOT (label NOT ILIKE '%' || current_setting('app.search'))",
-              "label LIKE ANY (string_to_array(current_setting('app.search'), ','))")) {
-        replaceFailingView(
-            "team IN (SELECT team FROM billing.teams WHERE is_open) AND " + condition);
-        for (String pattern : List.of("mer\\", "other\\", "1")) {
-          Sql.executeStatement(viewer, "SET app.search = '" + pattern + "'");
-          assertThat(readOutcome(viewer, "SELECT id FROM reports.failing"))
-              .as("%s for %s", condition, pattern)
-              .isEqualTo(pattern.equals("1") ? "[[1]]" : "[]");
-        }
+      for (String source : sources) {
+        replaceSearchedView(source);
+        assertThat(searchView(viewer, "1")).as(source).isEqualTo("[[1]]");
+        assertThat(searchView(viewer, "mer\\"))
+            .as("the outcome for a hidden prefix in %s", source)
+            .isEqualTo(searchView(viewer, "other\\"));
       }
     }
   }
 
+  /** USER110. */
   @Test
-  @KnownBug(id = "USER106", symptom = "22025", isIntermittent = true)
-  void revealsNoHiddenTextThroughASettingOfASubquery() throws SQLException {
+  void guardsACastWithAConditionOnASetting() throws SQLException {
+    replaceSearchedView(
+        "sales.staff WHERE label::integer > 0 AND label LIKE current_setting('app.search')");
+    try (Connection viewer = connectViewer()) {
+      assertThat(searchView(viewer, "1")).isEqualTo("[[1]]");
+    }
+  }
+
+  /** USER112. The key overflows in the row 9, which generates nothing. */
+  @Test
+  void evaluatesNoJoinKeyForARowThatATableFunctionRemoves() throws SQLException {
+    replaceSearchedView(
+        "(SELECT id, salary, jsonb_array_elements(CASE id WHEN 1 THEN jsonb '[1]' ELSE '[]' END) FROM sales.staff) s"
+            + " JOIN billing.teams t ON t.team * 300000000 = salary * 30000000");
+    try (Connection viewer = connectViewer()) {
+      assertThat(readOutcome(viewer, "TABLE reports.searched")).isEqualTo("[[1]]");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "USER113", symptom = "22023", isIntermittent = true)
+  void evaluatesATableFunctionOfAnInnerViewOnlyForVisibleRows() throws SQLException {
     TwoBackendFixture.runScript(
         SharedFixtures.openConnection(sandbox, 0),
-        "CREATE VIEW reports.searched AS SELECT id FROM (SELECT current_setting('app.search') AS pattern) p,"
-            + " sales.staff"
-            + OPEN_TEAMS
-            + " AND label LIKE pattern");
+        "CREATE VIEW reports.expanded AS SELECT id, team FROM sales.staff,"
+            + " jsonb_array_elements(CASE id WHEN 9 THEN jsonb 'null' ELSE '[1]' END)");
+    replaceSearchedView("reports.expanded" + OPEN_TEAMS);
     try (Connection viewer = connectViewer()) {
-      Sql.executeStatement(viewer, "SET app.search = 'mer\\'");
-      assertThat(readOutcome(viewer, "TABLE reports.searched")).isEqualTo("[]");
+      assertThat(readOutcome(viewer, "SELECT id FROM reports.searched WHERE id = 1"))
+          .isEqualTo("[[1]]");
     }
+  }
+
+  private static void replaceSearchedView(String source) throws SQLException {
+    TwoBackendFixture.runScript(
+        SharedFixtures.openConnection(sandbox, 0),
+        "CREATE OR REPLACE VIEW reports.searched AS SELECT id FROM " + source);
+  }
+
+  private static String searchView(Connection viewer, String pattern) throws SQLException {
+    Sql.executeStatement(viewer, "SET app.search = '" + pattern + "'");
+    return readOutcome(viewer, "TABLE reports.searched");
   }
 
   /** USER90. The product overflows for the salaries 90 and 40, of which only 90 is hidden. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.testing.KnownBug;
 import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -81,6 +82,30 @@ class SplitBrainTest {
       admin.addMember(cluster.getMembers().get(2));
       cluster.commitRecords(2, 20);
       cluster.assertRecordsTrainedOnce();
+    }
+  }
+
+  /** Node 0 has the disk of a coordinator that died before any client used its generation. */
+  @Test
+  @KnownBug(id = "CORE100", symptom = "it was removed")
+  void keepsItsViewsWhenTheRemovedCoordinatorOfAForcedRecoveryReturns() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3);
+        var minorityAdmin = new ClusterAdmin(cluster.getMembers().subList(0, 1), null, TIMEOUT);
+        var majorityAdmin = new ClusterAdmin(cluster.getMembers().subList(1, 3), null, TIMEOUT)) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      cluster.partitionNodes(Set.of(0));
+      cluster.waitForRefusal(0, "waits for node1, node2");
+      minorityAdmin.forceRecovery(Set.of("node1", "node2"));
+      cluster.stopNode(0);
+      cluster.partitionNodes(Set.of());
+      removeMember(majorityAdmin, "node0");
+      LocalCluster.storeDefinition(cluster.getNode(1), "view", 10);
+
+      cluster.startNode(0);
+
+      cluster.waitForRefusal(0, "it was removed");
+      assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(1))).containsExactly("view");
     }
   }
 

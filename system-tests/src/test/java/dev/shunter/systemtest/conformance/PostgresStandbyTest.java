@@ -302,6 +302,83 @@ final class PostgresStandbyTest {
     }
   }
 
+  @Test
+  @KnownBug(id = "REL101", symptom = "the balance after the start")
+  void ignoresADivergedFormerPrimaryThatRunsAsAStandby() throws Exception {
+    servers.standby.stop();
+    executeOn(servers.primary, "UPDATE balances SET amount = 2");
+    executeOn(servers.primary, "COPY (SELECT WHERE false) TO PROGRAM 'touch standby.signal'");
+    servers.primary.stop();
+    servers.standby.start();
+    executeOn(servers.standby, "SELECT pg_promote()");
+    executeOn(servers.standby, "UPDATE balances SET amount = 3");
+    servers.primary.start();
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      assertThat(harness.readRows(BALANCE)).as("the balance after the start").containsExactly("3");
+    }
+  }
+
+  /** During the outage, the two listed servers have the states of REL101. */
+  @Test
+  void keepsAStandbyBesideAPromotedCopyWhileItsPrimaryIsDown() throws Exception {
+    Server copy = servers.startStandby(SharedFixtures.createDirectory("copy"));
+    try {
+      executeOn(copy, "SELECT pg_promote()");
+      executeOn(copy, "UPDATE balances SET amount = 3");
+      executeOn(servers.primary, "UPDATE balances SET amount = 2");
+      waitForStandby("balances WHERE amount = 2");
+      servers.primary.stop();
+      waitForStandby("balances WHERE NOT EXISTS (SELECT FROM pg_stat_wal_receiver)");
+      try (ConnectorHarness harness = createHarness(servers.standby, copy)) {
+        assertThat(harness.readRows(BALANCE)).containsExactly("2");
+      }
+    } finally {
+      copy.stop();
+    }
+  }
+
+  @Test
+  @KnownBug(id = "REL102", symptom = "the balance is 2")
+  void returnsFromAPromotedCopyAfterAPauseOfThePrimary() throws Exception {
+    String postmasterId = readPostmasterId();
+    executeOn(servers.standby, "SELECT pg_promote()");
+    executeOn(servers.primary, "UPDATE balances SET amount = 2");
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      assertThat(harness.readRows(BALANCE)).containsExactly("2");
+      try {
+        pausePostmasterAndWaitForFailover(harness, postmasterId);
+      } finally {
+        sendSignal("CONT", postmasterId);
+      }
+      waitForBalance(harness, "2", Duration.ofSeconds(5));
+    }
+  }
+
+  /** REL102. The former primary has ended more transactions than its successor. */
+  @Test
+  void keepsTheSuccessorAfterAPauseOfTheFormerPrimary() throws Exception {
+    String postmasterId = readPostmasterId();
+    executeOn(servers.standby, "ALTER SYSTEM SET primary_conninfo = ''");
+    executeOn(servers.standby, "SELECT pg_reload_conf()");
+    waitForStandby("balances WHERE NOT EXISTS (SELECT FROM pg_stat_wal_receiver)");
+    executeOn(servers.primary, "CREATE TABLE diverged ()");
+    executeOn(servers.primary, "DROP TABLE diverged");
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      try {
+        pausePostmasterAndWaitForFailover(harness, postmasterId);
+        executeOn(servers.standby, "SELECT pg_promote()");
+        executeOn(servers.standby, "UPDATE balances SET amount = 3");
+      } finally {
+        sendSignal("CONT", postmasterId);
+      }
+      for (int count = 0; count < 12; count++) {
+        harness.getConnector().checkHealth();
+        assertThat(harness.readRows(BALANCE)).containsExactly("3");
+        Thread.sleep(500);
+      }
+    }
+  }
+
   /** REL60 and REL91: the writes show which of two running primaries is in use. */
   @Test
   void movesToAPromotedServerThatGetsTheWrites() throws Exception {
@@ -366,19 +443,7 @@ final class PostgresStandbyTest {
   void failsOverFromAPrimaryThatIgnoresNewConnections() throws Exception {
     String postmasterId = readPostmasterId();
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      harness.getConnector().checkHealth();
-      harness.getConnector().closeIdleConnections(0);
-      sendSignal("STOP", postmasterId);
-      FutureTask<Throwable> query =
-          ConnectorConformance.startTask(() -> catchThrowable(() -> harness.readRows(BALANCE)));
-      waitUntil(
-          "the query restarts",
-          Duration.ofSeconds(20),
-          () -> {
-            harness.getConnector().checkHealth();
-            return query.isDone();
-          });
-      assertThat(query.get()).isInstanceOf(SnapshotChangedException.class);
+      pausePostmasterAndWaitForFailover(harness, postmasterId);
       assertThat(harness.readRows(BALANCE)).containsExactly("1");
     } finally {
       sendSignal("CONT", postmasterId);
@@ -421,6 +486,23 @@ final class PostgresStandbyTest {
     executeOn(servers.primary, "UPDATE balances SET amount = 2");
     assertThat(harness.readRows(BALANCE)).containsExactly("2");
     servers.primary.stop();
+  }
+
+  private static void pausePostmasterAndWaitForFailover(
+      ConnectorHarness harness, String postmasterId) throws Exception {
+    harness.getConnector().checkHealth();
+    harness.getConnector().closeIdleConnections(0);
+    sendSignal("STOP", postmasterId);
+    FutureTask<Throwable> query =
+        ConnectorConformance.startTask(() -> catchThrowable(() -> harness.readRows(BALANCE)));
+    waitUntil(
+        "the query restarts",
+        Duration.ofSeconds(20),
+        () -> {
+          harness.getConnector().checkHealth();
+          return query.isDone();
+        });
+    assertThat(query.get()).isInstanceOf(SnapshotChangedException.class);
   }
 
   private String readPostmasterId() throws SQLException {

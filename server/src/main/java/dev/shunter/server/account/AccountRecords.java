@@ -73,6 +73,7 @@ final class AccountRecords {
 
   private Map<String, Credential> credentialsByName = Map.of();
   private NameHistory history;
+  private boolean awaitsPeerRevert;
 
   AccountRecords(
       NameHistory storedHistory,
@@ -100,9 +101,10 @@ final class AccountRecords {
     return new RemovedAccounts(Map.copyOf(removedAccounts));
   }
 
-  /** Tests whether a hand-written name has returned, and a peer may yet be its witness. */
+  /** Tests whether a peer may yet be the witness of a returned or provisionally added name. */
   boolean needsWitness() {
-    return !Collections.disjoint(credentialsByName.keySet(), removedAccounts.keySet());
+    return awaitsPeerRevert
+        || !Collections.disjoint(credentialsByName.keySet(), removedAccounts.keySet());
   }
 
   /** Records the accounts that a load of {@code users} at {@code now} has removed or added. */
@@ -176,6 +178,7 @@ final class AccountRecords {
     if (startsWithoutHistory) {
       peers.forEach(peer -> history = history.adoptAdditions(peer.history(), startTime));
     }
+    peers.forEach(peer -> history = history.replaceProvisionalAdditions(peer.history()));
     // A reply that precedes a name's return does not cover all of its absence.
     Map<String, Credential> credentials =
         Maps.filterValues(credentialsByName, own -> !own.since().isAfter(requestTime));
@@ -186,6 +189,18 @@ final class AccountRecords {
     if (isComplete) {
       removedAccounts.keySet().removeIf(credentials::containsKey);
     }
+    awaitsPeerRevert =
+        credentialsByName.keySet().stream()
+            .filter(history::hasProvisionalAddition)
+            .anyMatch(name -> peers.stream().anyMatch(peer -> isWitnessFor(peer, name)));
+  }
+
+  /** Tests whether this planner's credential can revert {@code peer}'s removal of {@code name}. */
+  private boolean isWitnessFor(Snapshot peer, String name) {
+    return credentialsByName.get(name) instanceof Credential own
+        && peer.history().removals().get(name) instanceof Removal removal
+        && own.since().isBefore(removal.removedAt())
+        && !hasOtherAccount(peer, name);
   }
 
   private void mergePeer(Snapshot peer) {

@@ -102,16 +102,18 @@ record NameHistory(
         nextRemovals.put(name, new Removal(now, null, listLdapPeriods(name)));
       }
     }
+    boolean isFirstLoad =
+        accountIds.isEmpty() && (users.hasLdap() || firstLoadTime.equals(Instant.EPOCH));
     Map<String, Instant> nextAdditions = new HashMap<>(additions);
     for (User user : users.getUsers()) {
       String previousId = accountIds.get(user.name());
       if (previousId == null) {
         if (removals.get(user.name()) instanceof Removal removal) {
           nextRemovals.put(user.name(), removal.recordReuse(now, users.hasLdap()));
-        } else if (!accountIds.isEmpty() && users.hasLdap()) {
+        } else if (!isFirstLoad && users.hasLdap()) {
           // The name may have been an LDAP user's, whose views stay with it.
           nextRemovals.put(user.name(), new Removal(Instant.EPOCH, null).recordReuse(now, true));
-        } else if (!accountIds.isEmpty() && user.createdAt() == null) {
+        } else if (!isFirstLoad && user.createdAt() == null) {
           nextAdditions.put(user.name(), now);
         }
       } else if (!previousId.equals(user.getAccountId()) && !isRestored(user)) {
@@ -123,7 +125,7 @@ record NameHistory(
         nextRemovals,
         Objects.requireNonNullElse(unauthenticatedUntil, now),
         nextAdditions,
-        accountIds.isEmpty() ? now : firstLoadTime);
+        isFirstLoad ? now : firstLoadTime);
   }
 
   private List<Period> listLdapPeriods(String name) {
@@ -170,7 +172,7 @@ record NameHistory(
     boolean isOriginalName =
         name.equals(peer.accountIds.get(name)) && !peer.additions.containsKey(name);
     Removal removal = peer.removals.get(name);
-    if (time.equals(firstLoadTime)) {
+    if (hasProvisionalAddition(name)) {
       // A new disk saw no file without the name, and adopts a removal that precedes its start.
       return peer.unauthenticatedUntil == null
           || (isOriginalName && (removal == null || removal.removedAt().isBefore(time)));
@@ -193,6 +195,21 @@ record NameHistory(
     Map<String, Instant> nextAdditions =
         new HashMap<>(Maps.filterValues(peer.additions, startTime::isAfter));
     nextAdditions.putAll(additions);
+    return withAdditions(nextAdditions);
+  }
+
+  /** Tests whether {@code name} counts as added only because a new disk's first file has it. */
+  boolean hasProvisionalAddition(String name) {
+    return firstLoadTime.equals(additions.get(name));
+  }
+
+  /** Replaces each provisional addition with the one that {@code peer} has observed, if any. */
+  NameHistory replaceProvisionalAdditions(NameHistory peer) {
+    Map<String, Instant> nextAdditions = new HashMap<>(additions);
+    nextAdditions.putAll(
+        Maps.filterKeys(
+            peer.additions,
+            name -> hasProvisionalAddition(name) && !peer.hasProvisionalAddition(name)));
     return withAdditions(nextAdditions);
   }
 

@@ -22,6 +22,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Seeded sequences of reloads, restarts, new disks and partial replies on three planners, for the
@@ -42,6 +44,7 @@ class AccountSimulationTest {
   private static UserDirectory incompleteUsers;
   private static UserDirectory originalUsers;
   private static UserDirectory successorUsers;
+  private static UserDirectory emptyUsers;
 
   private static final class Planner {
     AccountRecords records;
@@ -66,10 +69,13 @@ class AccountSimulationTest {
       return time;
     }
 
+    AccountRecords createRecords(UserDirectory users, boolean hasNewDisk) {
+      return new AccountRecords(
+          NameHistory.EMPTY, new RemovedAccounts(Map.of()), hasNewDisk, users, advanceTime());
+    }
+
     void startWithoutHistory(Planner planner, UserDirectory users, boolean hasNewDisk) {
-      planner.records =
-          new AccountRecords(
-              NameHistory.EMPTY, new RemovedAccounts(Map.of()), hasNewDisk, users, advanceTime());
+      planner.records = createRecords(users, hasNewDisk);
       finishLoad(planner, users, hasNewDisk ? "new disk" : "upgrade");
     }
 
@@ -178,6 +184,7 @@ class AccountSimulationTest {
     String verifier = ScramVerifier.createFromPassword("successor").format();
     incompleteUsers = loadUsers(directory, TestNode.BASE_USERS.replaceFirst(" *ana:.*\n", ""));
     originalUsers = loadUsers(directory, TestNode.BASE_USERS);
+    emptyUsers = loadUsers(directory, "format_version: 1\nusers: {}");
     successorUsers =
         loadUsers(
             directory,
@@ -190,6 +197,13 @@ class AccountSimulationTest {
   private static UserDirectory loadUsers(Path directory, String text) throws IOException {
     Path file = Files.writeString(directory.resolve("users.yaml"), text);
     return UserDirectory.load(new RecordBinder(file), null);
+  }
+
+  /** Loads a file whose only entry is {@code ana}, with a new password and {@code grants}. */
+  private static UserDirectory loadEntry(Path directory, String grants) throws IOException {
+    String verifier = ScramVerifier.createFromPassword("changed").format();
+    String entry = "ana: {password: '%s', grants: [%s]}".formatted(verifier, grants);
+    return loadUsers(directory, "format_version: 1\nusers: {" + entry + "}");
   }
 
   private static void runSeeds(UserDirectory firstUsers, Consumer<Simulation> scenario) {
@@ -226,5 +240,104 @@ class AccountSimulationTest {
   @Test
   void deniesAccessAfterARemovalThatThePlannersLoadAtDifferentTimes() {
     runSeeds(originalUsers, simulation -> simulation.runFaults(successorUsers, false));
+  }
+
+  /** ADM120. The disk is replaced before or after the peers load the successor. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deniesAccessAfterAPeerStartsWithADiskFromBeforeTheUpgrade(boolean peersLoadFirst) {
+    runSeeds(
+        incompleteUsers,
+        simulation -> {
+          Planner planner = simulation.planners.get(1);
+          simulation.distributeUsers(peersLoadFirst ? successorUsers : incompleteUsers);
+          simulation.startWithoutHistory(planner, successorUsers, true);
+          simulation.distributeUsers(successorUsers);
+          simulation.restartPlanner(planner, successorUsers);
+          // Until its first merge, this peer reports the name as one from before the upgrade.
+          simulation.planners.getLast().records = simulation.createRecords(successorUsers, false);
+          simulation.queryPeers(planner, false);
+          simulation.assertAccess(planner, BEFORE_UPGRADE, false);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "ADM120", symptom = "leaked records")
+  void deniesAccessOnANewDiskThatReachesOnlyAnOldDisk() {
+    var simulation = new Simulation(0, incompleteUsers);
+    Planner planner = simulation.planners.getLast();
+    simulation.distributeUsers(successorUsers);
+    simulation.startWithoutHistory(planner, successorUsers, true);
+    Snapshot reply = simulation.createRecords(successorUsers, false).getSnapshot();
+    planner.records.mergePeers(List.of(reply), simulation.advanceTime(), false);
+    simulation.assertAccess(planner, BEFORE_UPGRADE, false);
+  }
+
+  /** ADM122. */
+  @Test
+  void deniesAccessOnANewDiskWhoseFirstFileHasNoUsers() {
+    runSeeds(
+        incompleteUsers,
+        simulation -> {
+          simulation.startWithoutHistory(simulation.planners.getLast(), emptyUsers, true);
+          simulation.runFaults(successorUsers, false);
+        });
+  }
+
+  @Test
+  void keepsTheRecordsOnANewDiskWhoseFirstFileHasNoUsers() {
+    runSeeds(
+        originalUsers,
+        simulation -> {
+          simulation.startWithoutHistory(simulation.planners.getLast(), emptyUsers, true);
+          simulation.assertContinuity(originalUsers, BEFORE_UPGRADE);
+        });
+  }
+
+  /** ADM123. */
+  @Test
+  void confirmsANameOnANewDiskAfterThePeersRestoreIt() {
+    var simulation = new Simulation(0, originalUsers);
+    Planner planner = simulation.planners.getLast();
+    List<Planner> peers = simulation.planners.subList(0, 2);
+    simulation.startWithoutHistory(planner, originalUsers, true);
+    for (UserDirectory users : List.of(incompleteUsers, originalUsers)) {
+      peers.forEach(peer -> simulation.reloadUsers(peer, users));
+      simulation.queryPeers(planner, false);
+    }
+    peers.forEach(peer -> simulation.queryPeers(peer, false));
+    simulation.queryPeers(planner, false);
+    simulation.assertAccess(planner, BEFORE_UPGRADE, true);
+    assertThat(planner.records.needsWitness()).isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "ADM121", symptom = "lost records")
+  void keepsTheRecordsOfAnEntryThatReturnsWithItsCreationTime(@TempDir Path directory)
+      throws IOException {
+    UserDirectory users = loadEntry(directory, "'created_at=2024-01-01T00:00:00Z'");
+    var simulation = new Simulation(0, users);
+    Planner planner = simulation.planners.getLast();
+    simulation.distributeUsers(incompleteUsers);
+    simulation.startWithoutHistory(planner, incompleteUsers, true);
+    simulation.queryPeers(planner, false);
+    simulation.distributeUsers(users);
+    NameHistory history = planner.records.getSnapshot().history();
+    assertThat(history.resolveOwner("ana", BEFORE_UPGRADE))
+        .as("lost records")
+        .isEqualTo(history.accountIds().get("ana"));
+  }
+
+  @Test
+  @KnownBug(id = "ADM124", symptom = "lost records")
+  void keepsTheRecordsAfterAPasswordChangeDuringAPendingRemoval(@TempDir Path directory)
+      throws IOException {
+    var simulation = new Simulation(0, originalUsers);
+    Planner planner = simulation.planners.getLast();
+    for (UserDirectory users : List.of(incompleteUsers, originalUsers, loadEntry(directory, ""))) {
+      simulation.reloadUsers(planner, users);
+    }
+    simulation.queryPeers(planner, false);
+    simulation.assertAccess(planner, BEFORE_UPGRADE, true);
   }
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The function moved only above the operator directly over it.
 
-**Fix.** Filters and further table functions move with it. No cost.
+**Fix.** Filters and further table functions move with it, at [a cost](bug-USER120-lifted-filters-are-slow.md).
 
 **Open.** It does not leave an inner view, whose barrier protects another owner's rows, nor pass a recursive subquery, a join that can fail, or a cross join, as with a table function of constants. Admitting comparisons there would restore the leak.
 

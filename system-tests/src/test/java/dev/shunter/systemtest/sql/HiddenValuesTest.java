@@ -536,6 +536,26 @@ class HiddenValuesTest {
             + OPEN_TEAMS);
   }
 
+  @Test
+  @KnownBug(id = "USER121", symptom = "the outcome for a hidden prefix", isIntermittent = true)
+  void revealsNoHiddenTextThroughASettingInAScalarSubquery() throws SQLException {
+    assertNoPatternLeaks(
+        "(SELECT DISTINCT id, team FROM sales.staff"
+            + " WHERE label LIKE (SELECT current_setting('app.search'))) s"
+            + OPEN_TEAMS);
+  }
+
+  @Test
+  @KnownBug(id = "USER122", symptom = "22025")
+  void ignoresAMalformedPatternInABranchThatNeverRuns() throws SQLException {
+    replaceSearchedView(
+        "(SELECT current_setting('app.search') AS pattern) p, sales.staff"
+            + " WHERE CASE WHEN id < 0 THEN label LIKE pattern ELSE id = 1 END");
+    try (Connection viewer = connectViewer()) {
+      assertThat(searchView(viewer, "mer\\")).isEqualTo("[[1]]");
+    }
+  }
+
   private static void assertNoPatternLeaks(String... sources) throws SQLException {
     try (Connection viewer = connectViewer()) {
       for (String source : sources) {

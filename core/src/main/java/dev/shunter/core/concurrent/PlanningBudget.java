@@ -27,8 +27,17 @@ public final class PlanningBudget {
   /** Runs {@code action} under a new budget, whose bytes are reserved for the current statement. */
   public static <T extends @Nullable Object> T runPlanning(Supplier<T> action) {
     PlanningBudget budget = new PlanningBudget();
+    long initialByteCount = budget.meter.getChargedByteCount();
     try {
       return ScopedValue.where(CURRENT, budget).call(action::get);
+    } catch (SqlException error) {
+      // Includes the tokens of expanded views, which the lexer charges directly to the meter.
+      budget.chargedByteCount = budget.meter.getChargedByteCount() - initialByteCount;
+      if (error.getState() == SqlState.OUT_OF_MEMORY
+          && budget.chargedByteCount > MAXIMUM_BYTE_COUNT) {
+        throw createLimitError(MAXIMUM_BYTE_COUNT + " bytes");
+      }
+      throw error;
     } finally {
       budget.meter.releaseBytes(budget.chargedByteCount);
     }
@@ -61,12 +70,15 @@ public final class PlanningBudget {
     meter.chargeBytes(addedByteCount);
     meter.checkLimits();
     if (byteCount > MAXIMUM_BYTE_COUNT || stepCount > MAXIMUM_STEP_COUNT) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "planning the statement exceeds the limit of "
-              + (byteCount > MAXIMUM_BYTE_COUNT
-                  ? MAXIMUM_BYTE_COUNT + " bytes"
-                  : MAXIMUM_STEP_COUNT + " steps"));
+      throw createLimitError(
+          byteCount > MAXIMUM_BYTE_COUNT
+              ? MAXIMUM_BYTE_COUNT + " bytes"
+              : MAXIMUM_STEP_COUNT + " steps");
     }
+  }
+
+  private static SqlException createLimitError(String limit) {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED, "planning the statement exceeds the limit of " + limit);
   }
 }

@@ -78,6 +78,11 @@ public class WorkMeter {
     updateReservation();
   }
 
+  /** Returns the bytes that {@link #chargeBytes} has counted and that are not yet released. */
+  public final long getChargedByteCount() {
+    return valueByteCount;
+  }
+
   /** Throws if the statement must end, and lets other statements use the CPU. */
   public void checkLimits() {}
 

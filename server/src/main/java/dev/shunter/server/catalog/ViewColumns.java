@@ -3,6 +3,7 @@ package dev.shunter.server.catalog;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.QueryTemplate;
@@ -39,8 +40,15 @@ public final class ViewColumns {
             + "."
             + Quoting.quoteIdentifier(view.name());
     AnalysisContext context = new AnalysisContext(catalog, List.of(), ZoneOffset.UTC, List.of());
-    Statement.Query statement =
-        (Statement.Query) analyzer.analyze(new StatementText(text), context);
-    return statement.query().getTemplate();
+    WorkMeter meter = WorkMeter.getCurrent();
+    long initialByteCount = meter.getChargedByteCount();
+    try {
+      Statement.Query statement =
+          (Statement.Query) analyzer.analyze(new StatementText(text), context);
+      return statement.query().getTemplate();
+    } finally {
+      // One statement can analyze every view, so the charges for tokens must not accumulate.
+      meter.releaseBytes(meter.getChargedByteCount() - initialByteCount);
+    }
   }
 }

@@ -14,20 +14,45 @@ import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.system.SessionContext;
 import dev.shunter.server.system.SystemFunctions;
 import dev.shunter.sql.StatementAnalyzer;
+import dev.shunter.testing.KnownBug;
 import java.lang.reflect.InvocationHandler;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** CORE92: a transient error during the analysis of a view does not make the view invalid. */
+/** CORE92, CORE101, CORE102: transient errors and memory limits in the analysis of a view. */
 class ViewAnalysisFailureTest {
   private static final View VALID_VIEW =
       new View("reports", "valid", "SELECT 1 n" + " UNION ALL SELECT 1".repeat(100), null);
   private static final View INVALID_VIEW = new View("reports", "invalid", "TABLE missing", null);
 
-  private final CatalogSnapshot catalog = createCatalog(List.of(VALID_VIEW, INVALID_VIEW));
+  /** The lexer reserves about 1 MB for this text. */
+  private static final String LARGE_DEFINITION = "SELECT '" + "x".repeat(500_000) + "' n";
+
+  private CatalogSnapshot catalog = createCatalog(List.of(VALID_VIEW, INVALID_VIEW));
+
+  private static final class LimitedMeter extends WorkMeter {
+    private final long byteLimit;
+
+    LimitedMeter(long byteLimit) {
+      this.byteLimit = byteLimit;
+    }
+
+    @Override
+    protected void reserveMemory(long byteCount) {
+      if (byteCount > byteLimit) {
+        throw new SqlException(SqlState.OUT_OF_MEMORY, byteCount + " bytes exceed " + byteLimit);
+      }
+    }
+
+    <T> T runAction(Supplier<T> action) {
+      return runAsCurrent(action);
+    }
+  }
 
   private static final class FailingMeter extends WorkMeter {
     private final SqlState state;
@@ -73,6 +98,58 @@ class ViewAnalysisFailureTest {
 
     new FailingMeter(state)
         .assertErrorPropagates(() -> check.rejectRegressions(List.of(), nextViews));
+  }
+
+  @Test
+  void releasesTheMemoryOfEachAnalysis() {
+    List<View> views =
+        IntStream.range(0, 20)
+            .mapToObj(index -> new View("reports", "view" + index, LARGE_DEFINITION, null))
+            .toList();
+    catalog = createCatalog(views);
+
+    assertThat(new LimitedMeter(8 << 20).runAction(() -> countColumns(views))).isEqualTo(20);
+  }
+
+  @Test
+  void treatsAViewAboveThePlanningLimitAndTheMemoryLimitAsInvalid() {
+    List<View> views = createOversizedViews();
+    catalog = createCatalog(views);
+    var check = new ViewRegressionCheck(catalog, catalog, _ -> false, (_, _) -> {});
+
+    int columnCount =
+        new LimitedMeter(140 << 20)
+            .runAction(
+                () -> {
+                  check.rejectRegressions(List.of(), views);
+                  return countColumns(views);
+                });
+
+    assertThat(columnCount).isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug(id = "CORE101", symptom = "bytes exceed")
+  void listsColumnsUnderAMemoryLimitBelowThePlanningLimit() {
+    List<View> views = createOversizedViews();
+    catalog = createCatalog(views);
+
+    assertThat(new LimitedMeter(16 << 20).runAction(() -> countColumns(views))).isPositive();
+  }
+
+  /** Returns a view that expands to about 200 MB of tokens, and its valid base view. */
+  private static List<View> createOversizedViews() {
+    String definition = "TABLE reports.base" + " UNION ALL TABLE reports.base".repeat(199);
+    View oversized = new View("reports", "oversized", definition, null);
+    return List.of(oversized, new View("reports", "base", LARGE_DEFINITION, null));
+  }
+
+  private int countColumns(List<View> views) {
+    SessionContext session = createSession();
+    return views.stream()
+        .map(view -> catalog.findRelation(view.schema(), view.name()))
+        .mapToInt(relation -> session.listColumns(relation).size())
+        .sum();
   }
 
   private static CatalogSnapshot createCatalog(List<View> views) {

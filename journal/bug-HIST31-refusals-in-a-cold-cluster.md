@@ -17,5 +17,7 @@ One run afterwards, with such a backlog, had no 53000, and its slowest query too
 
 **Cost.** A planner that is overloaded from its start refuses a query only after a wait of 10 s, or a backlog of 60 s.
 
+**Open.** The fault run of e9f9935c had 718 errors 53000 outside all faults, beginning in the warm-up. They were not traced, and no test shows them.
+
 **Tests.** `SiteQueueTest.recoveryLastsUntilItsBacklogHasDrained`, `ownSlotsBeyondTheLeaseDoNotStarveALongStatement` and
 `flowThatProvesShortDoesNotStarveTheLongStatementsOfItsUser`.

@@ -571,6 +571,48 @@ final class InferredQueriesTest {
     assertThat(readValue("learned", "SELECT user_id FROM store." + name)).isEqualTo("moved");
   }
 
+  /** Fails unless a discovery follows the second replacement. */
+  @Test
+  @KnownBug(id = "DOC100", symptom = "column \"address\" does not exist", isIntermittent = true)
+  void findsASubdocumentAfterAnUndiscoveredReplacement() throws Exception {
+    String name = createCollection("{address: {city: 'Oslo'}}");
+
+    getCollection(name).aggregate(List.of(new Document("$out", name))).toCollection();
+
+    assertThat(readValue("learned", "SELECT count(address) FROM store." + name)).isEqualTo("1");
+  }
+
+  @Test
+  @KnownBug(id = "DOC101", symptom = "the count after the replacement", isIntermittent = true)
+  void bindsASubdocumentOfAReplacementWithinItsSubquery() throws Exception {
+    String outer = createCollection("{address: {city: 'Oslo'}}");
+    String inner = createCollection("{address: {city: 'Rome'}}");
+    for (String name : List.of(outer, inner)) {
+      assertThat(readValue("learned", "SELECT count(address) FROM store." + name)).isEqualTo("1");
+    }
+
+    replaceCollection(inner, "{$match: {}}");
+    triggerDiscovery();
+
+    String query = "SELECT count(*) FROM store.%s WHERE address IN (SELECT address FROM store.%s)";
+    assertThat(readValue("learned", query.formatted(outer, inner)))
+        .as("the count after the replacement")
+        .isEqualTo("0");
+  }
+
+  @Test
+  @KnownBug(id = "DOC102", symptom = "the value after the replacement", isIntermittent = true)
+  void keepsTheColumnNameOfASubdocumentInAReplacement() throws Exception {
+    String name = createCollection("{user: {address: {city: 'Oslo'}}}");
+    String query = "SELECT user_address::text FROM store." + name;
+    assertThat(readValue("learned", query)).contains("Oslo");
+
+    replaceCollection(name, "{$set: {user_address: 'other'}}");
+    triggerDiscovery();
+
+    assertThat(readValue("learned", query)).as("the value after the replacement").contains("Oslo");
+  }
+
   /** DOC93. */
   @Test
   void searchesEachTableThatLacksAColumnOfOneName() throws Exception {

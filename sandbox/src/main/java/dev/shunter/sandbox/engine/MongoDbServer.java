@@ -64,18 +64,18 @@ public final class MongoDbServer extends BackendServer {
       MongoDatabase admin = client.getDatabase("admin");
       Document member =
           new Document("_id", 0).append("host", address.host() + ":" + address.port());
-      try {
-        admin.runCommand(
-            new Document(
-                "replSetInitiate",
-                new Document("_id", REPLICA_SET).append("members", List.of(member))));
-      } catch (MongoCommandException exception) {
-        if (exception.getErrorCode() != ALREADY_INITIALIZED) {
-          throw exception;
-        }
-      }
       process.waitUntilReady(
           () -> {
+            try {
+              admin.runCommand(
+                  new Document(
+                      "replSetInitiate",
+                      new Document("_id", REPLICA_SET).append("members", List.of(member))));
+            } catch (MongoCommandException exception) {
+              if (exception.getErrorCode() != ALREADY_INITIALIZED) {
+                throw exception;
+              }
+            }
             if (!admin.runCommand(new Document("hello", 1)).getBoolean("isWritablePrimary")) {
               throw new SandboxException("the server is not the primary yet");
             }

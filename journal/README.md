@@ -53,7 +53,7 @@ A partly superseded entry says which claims no longer hold.
 - [statement-merging](statement-merging.md): Sharing a statement between concurrent queries. *Partly superseded.*
 - [table-copies](table-copies.md): Validated copies of small tables.
 - [site-queue](site-queue.md): One queue per backend for fairness and overload. *Partly superseded.*
-- [shedding](shedding.md): When to refuse queries, measured on real engines; acknowledged leases and role shares. *Partly superseded* by [KC9](bug-KC9-closed-loop-is-refused.md) and [KC10](bug-KC10-overload-ends-in-timeouts.md).
+- [shedding](shedding.md): When to refuse queries, measured on real engines; acknowledged leases and role shares. *Partly superseded* by [KC9](bugs/KC9-closed-loop-is-refused.md) and [KC10](bugs/KC10-overload-ends-in-timeouts.md).
 - [backend-health](backend-health.md): Telling a frozen backend from a busy one. *Partly superseded.*
 - [connection-slots](connection-slots.md): Connection slots; its argument against deadlock still holds. **Superseded** by [site-queue](site-queue.md).
 - [admission](admission.md): Load shedding and the bulk throttle; its pause measurements still hold. **Superseded** by [site-queue](site-queue.md).
@@ -101,7 +101,7 @@ A partly superseded entry says which claims no longer hold.
 - [neo4j-connector](neo4j-connector.md): The Bolt client and exact Cypher. *Partly superseded.*
 - [neo4j-snapshots](neo4j-snapshots.md): Reading one state of a graph that is written. *Partly superseded.*
 - [neo4j-compilation](neo4j-compilation.md): Why Neo4j compiles more under a backlog.
-- [neo4j-repeat-queue](neo4j-repeat-queue.md): Repeats of graph reads under a backlog. *Partly superseded* by [HIST7](bug-HIST7-neo4j-reads-wait-beside-writes.md).
+- [neo4j-repeat-queue](neo4j-repeat-queue.md): Repeats of graph reads under a backlog. *Partly superseded* by [HIST7](bugs/HIST7-neo4j-reads-wait-beside-writes.md).
 - [mongodb-cpu](mongodb-cpu.md): Where MongoDB's CPU goes, and why look-ups queue.
 - [inferred-schemas](inferred-schemas.md): Columns and keys of MongoDB and Neo4j. *Partly superseded.*
 - [lake-connector](lake-connector.md): Decoding and pruning Parquet. *Partly superseded.*
@@ -145,5 +145,5 @@ A partly superseded entry says which claims no longer hold.
 
 ## Bugs
 
-Each `bug-ID-title.md` records who found a bug, how it showed, its cause, the fix with its cost, and the test. Bugs with one cause
-share a file, so search for the id. The [README](../README.md#known-issues) lists the open ones.
+Each `bugs/ID-title.md` records who found a bug, how it showed, its cause, the fix with its cost, and the test. Bugs with one cause
+share a file, so search for the id. [Known issues](../docs/known-issues.md) lists the open ones.

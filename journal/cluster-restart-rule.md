@@ -36,7 +36,7 @@ voters of their longest log, and in both groups during a change. Every majority 
 2. It follows leaders from T on, never votes in T or before, and proposes a `Join`. Once that is applied it is an ordinary voter.
 3. If there is no leader, it asks all to leave T, and reads their logs again. It then votes, but only for a log as long as those of sufficient witnesses.
 4. It acknowledges and answers after a `Barrier`: a majority of recovered members, or else all, have moved to the view that its `Join` began, and
-   all that they held is trained. For the node that was added last, [a majority of the others](bug-CORE43-addition-beside-a-failed-member.md) suffices.
+   all that they held is trained. For the node that was added last, [a majority of the others](bugs/CORE43-addition-beside-a-failed-member.md) suffices.
 
 Requests and answers travel in heartbeats. Each node has a random *token*, which it replaces whenever it sees a new incarnation of a peer, and echoes its
 peers' tokens. An answer counts only if it echoes the current token, and its term and log were read after that.

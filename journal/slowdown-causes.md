@@ -60,7 +60,7 @@ Release 0.1.0 cancelled the incumbent in that case.
 
 ## The stall still causes an outage
 
-**Superseded** by [KC1](bug-KC1-stalled-operator-takes-its-backend-down.md). Of five runs of commit `4f668420`, one had 6,265 errors, nearly all 53000.
+**Superseded** by [KC1](bugs/KC1-stalled-operator-takes-its-backend-down.md). Of five runs of commit `4f668420`, one had 6,265 errors, nearly all 53000.
 Before `slowdowns`, that run (seed 43) had the step `misestimates`, seed 45 had none, and the others had `replay`. It was ended after
 the stall, so its answers were not checked. The other four had no wrong answer in 458,074.
 

@@ -14,7 +14,7 @@ second to other PostgreSQL tables and 20 times per second to other Neo4j labels.
 | PostgreSQL | `pg_current_snapshot()` | Changes with every commit to any table |
 | | Logical decoding, or a version row | Needs more than SELECT |
 | | A hash of the values | `1.0` and `1.00` hash alike, and a text form is slow |
-| | Count and sum of a 64-bit hash of `ctid` and `xmin` | Chosen, and [replaced by SHA-256](bug-KA26-collision-of-a-copy-version.md). It costs a scan of the table |
+| | Count and sum of a 64-bit hash of `ctid` and `xmin` | Chosen, and [replaced by SHA-256](bugs/KA26-collision-of-a-copy-version.md). It costs a scan of the table |
 | Neo4j | The bookmark, or a declared version | The only exact tokens; see [neo4j-snapshots.md](neo4j-snapshots.md) |
 
 The digest alone misses a new expression of a virtual column, and could recur after a rewrite, a crash or

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Every heartbeat carries the highest {@link ProcessClaim} that its sender knows for each name.
  * A starting process raises its claim above all that its witnesses know, and they ignore its
- * predecessors from then on. journal/bug-CORE9-unfenced-process.md has the argument.
+ * predecessors from then on. journal/bugs/CORE9-unfenced-process.md has the argument.
  */
 public final class ProcessRegistry {
   /** The id of a process whose release makes no claims. It is never fenced. */

@@ -1,24 +1,0 @@
-# KA29, KA30, KA33, KA35, KA37, KA39: differences from PostgreSQL
-
-**Found by** PostgreSQL's regression suite and the differential tests. The tests are in `QueryLoweringTest`. No cost was measured.
-
-| Id | Symptom | Cause | Fix | Test |
-|---|---|---|---|---|
-| KA29 | `cbrt` and `cosh` differed in the last digit | Java's functions are not the C library's | `CMath` calls the platform's, as PostgreSQL does | `computesTheLastDigitOfTheCLibrary` |
-| KA30 | Comparisons of a date after 294246 with a timestamp failed; conflicting `COLLATE` clauses, and an aggregate in a window call's `FILTER`, passed | The date was cast first | The cast saturates, also for an array: for a column, in a second run. The clauses get 42P21, and the aggregate 42803 | `comparesADateBeyondTheLastTimestamp`, `comparesAnArrayOfDatesBeyondTheLastTimestamp`, `rejectsConflictingExplicitCollations`, `rejectsAnAggregateInTheFilterOfAWindowCall` |
-| KA33 | `avg` succeeded where PostgreSQL overflows | It kept no sum of squares | It checks each squared deviation | `overflowsInTheAverageOfHugeFloats` |
-| KA35 | 0A000 under a nondeterministic collation depended on the plan | Only a filter is always pushed | A second run searches the value among those that pass such filters (`CollatedLookup`), also in a view, since a value that is found decides the result | `comparesUnderANondeterministicCollationInASelectList`, `comparesAColumnOfAViewUnderANondeterministicCollation` |
-| KA37 | `pg_typeof` gave `record` for a table's row | Record types had no name | A relation's row type has its name and OID | `namesTheRowTypeOfATable`, `namesTheTypeOfAnArrayOfRows` |
-| KA39 | Huge disjunctions plan for seconds; a spilled `NOT IN` with several keys and many NULLs is quadratic | See [planning-limits](planning-limits.md) and [plan-space](plan-space.md) | None | `plansAHugeDisjunctionWithinASecond`, an expected failure |
-
-PostgreSQL's own error on an unneeded row depends on its plan, so no rule can match it (KA33): on 18.6, `WHERE 100 / (id - 300) <= 0 ORDER BY id LIMIT 1`
-over 300 rows answers with an index scan, and gets 22012 without. Computing the unused outputs of a `MATERIALIZED` common table was tried and reverted,
-because it raised errors that PostgreSQL does not ([QRY100](bug-QRY100-unused-materialized-outputs.md)).
-A split `avg` of floats also merges the minimum and the maximum, and fails if the square of their difference overflows; ClickHouse, MongoDB and Neo4j reject a fragment with values above 10^140,
-which Shunter then computes. The KA33 lines of the conformance suite's `cases.txt` test these guards. Cost: two more partial aggregates, or one; not measured.
-
-**Open.** KA30: unusual date input can get another SQLSTATE, or be valid in only one of the two. KA33: a query can succeed where PostgreSQL fails on a row or output that the
-result does not need, or in an `avg` whose overflow depends on the order of its rows. KA35: one of several such columns that
-passed through a subquery. KA37: a row is `record` on the wire and has no row in `pg_type`; a backend's composite types have no name;
-type modifiers, comments, defaults and foreign keys are missing. The expected failures are `rejectsAMalformedDateWithTheSameState`, `comparesOneOfSeveralCollatedColumnsAboveASubquery`,
-`failsOnARowThatTheResultDoesNotNeed`, `failsOnAnOutputThatTheResultDoesNotNeed` and `listsTheRowTypeOfATable`.

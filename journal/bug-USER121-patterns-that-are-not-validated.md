@@ -1,9 +1,0 @@
-# USER121: some patterns from settings still reveal hidden text (open)
-
-**Found by** independent testing of the fix of [USER106](bug-USER106-setting-as-a-pattern.md).
-
-**Symptom.** Below `DISTINCT`, the extraction works with a pattern in a `CASE` arm, `coalesce`, a scalar subquery or `LIKE ANY`, and with `COLLATE "C" ILIKE`.
-
-**Cause.** Only a parameter of a plain `LIKE` or `ILIKE` is validated in advance. No fix was attempted; validating more would also widen [USER122](bug-USER122-pattern-in-an-unused-branch.md).
-
-**Test.** `HiddenValuesTest.revealsNoHiddenTextThroughASettingInAScalarSubquery` is expected to fail.

@@ -1,0 +1,13 @@
+# KC13 = KA21, KC6: reads of Neo4j fail beside a writer of any label
+
+**Found by** the benchmark with writers, and the fault runs. **Open.**
+
+**Symptom.** A read that is longer than the intervals between commits gets 40001, even if the commits concern other labels. After an outage, 8 queries got 53000 (KC6).
+
+**Cause.** Community Edition does not tell a reader what a commit changed, so only an interval without commits proves a read
+([neo4j-snapshots](../neo4j-snapshots.md#what-can-be-proven-without-a-declaration)). No exact answer is possible without a declared `version` or `append_only`.
+KC6 is the documented limit of 64 waiting repeats, which the backlog after an outage can exceed.
+
+**What changed.** The refusal is [prompt](HIST7-neo4j-reads-wait-beside-writes.md). The limit of 64 does not apply for 25 s after a refused connection; a slow server that refuses none can still reach it.
+
+**Tests**, expected to fail: `Neo4jWriterTest.queryBesideAWriterOfAnotherLabelIsAnswered`, `Neo4jSnapshotTest.refusesNoReadOfTheBacklogAfterAnOutage`.

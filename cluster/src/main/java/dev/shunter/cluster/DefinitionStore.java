@@ -13,6 +13,9 @@ public interface DefinitionStore {
   /** Returns false while a member may run release 0.1.0, which cannot read a change. */
   boolean isWritable();
 
+  /** Returns false while a member may run a release that decodes every value as a view. */
+  boolean acceptsPrefixedKeys();
+
   /**
    * Applies {@code changes} unless {@code baseRevision} is outdated. Afterwards every reachable
    * member has them, and any other has them when its next statement finishes.

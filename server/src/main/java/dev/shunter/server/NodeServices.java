@@ -7,6 +7,7 @@ import dev.shunter.server.account.AccountRegistry;
 import dev.shunter.server.activity.ClusterQueries;
 import dev.shunter.server.backend.BackendRegistry;
 import dev.shunter.server.query.QueryEngine;
+import dev.shunter.server.store.CatalogStore;
 import dev.shunter.sql.StatementAnalyzer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Instant;
@@ -19,6 +20,7 @@ public record NodeServices(
     AccountRegistry accounts,
     BackendRegistry backends,
     ClusterNode<Model> cluster,
+    CatalogStore catalogStore,
     StatementAnalyzer analyzer,
     QueryExecutor executor,
     QueryEngine engine,

@@ -32,6 +32,7 @@ import dev.shunter.server.security.LdapUsers;
 import dev.shunter.server.security.TlsContexts;
 import dev.shunter.server.session.SessionManager;
 import dev.shunter.server.session.StatementOutcome;
+import dev.shunter.server.store.CatalogStore;
 import dev.shunter.server.system.SystemConnector;
 import dev.shunter.server.system.SystemFunctions;
 import dev.shunter.server.view.ViewOwnerGroups;
@@ -187,6 +188,7 @@ public final class PlannerNode implements AutoCloseable {
             ClusterNode.start(
                 root.security().usersFile() == null ? options : options.restrictToOwnUser(),
                 new ModelAdapter()));
+    CatalogStore catalogStore = new CatalogStore(cluster.getDefinitionStore());
     BackendRegistry backends =
         own(new BackendRegistry(new SystemConnector(), new ModelSchemaFactStore(cluster)));
     QueryExecutor executor = new QueryExecutor(createExecutorOptions(root));
@@ -223,6 +225,7 @@ public final class PlannerNode implements AutoCloseable {
         accounts,
         backends,
         cluster,
+        catalogStore,
         new StatementAnalyzer(SystemFunctions.createRegistry()),
         executor,
         engine,

@@ -88,6 +88,11 @@ public final class DefinitionService implements DefinitionStore {
   }
 
   @Override
+  public boolean acceptsPrefixedKeys() {
+    return getReplica().getActiveState().control().formats().hasCatalogProtocol();
+  }
+
+  @Override
   public boolean changeDefinitions(long baseRevision, Map<String, byte[]> changes) {
     if (!isWritable()) {
       throw new IllegalStateException("a member cannot read definitions");

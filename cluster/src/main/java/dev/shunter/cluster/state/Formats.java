@@ -10,7 +10,8 @@ public record Formats(int protocol, int application) {
   /** Release 0.1.0 reads these, and declares none. */
   public static final Formats OLDEST = new Formats(1, 2);
 
-  private static final int NEWEST_PROTOCOL = 2;
+  private static final int NEWEST_PROTOCOL = 3;
+  private static final int CATALOG_PROTOCOL = 3;
 
   public static Formats createNewest(int application) {
     return new Formats(NEWEST_PROTOCOL, application);
@@ -25,6 +26,11 @@ public record Formats(int protocol, int application) {
   /** Returns whether a member may still run release 0.1.0. */
   public boolean isOldestProtocol() {
     return protocol == OLDEST.protocol;
+  }
+
+  /** Returns whether every member runs a release after 38670cd3. */
+  public boolean hasCatalogProtocol() {
+    return protocol >= CATALOG_PROTOCOL;
   }
 
   public boolean includes(Formats other) {

@@ -46,9 +46,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     this.services = services;
     viewStore =
         new ViewStore(
-            services.cluster().getDefinitionStore(),
-            services.backends()::getCatalog,
-            services.accounts());
+            services.catalogStore(), services.backends()::getCatalog, services.accounts());
     clients = services.executor().getClientLoad();
     nodeConnectionLimit = services.configuration().getConfiguration().listen().maxConnections();
     this.outcomeListener = outcomeListener;

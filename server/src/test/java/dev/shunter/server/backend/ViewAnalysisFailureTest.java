@@ -160,7 +160,8 @@ class ViewAnalysisFailureTest {
   private SessionContext createSession() {
     var analyzer = new StatementAnalyzer(SystemFunctions.createRegistry());
     var services =
-        new NodeServices(null, null, null, null, null, null, analyzer, null, null, null, null);
+        new NodeServices(
+            null, null, null, null, null, null, null, analyzer, null, null, null, null);
     return Reflection.newProxy(
         SessionContext.class,
         (proxy, method, arguments) ->

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * Decides how the statements that read all rows of small tables run beside writers. With less
  * pushed they run as concurrent parts, and as bare scans they are equal, so that one proven repeat
- * serves all waiting queries; see journal/bugs/HIST7-neo4j-reads-wait-beside-writes.md. Thread-safe.
+ * serves all waiting queries; see journal/bugs/HIST7-neo4j-reads-wait-beside-writes.md.
+ * Thread-safe.
  */
 final class SmallScans {
   /** The time in which concurrent parts read the tables of {@link TableSizes#areSmall}. */

@@ -101,7 +101,12 @@ public sealed interface Statement {
       List<String> columnNames,
       StatementText query,
       boolean isReplacing,
-      boolean isTemporary)
+      boolean isTemporary,
+      boolean isSecurityBarrier)
+      implements Statement {}
+
+  /** ALTER VIEW, which sets or resets {@code security_barrier}. */
+  record AlterView(ViewName name, boolean isMissingAllowed, boolean isSecurityBarrier)
       implements Statement {}
 
   /** DROP VIEW. */

@@ -9,8 +9,15 @@ import org.jspecify.annotations.Nullable;
  * view as the JSON of this record.
  *
  * @param creation null for a view of the configuration
+ * @param isSecurityBarrier whether the view keeps its omitted rows from the expressions of a reader
+ *     who lacks grants on its tables
  */
-public record View(String schema, String name, String definition, @Nullable Creation creation) {
+public record View(
+    String schema,
+    String name,
+    String definition,
+    @Nullable Creation creation,
+    boolean isSecurityBarrier) {
   public static final String TEMPORARY_SCHEMA = "pg_temp";
 
   /**
@@ -42,15 +49,29 @@ public record View(String schema, String name, String definition, @Nullable Crea
   /** A relation that a definition names, with the columns that it had. */
   public record Dependency(String schema, String name, List<String> columnNames) {}
 
-  /** Creates a view of the configuration. */
+  /** Creates a security barrier. */
+  public View(String schema, String name, String definition, @Nullable Creation creation) {
+    this(schema, name, definition, creation, true);
+  }
+
+  /** Creates a security barrier of the configuration. */
   public View(String schema, String name, String definition) {
     this(schema, name, definition, null);
+  }
+
+  public View withSecurityBarrier(boolean isEnabled) {
+    return new View(schema, name, definition, creation, isEnabled);
   }
 
   /** Part of a template's fingerprint, so a configured view prints as in release 0.1.0. */
   @Override
   public String toString() {
-    return "View[schema=%s, name=%s, definition=%s]%s"
-        .formatted(schema, name, definition, Objects.toString(creation, ""));
+    return "View[schema=%s, name=%s, definition=%s]%s%s"
+        .formatted(
+            schema,
+            name,
+            definition,
+            Objects.toString(creation, ""),
+            isSecurityBarrier ? "" : "security_barrier=false");
   }
 }

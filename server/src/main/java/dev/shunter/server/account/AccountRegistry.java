@@ -132,7 +132,12 @@ public final class AccountRegistry implements AutoCloseable {
         stored.isOwnerExact()
             ? history.resolveExactOwner(creation.owner(), time)
             : history.resolveOwner(creation.owner(), time);
-    return new View(stored.schema(), stored.name(), stored.definition(), creation.withOwner(owner));
+    return new View(
+        stored.schema(),
+        stored.name(),
+        stored.definition(),
+        creation.withOwner(owner),
+        !stored.isBarrierDisabled());
   }
 
   /**
@@ -144,7 +149,12 @@ public final class AccountRegistry implements AutoCloseable {
     String userName = AccountId.getUserName(creation.owner());
     var plainView =
         new StoredView(
-            view.schema(), view.name(), view.definition(), creation.withOwner(userName), false);
+            view.schema(),
+            view.name(),
+            view.definition(),
+            creation.withOwner(userName),
+            false,
+            !view.isSecurityBarrier());
     return cluster.getWriteFormat() < PEER_CALL_FORMAT
             && !userName.equals(creation.owner())
             && resolveOwner(plainView).equals(view)
@@ -154,7 +164,8 @@ public final class AccountRegistry implements AutoCloseable {
             view.name(),
             view.definition(),
             creation,
-            users.get().isPasswordRequired());
+            users.get().isPasswordRequired(),
+            !view.isSecurityBarrier());
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.server.configuration.BackendConfiguration.CommonKeys;
+import dev.shunter.server.configuration.ServerConfiguration.ViewDefinition;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ public final class ConfigurationLoader {
     RecordBinder binder = new RecordBinder(file, referenceListener);
     binder.registerBinder(
         BackendConfiguration.class, (node, path) -> bindBackend(binder, node, path));
+    binder.registerBinder(ViewDefinition.class, (node, path) -> bindView(binder, node, path));
     ServerConfiguration configuration = binder.bindFile(ServerConfiguration.class);
     validateAddress(binder, "listen.host", configuration.listen().getAddress(), configuration);
     validateAddress(binder, "console.host", configuration.console().getAddress(), configuration);
@@ -66,6 +68,15 @@ public final class ConfigurationLoader {
     }
     binder.throwIfInvalid();
     return configuration;
+  }
+
+  private static @Nullable Object bindView(RecordBinder binder, Node node, String path) {
+    if (node instanceof ScalarNode) {
+      return binder.bindValue(String.class, node, path) instanceof String query
+          ? new ViewDefinition(query, true)
+          : null;
+    }
+    return binder.bindMapping(ViewDefinition.class, node, path);
   }
 
   private @Nullable BackendConfiguration bindBackend(RecordBinder binder, Node node, String path) {

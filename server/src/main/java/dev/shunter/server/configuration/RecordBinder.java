@@ -152,12 +152,17 @@ public final class RecordBinder {
     if (ScalarParser.isScalar(rawType)) {
       return bindScalar(rawType, node, path);
     }
+    return bindMapping(rawType, node, path);
+  }
+
+  /** Binds {@code node}, which may have only the keys of {@code recordType}. */
+  @Nullable Object bindMapping(Class<?> recordType, Node node, String path) {
     Map<String, Node> entries = readEntries(node, path);
     if (entries == null) {
       return null;
     }
-    rejectUnknownKeys(entries.keySet(), getKeys(rawType), path);
-    return bindRecord(rawType, entries, path);
+    rejectUnknownKeys(entries.keySet(), getKeys(recordType), path);
+    return bindRecord(recordType, entries, path);
   }
 
   @Nullable Map<String, Node> readEntries(Node node, String path) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The configuration file, as docs/configuration.md describes it.
  *
- * @param views the SELECT statement of each {@code SCHEMA.NAME}
+ * @param views the definition of each {@code SCHEMA.NAME}
  */
 public record ServerConfiguration(
     @Default("{}") Node node,
@@ -27,7 +27,7 @@ public record ServerConfiguration(
     @Default("{}") Exploration exploration,
     @Default("{}") Log log,
     Map<String, BackendConfiguration> backends,
-    Map<String, String> views) {
+    Map<String, ViewDefinition> views) {
 
   /** Returns the views, whose names {@link ConfigurationLoader} has validated. */
   public List<View> createViews() {
@@ -35,10 +35,18 @@ public record ServerConfiguration(
         .map(
             view -> {
               String[] names = view.getKey().split("\\.", 2);
-              return new View(names[0], names[1], view.getValue());
+              return new View(
+                  names[0],
+                  names[1],
+                  view.getValue().query(),
+                  null,
+                  view.getValue().securityBarrier());
             })
         .toList();
   }
+
+  /** An entry of the {@code views} section, which may also be its {@code query} alone. */
+  public record ViewDefinition(String query, @Default("true") boolean securityBarrier) {}
 
   /** The {@code node} section. */
   public record Node(

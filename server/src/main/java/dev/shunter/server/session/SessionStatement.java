@@ -119,6 +119,8 @@ final class SessionStatement implements PreparedStatement {
       case Statement.Deallocate deallocate -> deallocateStatement(deallocate.name());
       case Statement.Discard discard -> discardState(discard.target());
       case Statement.CreateView create -> createView(create);
+      case Statement.AlterView alter ->
+          changeViews("ALTER VIEW", commands -> commands.alterView(alter));
       case Statement.DropView drop ->
           changeViews("DROP VIEW", commands -> commands.dropViews(drop));
       case Statement.Unlisten _ -> new Command("UNLISTEN");

@@ -26,8 +26,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one CREATE VIEW or DROP VIEW. After an error, the caller restores the state of the session's
- * views.
+ * Runs one CREATE VIEW, ALTER VIEW or DROP VIEW. After an error, the caller restores the state of
+ * the session's views.
  */
 public final class ViewCommands {
   private final SessionContext session;
@@ -80,7 +80,8 @@ public final class ViewCommands {
                 session.getSearchPath(),
                 dependencies.stream().map(this::createDependency).toList(),
                 context.timeZone().getId(),
-                context.transactionTimestamp()));
+                context.transactionTimestamp()),
+            command.isSecurityBarrier());
     views.changeView(name, view, seenViews);
     requireSameColumns(
         previousNames,
@@ -88,17 +89,20 @@ public final class ViewCommands {
         ViewColumns.deriveColumns(session.getServices().analyzer(), session.getCatalog(), view));
   }
 
+  public void alterView(Statement.AlterView command) {
+    if (findOwnedView(command.name(), command.isMissingAllowed()) instanceof View view) {
+      views.changeView(
+          new RelationName(view.schema(), view.name()),
+          view.withSecurityBarrier(command.isSecurityBarrier()),
+          seenViews);
+    }
+  }
+
   public void dropViews(Statement.DropView command) {
     Set<RelationName> dropped = new HashSet<>();
     for (Statement.ViewName written : command.names()) {
-      Relation relation = session.findRelation(written.schema(), written.name());
-      if (relation != null) {
-        RelationName name = new RelationName(relation.schema(), relation.name());
-        // A created view can be hidden by a table or a configured view that came later.
-        requireOwnership(name, seenViews.getOrDefault(name, relation.view()));
-        dropped.add(name);
-      } else if (!command.isMissingAllowed()) {
-        throw new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + written + "\" does not exist");
+      if (findOwnedView(written, command.isMissingAllowed()) instanceof View view) {
+        dropped.add(new RelationName(view.schema(), view.name()));
       }
     }
     for (List<RelationName> dependents = findDependents(dropped);
@@ -114,6 +118,21 @@ public final class ViewCommands {
       dropped.addAll(dependents);
     }
     dropped.forEach(name -> views.changeView(name, null, seenViews));
+  }
+
+  /** Returns null if {@code written} does not exist and {@code isMissingAllowed}. */
+  private @Nullable View findOwnedView(Statement.ViewName written, boolean isMissingAllowed) {
+    if (session.findRelation(written.schema(), written.name()) instanceof Relation relation) {
+      RelationName name = new RelationName(relation.schema(), relation.name());
+      // A created view can be hidden by a table or a configured view that came later.
+      View view = seenViews.getOrDefault(name, relation.view());
+      requireOwnership(name, view);
+      return view;
+    }
+    if (!isMissingAllowed) {
+      throw new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + written + "\" does not exist");
+    }
+    return null;
   }
 
   private List<RelationName> findDependents(Set<RelationName> names) {

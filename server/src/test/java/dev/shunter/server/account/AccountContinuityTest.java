@@ -91,7 +91,8 @@ class AccountContinuityTest {
       User user = users.findUser("ana");
       long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, RECORD_TIME);
       var creation = new View.Creation("ana", List.of(), List.of(), List.of(), "UTC", timeMicros);
-      View view = registry.resolveOwner(new StoredView("team", "sums", "SELECT", creation, false));
+      View view =
+          registry.resolveOwner(new StoredView("team", "sums", "SELECT", creation, false, false));
       return List.of(
           view.creation().owner().equals(user.getAccountId()),
           registry.canSeeQuery(user, null, RECORD_TIME, 1));

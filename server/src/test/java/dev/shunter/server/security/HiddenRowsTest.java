@@ -35,6 +35,10 @@ class HiddenRowsTest {
         """
         views:
           reports.visible: SELECT s.* FROM sales.salaries s JOIN sales.orders o ON o.id = s.id + 8
+          reports.unprotected:
+            query: SELECT s.* FROM sales.salaries s JOIN sales.orders o ON o.id = s.id + 8
+            security_barrier: false
+          reports.enclosing: {query: SELECT * FROM reports.visible WHERE id > 0, security_barrier: false}
         """;
     node =
         new TestNode(directory, BASE_CONFIGURATION.replace("views:\n", views), new MemoryBackend());
@@ -136,6 +140,41 @@ class HiddenRowsTest {
       String query = "SELECT " + output + " FROM reports.ratios WHERE id = 5 AND amount > ";
       assertThat(catchState(analyst, query + 7)).isEqualTo(catchState(analyst, query + 8));
     }
+  }
+
+  /** Without a barrier, the reader's filter keeps the view's division from the row 5. */
+  @Test
+  void removesTheBarrierAtTheOwnersRequest() throws Exception {
+    String definition = " AS SELECT id FROM sales.salaries WHERE 10 / (5 - id) > 0";
+    String query = "SELECT id FROM reports.ratios WHERE id = 1";
+    for (String command :
+        new String[] {
+          "CREATE VIEW reports.ratios WITH (security_barrier = false)" + definition,
+          "ALTER VIEW reports.ratios SET (security_barrier = 'off')"
+        }) {
+      runSql(administrator, command);
+      assertThat(runSql(analyst, query)).as(command).containsExactly("1");
+      runSql(administrator, "ALTER VIEW reports.ratios RESET (security_barrier)");
+      assertThat(catchState(analyst, query)).isEqualTo("22012");
+    }
+    String option = " SET (security_barrier = false)";
+    assertThat(catchState(analyst, "ALTER VIEW reports.ratios" + option)).isEqualTo("42501");
+    assertThat(catchState(administrator, "ALTER VIEW reports.visible" + option)).isEqualTo("42501");
+    assertThat(catchState(administrator, "ALTER VIEW missing" + option)).isEqualTo("42P01");
+    assertThat(catchState(administrator, "ALTER VIEW IF EXISTS missing" + option)).isNull();
+    assertThat(catchState(administrator, "ALTER VIEW reports.ratios SET (security_barrier = 7)"))
+        .isEqualTo("22023");
+  }
+
+  /** A view without a barrier keeps those of the views that it reads. */
+  @Test
+  void keepsTheBarrierOfAnInnerView() throws Exception {
+    runSql(
+        analyst, "CREATE TEMP VIEW probe WITH (security_barrier = off) AS TABLE reports.visible");
+    String query = "SELECT id FROM %s WHERE id = 5 AND id || 'x' LIKE '5\\'";
+    assertThat(catchState(analyst, query.formatted("reports.unprotected"))).isEqualTo("22025");
+    assertThat(runSql(analyst, query.formatted("reports.enclosing"))).isEmpty();
+    assertThat(runSql(analyst, query.formatted("probe"))).isEmpty();
   }
 
   private void addGrant(String grant) throws Exception {

@@ -130,9 +130,16 @@ public final class BindingContext {
     return !openViews.isEmpty();
   }
 
-  /** A view inside a configured view needs no barrier, since that definition is trusted. */
-  boolean needsViewBarrier() {
-    return hasViewBarriers && (!isInView() || findViewCreation() != null);
+  /**
+   * Tests whether {@code view}, which the text being bound names, gets a barrier. It needs none
+   * inside a configured barrier, since that definition is trusted.
+   */
+  boolean needsViewBarrier(View view) {
+    return hasViewBarriers
+        && view.isSecurityBarrier()
+        && openViews.stream()
+            .takeWhile(enclosing -> enclosing.creation() == null)
+            .noneMatch(View::isSecurityBarrier);
   }
 
   boolean isViewOpen(View view) {

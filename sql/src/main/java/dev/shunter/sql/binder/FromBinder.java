@@ -266,7 +266,8 @@ final class FromBinder {
                           QueryParser.parseWholeQuery(
                               text, Lexer.tokenize(text, 0, text.length()))));
       PlanNode definition = query.projectOutputs(context);
-      PlanNode plan = context.needsViewBarrier() ? ViewBarriers.addBarrier(definition) : definition;
+      PlanNode plan =
+          context.needsViewBarrier(view) ? ViewBarriers.addBarrier(definition) : definition;
       List<String> names = view.creation() == null ? query.names() : view.creation().columnNames();
       if (names.size() != query.names().size()) {
         throw new SqlException(

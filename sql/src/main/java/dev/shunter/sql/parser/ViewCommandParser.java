@@ -1,21 +1,25 @@
 package dev.shunter.sql.parser;
 
+import dev.shunter.core.conversion.TextCodec;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Quoting;
+import dev.shunter.core.type.Type;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.Statement.ViewName;
 import dev.shunter.sql.StatementText;
 import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.lexer.Token;
 import dev.shunter.sql.syntax.FromItem;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Parses CREATE VIEW and DROP VIEW. */
+/** Parses CREATE VIEW, ALTER VIEW and DROP VIEW. */
 record ViewCommandParser(String source, TokenCursor cursor) {
-  /** Returns null, and consumes nothing, if the statement is neither. */
+  /** Returns null, and consumes nothing, if the statement is none of them. */
   @Nullable Statement parseCommand() {
     int start = cursor.getIndex();
     if (cursor.accept("drop", "view")) {
@@ -24,6 +28,9 @@ record ViewCommandParser(String source, TokenCursor cursor) {
       boolean isCascading = !cursor.accept("restrict") && cursor.accept("cascade");
       cursor.expectKind(Token.Kind.END);
       return new Statement.DropView(names, isMissingAllowed, isCascading);
+    }
+    if (cursor.accept("alter", "view") && parseAlter() instanceof Statement command) {
+      return command;
     }
     if (cursor.accept("create")) {
       boolean isReplacing = cursor.accept("or", "replace");
@@ -45,10 +52,7 @@ record ViewCommandParser(String source, TokenCursor cursor) {
         isRecursive
             ? cursor.parseParenthesizedList(cursor::parseName)
             : cursor.parseOptionalNames();
-    // Every view is a security barrier.
-    cursor.accept("with", "(", "security_barrier", ")");
-    cursor.accept("with", "(", "security_barrier", "=", "true", ")");
-    cursor.rejectUnsupported("a view option other than security_barrier", "with");
+    boolean isSecurityBarrier = !cursor.accept("with") || parseOptions();
     cursor.expect("as");
     if (!cursor.isAtQuery()) {
       throw cursor.createUnexpected();
@@ -65,7 +69,66 @@ record ViewCommandParser(String source, TokenCursor cursor) {
                           .collect(Collectors.joining(", ")),
                       query.getText()));
     }
-    return new Statement.CreateView(name, columnNames, query, isReplacing, isTemporary);
+    return new Statement.CreateView(
+        name, columnNames, query, isReplacing, isTemporary, isSecurityBarrier);
+  }
+
+  /** Returns null for an action other than setting or resetting options. */
+  private @Nullable Statement parseAlter() {
+    boolean isMissingAllowed = cursor.accept("if", "exists");
+    ViewName name = parseViewName();
+    boolean isSecurityBarrier = true;
+    if (cursor.isAt("set", "(")) {
+      cursor.advance();
+      isSecurityBarrier = parseOptions();
+    } else if (cursor.accept("reset")) {
+      cursor.parseParenthesized(this::parseOptionName);
+    } else {
+      return null;
+    }
+    cursor.expectKind(Token.Kind.END);
+    return new Statement.AlterView(name, isMissingAllowed, isSecurityBarrier);
+  }
+
+  /** Returns the value of {@code security_barrier}, which is the only option. */
+  private boolean parseOptions() {
+    int offset = cursor.getOffset();
+    List<Boolean> values = cursor.parseParenthesizedList(this::parseOption);
+    if (values.size() > 1) {
+      throw SqlErrors.createError(
+          SqlState.INVALID_PARAMETER_VALUE,
+          offset,
+          "parameter \"security_barrier\" specified more than once");
+    }
+    return values.getFirst();
+  }
+
+  private boolean parseOption() {
+    String name = parseOptionName();
+    if (!cursor.accept("=")) {
+      return true;
+    }
+    Token value = cursor.advance();
+    try {
+      return (Boolean) TextCodec.parse(Type.BOOLEAN, value.text(), ZoneOffset.UTC);
+    } catch (SqlException _) {
+      throw SqlErrors.createError(
+          SqlState.INVALID_PARAMETER_VALUE,
+          value.start(),
+          "invalid value for boolean option \"" + name + "\": " + value.text());
+    }
+  }
+
+  private String parseOptionName() {
+    int offset = cursor.getOffset();
+    String name = cursor.parseLabel();
+    if (!name.equals("security_barrier")) {
+      throw SqlErrors.createError(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          offset,
+          "a view option other than security_barrier is not supported");
+    }
+    return name;
   }
 
   private StatementText skipQuery() {

@@ -65,14 +65,19 @@ public final class SharedFixtures {
     return DriverManager.getConnection(sandbox.getCluster().planners().get(plannerIndex).jdbcUrl());
   }
 
-  /** Creates an empty directory under target/runs, whose logs remain until the next run. */
+  /** Creates an empty directory. After a failure, its logs remain until the next run. */
   public static Path createDirectory(String name) {
     Path runDirectory = getFixture("directory", SharedFixtures::createRunDirectory);
     return Tasks.callStep(
         "create a directory", () -> Files.createTempDirectory(runDirectory, name + "-"));
   }
 
+  /** bin/test assigns the directory. Under Surefire or an IDE, it is target/runs/PID. */
   private static Path createRunDirectory() {
+    String assignedDirectory = System.getProperty("shunter.test.directory");
+    if (assignedDirectory != null) {
+      return LocalFiles.createDirectories(Path.of(assignedDirectory));
+    }
     Path parent =
         LocalFiles.createDirectories(
             LocalFiles.getHomeDirectory().resolve("system-tests/target/runs"));

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
 
 /**
  * One planner's part of the cluster: durable records, model versions, membership and exploration
@@ -97,6 +98,9 @@ public interface ClusterNode<M> extends AutoCloseable {
 
   /** Sets the handler of {@code topic}, which runs on a virtual thread per message. */
   void registerHandler(String topic, Consumer<byte[]> handler);
+
+  /** Answers operators' calls of {@code service}, on a virtual thread per call. */
+  void registerOperatorService(String service, UnaryOperator<byte[]> handler);
 
   /**
    * Asks the leader for one experiment of at most {@code timeout} on {@code backends}. The future

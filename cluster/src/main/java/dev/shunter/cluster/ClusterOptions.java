@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Configuration of one node.
  *
  * @param dataDirectory a directory for this node's exclusive use; created if missing
- * @param members all members, this node included; empty for a single node, which opens no port.
- *     Once the cluster exists, its replicated membership takes precedence.
+ * @param members all members, this node included; empty for a single node, which opens only a
+ *     loopback port for operators, and only with {@code peerUserIds}. Once the cluster exists, its
+ *     replicated membership takes precedence.
  * @param tls required unless every member has a loopback address
  * @param peerUserIds without {@code tls}, the local users that may act as a member or an operator;
  *     null for all

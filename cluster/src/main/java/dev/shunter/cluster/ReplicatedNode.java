@@ -33,6 +33,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -243,6 +244,11 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
               handler.accept(payload);
               return new byte[0];
             });
+  }
+
+  @Override
+  public void registerOperatorService(String service, UnaryOperator<byte[]> handler) {
+    supervisor.getCalls().registerService(service, VIRTUAL_THREADS, handler::apply);
   }
 
   @Override

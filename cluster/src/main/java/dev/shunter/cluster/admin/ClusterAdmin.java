@@ -165,6 +165,23 @@ public final class ClusterAdmin implements AutoCloseable {
     callLeader(new RepublishModel(version));
   }
 
+  /** Returns a member that accepts clients. */
+  public Member waitForReadyMember() throws IOException {
+    return retryAttempt(
+        () ->
+            describeCluster().stream()
+                .filter(status -> status.state().acceptsClients())
+                .findFirst()
+                .orElseThrow(() -> new IOException("no member is ready"))
+                .member());
+  }
+
+  /** Calls the operator {@code service} of {@code member} once, without a retry. */
+  public byte[] callService(Member member, String service, byte[] request) throws IOException {
+    return Calls.waitForResult(
+        client.startCall(resolveContact(member), service, request, timeout), "the request");
+  }
+
   private static Optional<MemberStatus> findMember(List<MemberStatus> members, String name) {
     return members.stream().filter(status -> status.member().name().equals(name)).findAny();
   }

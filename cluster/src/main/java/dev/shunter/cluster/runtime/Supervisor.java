@@ -15,6 +15,7 @@ import dev.shunter.cluster.storage.Checkpoint;
 import dev.shunter.cluster.storage.DamagedFileException;
 import dev.shunter.cluster.storage.DataDirectory;
 import dev.shunter.cluster.storage.ModelHistory;
+import dev.shunter.cluster.storage.OperatorPortFile;
 import dev.shunter.cluster.transport.Calls;
 import dev.shunter.cluster.transport.Transport;
 import java.io.Closeable;
@@ -107,6 +108,10 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
   }
 
   private void openListener() throws IOException {
+    if (options.members().isEmpty() && options.peerUserIds() != null) {
+      var portFile = new OperatorPortFile(options);
+      portFile.writePort(transport.listen(portFile.createAddress(0)));
+    }
     for (Member member : options.members()) {
       if (member.name().equals(options.nodeName())) {
         transport.listen(member);
@@ -308,6 +313,7 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
         transport) {
       thread.join();
       getIncarnation().stop("node %s is shutting down".formatted(options.nodeName()));
+      new OperatorPortFile(options).deleteFile();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } finally {

@@ -137,8 +137,8 @@ public final class Transport implements AutoCloseable {
     return () -> scheduled.cancel(false);
   }
 
-  /** Binds the member's address. Blocks, so it must be called on another thread. */
-  public void listen(Member member) throws IOException {
+  /** Binds the member's address, and returns the port. Blocks, so it needs another thread. */
+  public int listen(Member member) throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(group)
@@ -152,6 +152,7 @@ public final class Transport implements AutoCloseable {
               .formatted(member.host(), member.port(), binding.cause().getMessage()),
           binding.cause());
     }
+    return ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 
   /** Resolves a member's address, which must be a loopback address without TLS. Blocks. */

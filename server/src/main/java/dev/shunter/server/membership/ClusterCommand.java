@@ -47,6 +47,7 @@ public final class ClusterCommand {
         admin -> {
           List<MemberStatus> members = admin.listMembers();
           printMembers(members);
+          MemberWarnings.readWarnings(admin, members).forEach(getOutput()::println);
           long readyCount =
               members.stream().filter(member -> member.state() == State.READY).count();
           if (readyCount < members.size()) {

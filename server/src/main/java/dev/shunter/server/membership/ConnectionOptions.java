@@ -1,11 +1,14 @@
 package dev.shunter.server.membership;
 
 import dev.shunter.cluster.ClusterOptions;
+import dev.shunter.cluster.Member;
 import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.cluster.storage.OperatorPortFile;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** How a cluster command finds the members and authenticates. */
@@ -24,19 +27,17 @@ public final class ConnectionOptions {
       description = "How long to retry each step. Default: 60.")
   private int timeoutSeconds = 60;
 
-  ClusterAdmin connectAdmin() throws IOException {
+  public ClusterAdmin connectAdmin() throws IOException {
     ClusterOptions options =
         ConfigurationLoader.createClusterOptions(
             new ConfigurationLoader(configurationFile).loadConfiguration());
-    if (options.members().isEmpty()) {
-      throw new IOException(
-          configurationFile
-              + " has no cluster.members, so its node opens no port for this command;"
-              + " list the node there and restart it");
-    }
     if (timeoutSeconds < 1) {
       throw new IOException("--timeout must be positive, but is " + timeoutSeconds);
     }
-    return new ClusterAdmin(options.members(), options.tls(), Duration.ofSeconds(timeoutSeconds));
+    List<Member> contacts =
+        options.members().isEmpty()
+            ? List.of(new OperatorPortFile(options).readAddress())
+            : options.members();
+    return new ClusterAdmin(contacts, options.tls(), Duration.ofSeconds(timeoutSeconds));
   }
 }

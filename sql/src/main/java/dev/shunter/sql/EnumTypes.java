@@ -18,19 +18,13 @@ public final class EnumTypes {
     if (type.kind() == TypeKind.ARRAY && type.containsKind(TypeKind.ENUM)) {
       return Type.createArray(updateLabels(type.getElementType(), catalog));
     }
-    if (type.kind() != TypeKind.ENUM || catalog.getBackendTypes().contains(type)) {
+    if (type.kind() != TypeKind.ENUM) {
       return type;
     }
     return catalog.getBackendTypes().stream()
         .filter(current -> current.getCatalogOid() == type.getCatalogOid())
-        .max(Comparator.comparingLong(current -> countCommonLabels(current, type)))
+        .max(Comparator.comparing(type::equals))
         .orElse(type);
-  }
-
-  private static long countCommonLabels(Type current, Type previous) {
-    return current.kind() == TypeKind.ENUM
-        ? current.getLabels().stream().filter(previous.getLabels()::contains).count()
-        : 0;
   }
 
   /** Throws 22P02 if {@code value}, of an enum or an array of one, has an unknown label. */

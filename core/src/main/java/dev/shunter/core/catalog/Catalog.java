@@ -29,7 +29,7 @@ public interface Catalog {
     return false;
   }
 
-  /** Returns the distinct {@link Table#streamBackendTypes} of all tables. */
+  /** Returns the {@link Table#streamBackendTypes} of all tables, one per OID. */
   default List<Type> getBackendTypes() {
     return List.of();
   }
@@ -37,25 +37,6 @@ public interface Catalog {
   /** Returns the {@link #getBackendTypes} of the tables in {@code schema}. */
   default List<Type> getBackendTypes(String schema) {
     return List.of();
-  }
-
-  /**
-   * Returns the OID of {@code type} in {@code pg_type}. Of the enums with one {@link
-   * Type#getCatalogOid}, only that with the lowest labels keeps it.
-   */
-  default int getTypeOid(Type type) {
-    Type scalar = type.kind() == TypeKind.ARRAY ? type.getElementType() : type;
-    boolean isDisplaced =
-        scalar.kind() == TypeKind.ENUM
-            && getBackendTypes().stream()
-                .anyMatch(
-                    other ->
-                        other.kind() == TypeKind.ENUM
-                            && other.toString().equals(scalar.toString())
-                            && other.getCatalogOid() == scalar.getCatalogOid()
-                            && other.getLabels().toString().compareTo(scalar.getLabels().toString())
-                                < 0);
-    return isDisplaced ? type.getLabelsOid() : type.getCatalogOid();
   }
 
   /**
@@ -73,16 +54,24 @@ public interface Catalog {
     String schema = qualifier.substring(qualifier.indexOf('.') + 1);
     // A qualified name does not depend on the path, so the path only decides among preferred types.
     Predicate<Type> isInPath =
-        type -> qualifier.isEmpty() || preferred.isEmpty() || preferred.contains(type);
+        type -> qualifier.isEmpty() || preferred.isEmpty() || containsOid(preferred, type);
     return Stream.of(
             Stream.of(qualifier, schema).map(this::getBackendTypes),
             searchPath.stream()
                 .map(each -> getBackendTypes(each).stream().filter(isInPath).toList()),
             Stream.of(preferred, getBackendTypes()))
         .flatMap(groups -> groups)
-        .flatMap(types -> Stream.concat(preferred.stream().filter(types::contains), types.stream()))
+        .flatMap(
+            types ->
+                Stream.concat(
+                    preferred.stream().filter(type -> containsOid(types, type)), types.stream()))
         .filter(isMatch)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Unlike {@link List#contains}, distinguishes the equal enums of different origins. */
+  static boolean containsOid(List<Type> types, Type searched) {
+    return types.stream().anyMatch(type -> type.getCatalogOid() == searched.getCatalogOid());
   }
 }

@@ -11,11 +11,15 @@ import java.util.Set;
  *
  * @param objectNames the names of the functions, operators and types that the backend's users and
  *     extensions define
+ * @param warnings what {@code check-config} tells the operator about the backend
  */
 public record Discovery(
-    List<Table> tables, List<UnservedRelation> unservedRelations, Set<String> objectNames) {
+    List<Table> tables,
+    List<UnservedRelation> unservedRelations,
+    Set<String> objectNames,
+    List<String> warnings) {
   public Discovery(List<Table> tables, List<UnservedRelation> unservedRelations) {
-    this(tables, unservedRelations, Set.of());
+    this(tables, unservedRelations, Set.of(), List.of());
   }
 
   /** Creates a discovery in which every relation is served. */
@@ -36,6 +40,7 @@ public record Discovery(
                 Comparator.comparing(UnservedRelation::schema)
                     .thenComparing(UnservedRelation::name))
             .toList(),
-        objectNames);
+        objectNames,
+        warnings);
   }
 }

@@ -112,9 +112,14 @@ public record Type(
     return definition instanceof TypeDefinition.MixedFieldNames;
   }
 
-  /** Creates an enum type whose {@code labels} are in ascending order. */
-  public static Type createEnum(String name, List<String> labels) {
-    return createDefined(TypeKind.ENUM, new TypeDefinition.Enumeration(name, labels));
+  /**
+   * Creates an enum type whose {@code labels} are in ascending order.
+   *
+   * @param origin the backend's name, and the names that identify the type's declaration in it.
+   *     They determine the OID, which therefore stays when the labels change.
+   */
+  public static Type createEnum(String name, List<String> labels, List<String> origin) {
+    return createDefined(TypeKind.ENUM, new TypeDefinition.Enumeration(name, labels, origin));
   }
 
   /** Creates a type whose values can be selected and cast to text, but not compared. */
@@ -182,6 +187,11 @@ public record Type(
     return components.getFirst();
   }
 
+  /** Returns the element type of an array, and any other type itself. */
+  public Type getScalarType() {
+    return kind == TypeKind.ARRAY ? getElementType() : this;
+  }
+
   /** Returns the type of element or field {@code index} of an array or record. */
   public Type getComponentType(int index) {
     return components.get(kind == TypeKind.ARRAY ? 0 : index);
@@ -189,7 +199,7 @@ public record Type(
 
   /** Returns the OID on the wire, where an opaque type is text since it has no binary form. */
   public int getOid() {
-    Type scalar = kind == TypeKind.ARRAY ? getElementType() : this;
+    Type scalar = getScalarType();
     if (scalar.kind == TypeKind.ENUM || scalar.kind == TypeKind.CITEXT) {
       return getCatalogOid();
     }
@@ -197,28 +207,17 @@ public record Type(
   }
 
   /**
-   * Returns the OID in {@code pg_type}, which for a backend's own type is a hash of its definition.
+   * Returns the OID in {@code pg_type}, which for a backend's own type is a hash of its identity.
    */
   public int getCatalogOid() {
-    Type scalar = kind == TypeKind.ARRAY ? getElementType() : this;
+    Type scalar = getScalarType();
     if (!scalar.kind.isSentAsText()) {
       return getOid();
     }
-    // The first label tells enums with one name apart, and adding a label rarely changes it.
     int hash =
-        Objects.hash(
-            scalar.toString(),
-            scalar.kind == TypeKind.ENUM ? scalar.getLabels().stream().findFirst() : null);
-    return convertHashToOid(hash);
-  }
-
-  /** Returns an OID that depends on all labels of this enum, or of this array's enum. */
-  public int getLabelsOid() {
-    Type scalar = kind == TypeKind.ARRAY ? getElementType() : this;
-    return convertHashToOid(Objects.hash(scalar.toString(), scalar.getLabels()));
-  }
-
-  private int convertHashToOid(int hash) {
+        scalar.kind == TypeKind.ENUM
+            ? scalar.getEnumeration().getOriginHash()
+            : Objects.hash(scalar.toString(), null);
     return FIRST_BACKEND_TYPE_OID
         + 2 * Math.floorMod(hash, BACKEND_TYPE_BUCKET_COUNT)
         + (kind == TypeKind.ARRAY ? 1 : 0);

@@ -3,9 +3,11 @@ package dev.shunter.core.type;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.CaseMapping;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What a backend defines about a type beyond its {@link TypeKind}. */
@@ -13,13 +15,20 @@ public sealed interface TypeDefinition {
   /** Returns the name under which clients see the type. */
   String name();
 
-  /** The labels of an enum type, in ascending order. */
+  /**
+   * The labels of an enum type, in ascending order. Enums with equal names and labels are equal, so
+   * that their values can be combined without a cast; only their OIDs tell them apart.
+   */
   final class Enumeration implements TypeDefinition {
     private final String name;
     private final List<String> labels;
+    private final int originHash;
     private final Map<String, Integer> indexesByLabel = new HashMap<>();
 
-    Enumeration(String name, List<String> labels) {
+    Enumeration(String name, List<String> labels, List<String> origin) {
+      originHash =
+          UUID.nameUUIDFromBytes(String.join("\0", origin).getBytes(StandardCharsets.UTF_8))
+              .hashCode();
       this.name = name;
       this.labels = List.copyOf(labels);
       labels.forEach(label -> indexesByLabel.put(label, indexesByLabel.size()));
@@ -28,6 +37,10 @@ public sealed interface TypeDefinition {
     @Override
     public String name() {
       return name;
+    }
+
+    int getOriginHash() {
+      return originHash;
     }
 
     List<String> getLabels() {

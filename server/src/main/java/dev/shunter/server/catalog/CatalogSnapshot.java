@@ -3,6 +3,8 @@ package dev.shunter.server.catalog;
 import com.google.common.collect.Maps;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableConstraint;
+import dev.shunter.core.catalog.TableDetails;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -25,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +43,7 @@ public final class CatalogSnapshot implements Catalog {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogSnapshot.class);
   private static final long FIRST_USER_OID = 16_384;
   private static final int OID_STEP = 4;
+  private static final int CONSTRAINT_OID_OFFSET = 2;
   private static final int OID_BUCKET_COUNT = 500_000_000;
 
   /** Counts down, so that no snapshot with created views has the version of one without. */
@@ -59,6 +63,7 @@ public final class CatalogSnapshot implements Catalog {
 
   private final Map<String, Map<String, Relation>> relationsBySchema = new HashMap<>();
   private final Map<Long, Relation> relationsByOid = new LinkedHashMap<>();
+  private final Map<Long, Relation> relationsByConstraintOid = new HashMap<>();
   private final Map<String, Set<RelationName>> viewsByOwner = new HashMap<>();
   private final Set<Long> usedOids = new HashSet<>();
 
@@ -182,7 +187,11 @@ public final class CatalogSnapshot implements Catalog {
         .map(Relation::table)
         .filter(Objects::nonNull)
         .flatMap(Table::streamBackendTypes)
-        .distinct()
+        .collect(
+            Collectors.toMap(
+                Type::getCatalogOid, type -> type, (first, _) -> first, LinkedHashMap::new))
+        .values()
+        .stream()
         .toList();
   }
 
@@ -229,9 +238,12 @@ public final class CatalogSnapshot implements Catalog {
     return relation != null || base == null ? relation : base.findRelation(schema, name);
   }
 
-  /** Finds a relation by its own OID, or by that of its key's index or constraint. */
+  /** Finds a relation by its own OID, or by that of one of its indexes or constraints. */
   public @Nullable Relation findOwningRelation(long oid) {
     Relation relation = relationsByOid.get(oid < FIRST_USER_OID ? oid : oid - oid % OID_STEP);
+    if (relation == null) {
+      relation = relationsByConstraintOid.get(oid);
+    }
     return relation != null || base == null ? relation : base.findOwningRelation(oid);
   }
 
@@ -289,9 +301,34 @@ public final class CatalogSnapshot implements Catalog {
         table != null && table.handle() instanceof FixedOid fixed
             ? fixed.getOid()
             : allocateOid("relation " + schema + "." + name);
-    Relation relation = new Relation(oid, addSchema(schema), schema, name, table, view);
+    Relation relation =
+        new Relation(
+            oid,
+            addSchema(schema),
+            schema,
+            name,
+            table,
+            view,
+            table == null ? List.of() : createConstraints(table, oid));
+    for (Relation.Constraint constraint : relation.constraints()) {
+      relationsByConstraintOid.put(constraint.oid(), relation);
+      relationsByConstraintOid.put(constraint.getIndexOid(), relation);
+    }
     relationsBySchema.computeIfAbsent(schema, _ -> new HashMap<>()).put(name, relation);
     relationsByOid.put(oid, relation);
+  }
+
+  private List<Relation.Constraint> createConstraints(Table table, long tableOid) {
+    return TableDetails.listConstraints(table).stream()
+        .map(
+            constraint ->
+                new Relation.Constraint(
+                    constraint.rule() instanceof TableConstraint.PrimaryKey
+                        ? tableOid + CONSTRAINT_OID_OFFSET
+                        : allocateOid("constraint " + table + "." + constraint.name())
+                            + CONSTRAINT_OID_OFFSET,
+                    constraint))
+        .toList();
   }
 
   private long allocateOid(String key) {

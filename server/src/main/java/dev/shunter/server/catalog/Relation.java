@@ -1,14 +1,19 @@
 package dev.shunter.server.catalog;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableConstraint;
+import dev.shunter.core.catalog.TableDetails;
 import dev.shunter.core.catalog.View;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table or a view, with the OIDs under which the system catalogs list it.
  *
- * @param oid a multiple of 4 unless it is a system table; the next two OIDs belong to its key
+ * @param oid a multiple of 4 unless it is a system table; the next two OIDs belong to its primary
+ *     key. It is also the OID of the row type.
  */
 public record Relation(
     long oid,
@@ -16,10 +21,17 @@ public record Relation(
     String schema,
     String name,
     @Nullable Table table,
-    @Nullable View view) {
-  /** Returns the column indexes of the primary key; empty if there is none. */
-  public List<Integer> getPrimaryKey() {
-    return table == null ? List.of() : table.primaryKey();
+    @Nullable View view,
+    List<Constraint> constraints) {
+  /** A constraint with its OID. The index of a key has the preceding OID, and the same name. */
+  public record Constraint(long oid, TableConstraint definition) {
+    public long getIndexOid() {
+      return oid - 1;
+    }
+
+    public boolean isKey() {
+      return !(definition.rule() instanceof TableConstraint.ForeignKey);
+    }
   }
 
   public boolean isSystemTable() {
@@ -38,20 +50,31 @@ public record Relation(
         : AccountId.getUserName(view.creation().owner());
   }
 
-  public boolean hasPrimaryKey() {
-    return !getPrimaryKey().isEmpty();
+  /** Tests whether this is a partition, which queries can name but the catalogs omit. */
+  public boolean isPartition() {
+    return table != null
+        && table.handle() instanceof Table.InheritanceMember member
+        && member.isPartition();
   }
 
-  /** Returns the name of both the primary key constraint and its index. */
-  public String getKeyName() {
-    return name + "_pkey";
+  /** Returns the OID of the type of an array of this relation's rows. */
+  public long getRowArrayOid() {
+    return oid + 3;
   }
 
-  public long getKeyIndexOid() {
-    return oid + 1;
+  public TableDetails getDetails() {
+    return table == null ? TableDetails.NONE : TableDetails.getFrom(table);
   }
 
-  public long getKeyConstraintOid() {
-    return oid + 2;
+  public Stream<Constraint> streamKeys() {
+    return constraints.stream().filter(Constraint::isKey);
+  }
+
+  public Optional<Constraint> findKeyByIndex(long indexOid) {
+    return streamKeys().filter(key -> key.getIndexOid() == indexOid).findFirst();
+  }
+
+  public Optional<Constraint> findKey(String keyName) {
+    return streamKeys().filter(key -> key.definition().name().equals(keyName)).findFirst();
   }
 }

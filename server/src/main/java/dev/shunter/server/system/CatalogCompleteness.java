@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * is limited to the search path, to other schemas or to an object's OID is answered with a warning.
  */
 final class CatalogCompleteness {
-  private static final Set<String> COLUMN_LISTINGS = Set.of("pg_attribute", "columns");
+  private static final Set<String> COLUMN_LISTINGS =
+      Set.of("pg_attribute", "columns", "element_types");
   private static final Set<String> TABLE_LISTINGS =
       Set.of(
           "pg_class",
@@ -32,6 +33,7 @@ final class CatalogCompleteness {
           "pg_tables",
           "pg_stat_user_tables",
           "table_constraints",
+          "referential_constraints",
           "key_column_usage",
           "constraint_column_usage",
           "table_privileges",

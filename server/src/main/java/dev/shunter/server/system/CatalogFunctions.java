@@ -4,19 +4,17 @@ import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 import static dev.shunter.server.system.SystemFunctions.define;
 import static dev.shunter.server.system.SystemFunctions.defineConstants;
 
-import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.Types;
+import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.security.User;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +26,7 @@ final class CatalogFunctions {
   static void defineAll(FunctionDefinitions stable) {
     defineFeatureStubs(stable);
     defineDefinitionFunctions(stable);
+    defineCommentFunctions(stable);
     define(
         stable.withNullArguments(),
         "format_type(oid, int4) text",
@@ -39,11 +38,7 @@ final class CatalogFunctions {
     define(
         stable,
         "pg_type_is_visible(oid) bool",
-        (session, arguments) ->
-            !(TypeTables.findType(session.getCatalog(), getArgument(arguments, 0), -1)
-                    instanceof Type type)
-                || TypeTables.formatQualifier(session.getCatalog(), session.getSearchPath(), type)
-                    .isEmpty());
+        (session, arguments) -> isTypeVisible(session, getArgument(arguments, 0)));
     defineForRelation(
         stable,
         "pg_table_is_visible(oid) bool",
@@ -66,14 +61,12 @@ final class CatalogFunctions {
         });
   }
 
-  /** The answers for features that no relation has: comments, defaults, triggers, storage. */
+  /** The answers for features that no relation has: sequences, triggers, storage. */
   private static void defineFeatureStubs(FunctionDefinitions stable) {
     defineConstants(
         stable,
         """
-        obj_description(oid) text; obj_description shobj_description(oid, name) text;
-        col_description(oid, int4) text; pg_get_expr(text, oid) text;
-        pg_get_expr(text, oid, bool) text; pg_get_serial_sequence(text, text) text;
+        shobj_description(oid, name) text; pg_get_serial_sequence(text, text) text;
         pg_get_partkeydef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns pg_get_triggerdef
           pg_get_ruledef pg_get_functiondef pg_get_function_result pg_get_function_arguments
           pg_get_function_identity_arguments pg_tablespace_location(oid) text;
@@ -105,20 +98,40 @@ final class CatalogFunctions {
                       session, session.resolveName(TypeKind.REGCLASS, getArgument(arguments, 0)))
                   .map(Relation::findDefinition)
                   .orElse(null));
-      defineForKey(
+      define(
           stable,
           "pg_get_constraintdef(oid" + suffix,
-          table -> "PRIMARY KEY " + RelationTables.formatKeyColumns(table));
+          (session, arguments) -> formatConstraint(session, getArgument(arguments, 0)));
+      define(stable, "pg_get_expr(text, oid" + suffix, (_, arguments) -> arguments[0]);
     }
-    defineForKey(stable, "pg_get_indexdef(oid) text", RelationTables::formatIndexDefinition);
+    define(
+        stable,
+        "pg_get_indexdef(oid) text",
+        (session, arguments) -> formatIndex(session, getArgument(arguments, 0), 0L));
     define(
         stable,
         "pg_get_indexdef(oid, int4, bool) text",
         (session, arguments) ->
-            findRelation(session, getArgument(arguments, 0))
-                .filter(Relation::hasPrimaryKey)
-                .map(table -> formatIndexPart(table, getArgument(arguments, 1)))
-                .orElse(null));
+            formatIndex(session, getArgument(arguments, 0), getArgument(arguments, 1)));
+  }
+
+  private static void defineCommentFunctions(FunctionDefinitions stable) {
+    define(
+        stable,
+        "obj_description(oid) text",
+        (session, arguments) -> findComment(session, getArgument(arguments, 0), 0L));
+    define(
+        stable,
+        "obj_description(oid, name) text",
+        (session, arguments) ->
+            "pg_class".equals(arguments[1])
+                ? findComment(session, getArgument(arguments, 0), 0L)
+                : null);
+    define(
+        stable,
+        "col_description(oid, int4) text",
+        (session, arguments) ->
+            findComment(session, getArgument(arguments, 0), getArgument(arguments, 1)));
   }
 
   @FunctionalInterface
@@ -138,25 +151,59 @@ final class CatalogFunctions {
                 .orElse(null));
   }
 
-  private static void defineForKey(
-      FunctionDefinitions stable, String signature, Function<Relation, String> body) {
-    defineForRelation(
-        stable, signature, (_, table) -> table.hasPrimaryKey() ? body.apply(table) : null);
-  }
-
   private static Optional<Relation> findRelation(SessionContext session, Long oid) {
     return Optional.ofNullable(session.getCatalog().findOwningRelation(oid))
         .filter(relation -> session.getUser().canReadRelation(relation.schema(), relation.name()));
   }
 
-  private static String formatIndexPart(Relation table, Long columnNumber) {
+  /** As {@link #findRelation}, but a grant on one column suffices, as it does for the listings. */
+  private static Stream<Relation> findListedRelation(SessionContext session, Long oid) {
+    return Stream.ofNullable(session.getCatalog().findOwningRelation(oid))
+        .filter(relation -> session.getUser().canReadAnyColumn(relation.schema(), relation.name()));
+  }
+
+  private static @Nullable String findComment(SessionContext session, Long oid, Long columnNumber) {
+    return findListedRelation(session, oid)
+        .filter(relation -> relation.oid() == oid)
+        .findFirst()
+        .map(relation -> ColumnTables.getComments(session, relation).get(columnNumber.intValue()))
+        .orElse(null);
+  }
+
+  private static @Nullable String formatConstraint(SessionContext session, Long oid) {
+    return findListedRelation(session, oid)
+        .flatMap(table -> ListedConstraint.listConstraints(session, table))
+        .filter(listed -> listed.constraint().oid() == oid)
+        .findFirst()
+        .map(listed -> listed.formatDefinition(ObjectNames.createFor(session)))
+        .orElse(null);
+  }
+
+  private static @Nullable String formatIndex(SessionContext session, Long oid, Long columnNumber) {
+    return findListedRelation(session, oid)
+        .flatMap(table -> ListedConstraint.listKeys(session, table))
+        .filter(key -> key.getIndexOid() == oid)
+        .findFirst()
+        .map(key -> formatIndexPart(key, columnNumber))
+        .orElse(null);
+  }
+
+  private static String formatIndexPart(ListedConstraint key, long columnNumber) {
     if (columnNumber == 0) {
-      return RelationTables.formatIndexDefinition(table);
+      return key.formatIndexDefinition();
     }
-    List<TableColumn> columns = RelationTables.getKeyColumns(table);
-    return columnNumber < 0 || columnNumber > columns.size()
+    return columnNumber < 0 || columnNumber > key.columns().size()
         ? ""
-        : Quoting.quoteIdentifier(columns.get(columnNumber.intValue() - 1).name());
+        : Quoting.quoteIdentifier(key.columns().get((int) columnNumber - 1).getName());
+  }
+
+  private static boolean isTypeVisible(SessionContext session, Long oid) {
+    CatalogSnapshot catalog = session.getCatalog();
+    if (catalog.findOwningRelation(oid) instanceof Relation relation && !relation.isSystemTable()) {
+      return ObjectNames.createFor(session).isVisible(relation);
+    }
+    return !(TypeTables.findType(catalog, oid) instanceof Type type)
+        || TypeTables.formatQualifier(catalog, session.getSearchPath(), type).isEmpty();
   }
 
   private static @Nullable String formatType(
@@ -164,20 +211,13 @@ final class CatalogFunctions {
     if (oid == null) {
       return null;
     }
-    Type type =
-        TypeTables.findType(session.getCatalog(), oid, modifier == null ? -1 : modifier.intValue());
-    if (type != null && modifier == null) {
-      return formatTypeName(session, type).replaceFirst("^bpchar\\b", "character");
+    if (modifier != null && TypeTables.findType(session.getCatalog(), oid) instanceof Type type) {
+      return TypeTables.formatQualifier(session.getCatalog(), session.getSearchPath(), type)
+          + new DeclaredType(type, modifier.intValue()).formatName();
     }
-    if (type == null && session.getCatalog().findOwningRelation(oid) != null) {
-      return session.formatName(TypeKind.REGTYPE, oid);
-    }
-    return type != null ? formatTypeName(session, type) : oid == 0 ? "-" : "???";
-  }
-
-  private static String formatTypeName(SessionContext session, Type type) {
-    return TypeTables.formatQualifier(session.getCatalog(), session.getSearchPath(), type)
-        + Types.formatName(type);
+    return ObjectNames.createFor(session)
+        .findName(TypeKind.REGTYPE, oid)
+        .orElse(oid == 0 ? "-" : "???");
   }
 
   private static String getRoleName(SessionContext session, Long oid) {

@@ -1,41 +1,44 @@
 package dev.shunter.server.system;
 
-import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.catalog.TableConstraint;
+import dev.shunter.core.catalog.TableConstraint.ForeignKey;
+import dev.shunter.core.catalog.TableConstraint.PrimaryKey;
+import dev.shunter.core.catalog.TableConstraint.UniqueKey;
+import dev.shunter.core.catalog.View;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.system.SystemTable.RowSource;
-import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The tables of information_schema that have rows. */
 final class InformationSchemaTables {
-  private static final Map<TypeKind, Integer> BINARY_PRECISIONS =
-      Map.of(
-          TypeKind.SMALLINT, 16,
-          TypeKind.INTEGER, 32,
-          TypeKind.BIGINT, 64,
-          TypeKind.REAL, 24,
-          TypeKind.DOUBLE, 53);
-  private static final int DEFAULT_DATETIME_PRECISION = 6;
-
   private InformationSchemaTables() {}
 
   static Map<String, RowSource> getSources() {
-    return Map.of(
-        "information_schema.schemata", InformationSchemaTables::listSchemata,
-        "information_schema.tables", InformationSchemaTables::listTables,
-        "information_schema.views", InformationSchemaTables::listViews,
-        "information_schema.columns", InformationSchemaTables::listColumns,
-        "information_schema.table_constraints", InformationSchemaTables::listConstraints,
-        "information_schema.key_column_usage", InformationSchemaTables::listKeyColumns,
-        "information_schema.constraint_column_usage", InformationSchemaTables::listKeyColumns,
-        "information_schema.table_privileges", InformationSchemaTables::listPrivileges,
-        "information_schema.role_table_grants", InformationSchemaTables::listPrivileges,
-        "information_schema.character_sets", _ -> Stream.of(new Row()));
+    return Map.ofEntries(
+        createEntry("schemata", InformationSchemaTables::listSchemata),
+        createEntry("tables", InformationSchemaTables::listTables),
+        createEntry("views", InformationSchemaTables::listViews),
+        createEntry("columns", InformationSchemaTables::listColumns),
+        createEntry("element_types", InformationSchemaTables::listElementTypes),
+        createEntry("table_constraints", InformationSchemaTables::listConstraints),
+        createEntry("key_column_usage", InformationSchemaTables::listKeyColumns),
+        createEntry("constraint_column_usage", InformationSchemaTables::listUsedColumns),
+        createEntry("referential_constraints", InformationSchemaTables::listForeignKeys),
+        createEntry("table_privileges", InformationSchemaTables::listPrivileges),
+        createEntry("role_table_grants", InformationSchemaTables::listPrivileges),
+        createEntry(
+            "character_sets",
+            session ->
+                Stream.of(new Row().set("default_collate_catalog", session.getDatabaseName()))));
+  }
+
+  private static Map.Entry<String, RowSource> createEntry(String tableName, RowSource source) {
+    return Map.entry("information_schema." + tableName, source);
   }
 
   private static Stream<Row> listSchemata(SessionContext session) {
@@ -52,7 +55,13 @@ final class InformationSchemaTables {
         .map(
             relation ->
                 describeRelation(session, relation)
-                    .set("table_type", relation.view() == null ? "BASE TABLE" : "VIEW"));
+                    .set(
+                        "table_type",
+                        relation.view() == null
+                            ? "BASE TABLE"
+                            : relation.schema().equals(View.TEMPORARY_SCHEMA)
+                                ? "LOCAL TEMPORARY"
+                                : "VIEW"));
   }
 
   private static Stream<Row> listViews(SessionContext session) {
@@ -63,96 +72,165 @@ final class InformationSchemaTables {
 
   private static Stream<Row> listPrivileges(SessionContext session) {
     return RelationTables.listRelations(session)
-        .map(table -> describeRelation(session, table).set("grantee", session.getUser().name()));
+        .map(
+            table ->
+                describeRelation(session, table)
+                    .set("grantee", session.getUser().name())
+                    .set(
+                        "grantor",
+                        Objects.requireNonNullElse(table.findOwner(), ServerTables.OWNER_NAME)));
   }
 
   private static Stream<Row> listColumns(SessionContext session) {
-    return RelationTables.listRelations(session)
-        .flatMap(
-            relation ->
-                describeColumns(
-                    session,
-                    relation,
-                    session.listColumns(relation),
-                    (row, column) -> {
-                      row.set("is_nullable", column.isNullable() ? "YES" : "NO")
-                          .set("udt_catalog", session.getDatabaseName());
-                      describeType(row, column.type());
-                    }));
-  }
-
-  private static Stream<Row> listConstraints(SessionContext session) {
-    return RelationTables.listKeyedTables(session)
-        .map(table -> describeKey(describeRelation(session, table), session, table));
-  }
-
-  private static Stream<Row> listKeyColumns(SessionContext session) {
-    return RelationTables.listKeyedTables(session)
-        .flatMap(
-            table ->
-                describeColumns(
-                    session,
-                    table,
-                    RelationTables.getKeyColumns(table),
-                    (row, _) -> describeKey(row, session, table)));
-  }
-
-  private static Stream<Row> describeColumns(
-      SessionContext session,
-      Relation relation,
-      List<TableColumn> columns,
-      BiConsumer<Row, TableColumn> details) {
-    return IntStream.range(0, columns.size())
-        .mapToObj(
-            index -> {
+    return ListedColumn.listAll(session)
+        .map(
+            column -> {
+              String identityCode = column.details().identityCode();
               Row row =
-                  describeRelation(session, relation)
-                      .set("column_name", columns.get(index).name())
-                      .set("ordinal_position", index + 1);
-              details.accept(row, columns.get(index));
+                  describeColumn(session, column)
+                      .setAll(describeType(session, column, column.getType()))
+                      .set("ordinal_position", column.number())
+                      .set("dtd_identifier", column.number())
+                      .set("column_default", column.details().defaultExpression())
+                      .set("is_nullable", formatFlag(column.column().isNullable()))
+                      .set("is_identity", formatFlag(!identityCode.isEmpty()))
+                      .set(
+                          "identity_generation",
+                          Map.of("a", "ALWAYS", "d", "BY DEFAULT").get(identityCode));
+              new DeclaredType(column.getType(), column.getTypeModifier()).describeModifiers(row);
               return row;
             });
   }
 
-  private static Row describeRelation(SessionContext session, Relation relation) {
-    return new Row()
-        .set("table_catalog", session.getDatabaseName())
-        .set("table_schema", relation.schema())
-        .set("table_name", relation.name());
+  private static Stream<Row> listElementTypes(SessionContext session) {
+    return ListedColumn.listAll(session)
+        .filter(column -> column.getType().kind() == TypeKind.ARRAY)
+        .map(
+            column ->
+                describeName(
+                        session, "object", column.relation().schema(), column.relation().name())
+                    .setAll(describeType(session, column, column.getType().getElementType()))
+                    .set("object_type", "TABLE")
+                    .set("collection_type_identifier", column.number())
+                    .set("dtd_identifier", "a" + column.number()));
   }
 
-  private static Row describeKey(Row row, SessionContext session, Relation table) {
-    return row.set("constraint_catalog", session.getDatabaseName())
-        .set("constraint_schema", table.schema())
-        .set("constraint_name", table.getKeyName())
-        .set("constraint_type", "PRIMARY KEY");
+  private static Stream<ListedConstraint> streamConstraints(SessionContext session) {
+    return ListedConstraint.listAll(session).filter(ListedConstraint::isConstraint);
   }
 
-  private static void describeType(Row row, Type type) {
-    TypeKind kind = type.kind();
-    row.set(
-            "data_type",
-            kind == TypeKind.ARRAY
-                ? "ARRAY"
-                : kind.isSentAsText() ? "USER-DEFINED" : kind.getSqlName())
-        .set("udt_name", TypeTables.getCatalogName(type));
-    boolean isConstrained = type.precision() != Type.UNCONSTRAINED;
-    switch (kind) {
-      case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE ->
-          row.set("numeric_precision", BINARY_PRECISIONS.get(kind))
-              .set("numeric_precision_radix", 2)
-              .set("numeric_scale", kind.getStorage() == TypeKind.Storage.LONG ? 0 : null);
-      case NUMERIC ->
-          row.set("numeric_precision", isConstrained ? type.precision() : null)
-              .set("numeric_precision_radix", 10)
-              .set("numeric_scale", isConstrained ? type.scale() : null);
-      case VARCHAR, BPCHAR ->
-          row.set("character_maximum_length", isConstrained ? type.precision() : null);
-      case DATE -> row.set("datetime_precision", 0);
-      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
-          row.set(
-              "datetime_precision", isConstrained ? type.precision() : DEFAULT_DATETIME_PRECISION);
-      default -> {}
+  private static Stream<Row> listConstraints(SessionContext session) {
+    return streamConstraints(session)
+        .map(
+            listed -> {
+              TableConstraint definition = listed.constraint().definition();
+              Row row =
+                  describeConstraint(session, listed)
+                      .setAll(describeRelation(session, listed.table()))
+                      .set("is_deferrable", formatFlag(definition.isDeferrable()))
+                      .set("initially_deferred", formatFlag(definition.isDeferred()));
+              return switch (definition.rule()) {
+                case PrimaryKey _ -> row.set("constraint_type", "PRIMARY KEY");
+                case UniqueKey key ->
+                    row.set("constraint_type", "UNIQUE")
+                        .set("nulls_distinct", formatFlag(key.areNullsDistinct()));
+                case ForeignKey _ -> row.set("constraint_type", "FOREIGN KEY");
+              };
+            });
+  }
+
+  private static Stream<Row> listKeyColumns(SessionContext session) {
+    return streamConstraints(session)
+        .flatMap(
+            listed ->
+                IntStream.range(0, listed.columns().size())
+                    .mapToObj(index -> describeKeyColumn(session, listed, index)));
+  }
+
+  private static Row describeKeyColumn(SessionContext session, ListedConstraint listed, int index) {
+    Row row =
+        describeConstraint(session, listed)
+            .setAll(describeColumn(session, listed.columns().get(index)))
+            .set("ordinal_position", index + 1);
+    if (listed.referencedKey() instanceof ListedConstraint key) {
+      String referencedName = key.columns().get(index).getName();
+      row.set(
+          "position_in_unique_constraint",
+          key.constraint().definition().columnNames().indexOf(referencedName) + 1);
     }
+    return row;
+  }
+
+  private static Stream<Row> listUsedColumns(SessionContext session) {
+    return streamConstraints(session)
+        .flatMap(
+            listed ->
+                Objects.requireNonNullElse(listed.referencedKey(), listed).columns().stream()
+                    .map(
+                        column ->
+                            describeConstraint(session, listed)
+                                .setAll(describeColumn(session, column))));
+  }
+
+  private static Stream<Row> listForeignKeys(SessionContext session) {
+    return streamConstraints(session)
+        .mapMulti(
+            (listed, rows) -> {
+              if (listed.getRule() instanceof ForeignKey rule
+                  && listed.referencedKey() instanceof ListedConstraint key) {
+                Row row =
+                    describeConstraint(session, listed)
+                        .set("match_option", rule.matchCode().equals("f") ? "FULL" : "NONE")
+                        .set("update_rule", ListedConstraint.formatAction(rule.updateCode()))
+                        .set("delete_rule", ListedConstraint.formatAction(rule.deleteCode()));
+                rows.accept(
+                    key.isConstraint()
+                        ? row.setAll(
+                            describeName(
+                                session, "unique_constraint", key.table().schema(), key.getName()))
+                        : row);
+              }
+            });
+  }
+
+  private static Row describeType(SessionContext session, ListedColumn column, Type type) {
+    TypeKind kind = type.kind();
+    String schema =
+        Objects.requireNonNullElse(
+            TypeTables.findOwnSchema(session.getCatalog(), type), "pg_catalog");
+    Row row =
+        describeName(session, "udt", schema, TypeTables.getCatalogName(type))
+            .set(
+                "data_type",
+                kind == TypeKind.ARRAY
+                    ? "ARRAY"
+                    : kind.isSentAsText() ? "USER-DEFINED" : kind.getSqlName());
+    return column.findCollationName() instanceof String collation
+        ? row.setAll(describeName(session, "collation", "pg_catalog", collation))
+        : row;
+  }
+
+  private static Row describeColumn(SessionContext session, ListedColumn column) {
+    return describeRelation(session, column.relation()).set("column_name", column.getName());
+  }
+
+  private static Row describeRelation(SessionContext session, Relation relation) {
+    return describeName(session, "table", relation.schema(), relation.name());
+  }
+
+  private static Row describeConstraint(SessionContext session, ListedConstraint listed) {
+    return describeName(session, "constraint", listed.table().schema(), listed.getName());
+  }
+
+  private static Row describeName(
+      SessionContext session, String prefix, String schema, String name) {
+    return new Row()
+        .set(prefix + "_catalog", session.getDatabaseName())
+        .set(prefix + "_schema", schema)
+        .set(prefix + "_name", name);
+  }
+
+  private static String formatFlag(boolean flag) {
+    return flag ? "YES" : "NO";
   }
 }

@@ -24,9 +24,6 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
   private static final Pattern QUALIFIED_NAME =
       Pattern.compile("(?U)(?:[\\w$]++|(?:\"[^\"]*+\")++)(?:\\.(?:[\\w$]++|(?:\"[^\"]*+\")++))?");
 
-  /** Follows the OIDs of a relation, of its key's index and of its key's constraint. */
-  private static final int ROW_ARRAY_OID_OFFSET = 3;
-
   static ObjectNames createFor(SessionContext session) {
     return new ObjectNames(session.getCatalog(), session.getSearchPath());
   }
@@ -76,26 +73,32 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
   }
 
   String formatName(TypeKind kind, long oid) {
-    Optional<String> name =
-        switch (kind) {
-          case REGCLASS ->
-              Optional.ofNullable(catalog.findOwningRelation(oid))
-                  .map(relation -> formatRelationName(relation, oid));
-          case REGNAMESPACE -> findKey(catalog.getSchemaOids(), oid).map(Quoting::quoteIdentifier);
-          case REGPROC -> findKey(TypeTables.getFunctionOids(), oid);
-          default ->
-              Optional.ofNullable(TypeTables.findType(catalog, oid, -1))
-                  .map(type -> TypeTables.formatQualifier(catalog, searchPath, type) + type)
-                  .or(
-                      () ->
-                          Optional.ofNullable(catalog.findOwningRelation(oid))
-                              .map(
-                                  relation ->
-                                      oid == relation.oid() + ROW_ARRAY_OID_OFFSET
-                                          ? formatRelationName(relation, relation.oid()) + "[]"
-                                          : formatRelationName(relation, oid)));
-        };
-    return name.orElse(oid == 0 ? "-" : Long.toString(oid));
+    return findName(kind, oid).orElse(oid == 0 ? "-" : Long.toString(oid));
+  }
+
+  Optional<String> findName(TypeKind kind, long oid) {
+    return switch (kind) {
+      case REGCLASS ->
+          Optional.ofNullable(catalog.findOwningRelation(oid))
+              .map(relation -> formatRelationName(relation, oid));
+      case REGNAMESPACE -> findKey(catalog.getSchemaOids(), oid).map(Quoting::quoteIdentifier);
+      case REGPROC -> findKey(TypeTables.getFunctionOids(), oid);
+      default ->
+          Optional.ofNullable(TypeTables.findType(catalog, oid))
+              .map(type -> TypeTables.formatQualifier(catalog, searchPath, type) + type)
+              .or(
+                  () ->
+                      findKey(TypeTables.getBuiltInOids(), oid)
+                          .map(each -> each.replaceFirst("^_(.*)", "$1[]")))
+              .or(
+                  () ->
+                      Optional.ofNullable(catalog.findOwningRelation(oid))
+                          .map(
+                              relation ->
+                                  oid == relation.getRowArrayOid()
+                                      ? formatRelationName(relation, relation.oid()) + "[]"
+                                      : formatRelationName(relation, oid)));
+    };
   }
 
   static Optional<String> findKey(Map<String, Long> oids, long oid) {
@@ -107,7 +110,11 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
 
   private String formatRelationName(Relation relation, long oid) {
     String name =
-        Quoting.quoteIdentifier(oid == relation.oid() ? relation.name() : relation.getKeyName());
+        Quoting.quoteIdentifier(
+            relation
+                .findKeyByIndex(oid)
+                .map(key -> key.definition().name())
+                .orElse(relation.name()));
     return isVisible(relation) ? name : Quoting.quoteIdentifier(relation.schema()) + "." + name;
   }
 
@@ -148,7 +155,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
     if (relation == null) {
       return null;
     }
-    return name.equals(relationName) ? relation.oid() : relation.oid() + ROW_ARRAY_OID_OFFSET;
+    return name.equals(relationName) ? relation.oid() : relation.getRowArrayOid();
   }
 
   private @Nullable Long findTypeOid(String name) {
@@ -158,8 +165,8 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
             ? builtIn
             : catalog.findType(baseName, List.of(), searchPath);
     if (type == null) {
-      return null;
+      return TypeTables.getBuiltInOids().get((name.endsWith("[]") ? "_" : "") + baseName);
     }
-    return (long) catalog.getTypeOid(name.endsWith("[]") ? Type.createArray(type) : type);
+    return (long) (name.endsWith("[]") ? Type.createArray(type) : type).getCatalogOid();
   }
 }

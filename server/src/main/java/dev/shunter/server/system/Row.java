@@ -38,6 +38,17 @@ final class Row {
     return this;
   }
 
+  /** Returns the value of a column that is set to a value other than NULL. */
+  Object requireValue(String column) {
+    return Objects.requireNonNull(values.get(column));
+  }
+
+  /** Sets the columns that are set in {@code other}. */
+  Row setAll(Row other) {
+    values.putAll(other.values);
+    return this;
+  }
+
   /** Sets the record's columns other than {@code columns} to NULL. */
   Row retainColumns(Set<String> columns) {
     for (String column : ACCESSORS.get(Objects.requireNonNull(source).getClass()).keySet()) {

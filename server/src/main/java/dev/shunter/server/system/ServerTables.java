@@ -23,6 +23,9 @@ final class ServerTables {
 
   static final String OWNER_NAME = "shunter";
 
+  private static final Map<Object, Row> SETTING_PROPERTIES =
+      CatalogDefinitions.indexConstantRows("pg_settings", "name");
+
   private ServerTables() {}
 
   static Map<String, RowSource> getSources() {
@@ -32,9 +35,6 @@ final class ServerTables {
             session -> Stream.of(new Row().set("datname", session.getDatabaseName()))),
         createEntry("pg_tablespace", _ -> Stream.of(new Row())),
         createEntry("pg_language", _ -> Stream.of(new Row())),
-        createEntry(
-            "pg_am", _ -> Stream.of(new Row().set("oid", BTREE_OID).set("amname", "btree"))),
-        createEntry("pg_collation", _ -> listCollations()),
         createEntry("pg_roles", ServerTables::listRoles),
         createEntry("pg_user", ServerTables::listLoginRoles),
         createEntry("pg_settings", ServerTables::listSettings),
@@ -82,12 +82,6 @@ final class ServerTables {
     return Stream.concat(Stream.of(self), others).toList();
   }
 
-  private static Stream<Row> listCollations() {
-    return Stream.of(
-        new Row().set("oid", TypeTables.DEFAULT_COLLATION_OID).set("collname", "default"),
-        new Row().set("oid", 950).set("collname", "C"));
-  }
-
   private static Stream<Row> listRoles(SessionContext session) {
     Row owner =
         new Row().set("oid", OWNER_OID).set("rolname", OWNER_NAME).set("rolcanlogin", false);
@@ -124,6 +118,7 @@ final class ServerTables {
               String value = session.getSetting(setting.name());
               Row row =
                   new Row()
+                      .setAll(SETTING_PROPERTIES.getOrDefault(setting.name(), new Row()))
                       .set("name", setting.name())
                       .set("short_desc", setting.description())
                       .set("boot_val", setting.defaultValue());

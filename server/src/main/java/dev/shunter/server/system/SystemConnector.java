@@ -11,10 +11,6 @@ import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.server.system.SystemTable.RowSource;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -82,32 +78,25 @@ public final class SystemConnector implements Connector {
   private static List<SystemTable> createCatalogTables() {
     Map<String, RowSource> sources = new HashMap<>();
     sources.putAll(RelationTables.getSources());
+    sources.putAll(ColumnTables.getSources());
+    sources.putAll(ConstraintTables.getSources());
     sources.putAll(TypeTables.getSources());
     sources.putAll(ServerTables.getSources());
     sources.putAll(InformationSchemaTables.getSources());
     List<SystemTable> catalogTables = new ArrayList<>();
-    for (String paragraph :
-        readDefinitions().replaceAll("(?m)^#.*$", "").strip().split("\n(?=\\S)")) {
-      List<String> words = List.of(paragraph.strip().split("\\s+"));
-      RowSource source = sources.remove(words.getFirst());
+    for (CatalogDefinitions.Definition definition : CatalogDefinitions.listDefinitions()) {
+      String name = definition.qualifiedName();
+      RowSource source = sources.remove(name);
       catalogTables.add(
-          SystemTable.createFromDefinitions(
-              words.getFirst(),
-              Long.parseLong(words.get(1)),
-              words.subList(2, words.size()),
-              source != null ? source : _ -> Stream.empty()));
+          new SystemTable(
+              name,
+              definition.oid(),
+              definition.columns(),
+              source != null ? source : _ -> CatalogDefinitions.getConstantRows(name).stream()));
     }
     if (!sources.isEmpty()) {
       throw new IllegalStateException("system tables without a definition: " + sources.keySet());
     }
     return catalogTables;
-  }
-
-  private static String readDefinitions() {
-    try (InputStream input = SystemConnector.class.getResourceAsStream("/system-tables.txt")) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 }

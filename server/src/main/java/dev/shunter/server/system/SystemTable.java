@@ -2,24 +2,20 @@ package dev.shunter.server.system;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
-import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.ZeroBasedList;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchWriter;
-import dev.shunter.pgwire.CatalogVectors;
 import dev.shunter.server.catalog.FixedOid;
 import dev.shunter.server.configuration.RecordBinder;
 import dev.shunter.server.query.BackendDirectory;
 import dev.shunter.server.query.report.NoColumn;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +32,7 @@ final class SystemTable implements FixedOid {
     Stream<Row> listRows(SessionContext session);
   }
 
-  private record SystemColumn(String name, Type type, @Nullable Object defaultValue) {}
+  record SystemColumn(String name, Type type, @Nullable Object defaultValue) {}
 
   private static final Map<Class<?>, Type> COMPONENT_TYPES =
       Map.of(
@@ -56,25 +52,11 @@ final class SystemTable implements FixedOid {
   private final List<SystemColumn> columns;
   private final RowSource source;
 
-  private SystemTable(
-      String qualifiedName, long oid, List<SystemColumn> columns, RowSource source) {
+  SystemTable(String qualifiedName, long oid, List<SystemColumn> columns, RowSource source) {
     this.qualifiedName = qualifiedName;
     this.oid = oid;
     this.columns = columns;
     this.source = source;
-  }
-
-  /** Creates a table from column definitions of the form {@code NAME:TYPE[=DEFAULT]}. */
-  static SystemTable createFromDefinitions(
-      String qualifiedName, long oid, List<String> definitions, RowSource source) {
-    List<SystemColumn> columns = new ArrayList<>();
-    for (String definition : definitions) {
-      String[] parts = definition.split("[:=]", 3);
-      Type type = parseType(parts[1]);
-      Object value = parts.length < 3 ? null : TextCodec.parse(type, parts[2], ZoneOffset.UTC);
-      columns.add(new SystemColumn(parts[0], type, value));
-    }
-    return new SystemTable(qualifiedName, oid, columns, source);
   }
 
   /** Creates a table with one column per component of {@code recordClass}. */
@@ -160,19 +142,5 @@ final class SystemTable implements FixedOid {
           elements.stream().map(element -> boxValue(type.getElementType(), element)).toList();
       default -> value.toString();
     };
-  }
-
-  private static Type parseType(String name) {
-    if (name.endsWith("vector")) {
-      return name.equals("oidvector") ? CatalogVectors.OID_VECTOR : CatalogVectors.INT2_VECTOR;
-    }
-    if (name.endsWith("[]")) {
-      return Type.createArray(parseType(name.substring(0, name.length() - 2)));
-    }
-    return Arrays.stream(TypeKind.values())
-        .filter(kind -> kind.getCatalogName().equals(name))
-        .map(Type::of)
-        .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("unknown type " + name));
   }
 }

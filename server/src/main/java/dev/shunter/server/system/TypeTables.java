@@ -1,96 +1,85 @@
 package dev.shunter.server.system;
 
-import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.pgwire.CatalogVectors;
 import dev.shunter.server.catalog.CatalogSnapshot;
+import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.system.SystemTable.RowSource;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * pg_type, and in pg_proc the types' input and output functions, by whose names drivers recognize
- * array types.
- */
+/** pg_type and pg_enum: the built-in types, those of backends, and the row types of relations. */
 final class TypeTables {
   static final long DEFAULT_COLLATION_OID = 100;
 
-  private static final List<Type> TYPES =
-      Stream.concat(
-              Stream.of(CatalogVectors.INT2_VECTOR, CatalogVectors.OID_VECTOR),
-              Arrays.stream(TypeKind.values())
-                  .filter(kind -> kind.isCompleteType() && !kind.isSentAsText())
-                  .map(Type::of)
-                  .flatMap(
-                      type ->
-                          type.kind().getArrayOid() == 0
-                              ? Stream.of(type)
-                              : Stream.of(type, Type.createArray(type))))
-          .toList();
-  private static final Map<String, String> FUNCTION_SUFFIXES =
-      Map.of("typinput", "in", "typoutput", "out", "typreceive", "recv", "typsend", "send");
+  private static final Map<Object, Row> BUILT_IN_TYPES =
+      CatalogDefinitions.indexConstantRows("pg_type", "oid");
+  private static final Map<String, Long> BUILT_IN_OIDS =
+      CatalogDefinitions.indexOids("pg_type", "typname");
   private static final Map<String, Long> FUNCTION_OIDS =
-      TYPES.stream()
-          .flatMap(type -> FUNCTION_SUFFIXES.values().stream().map(s -> getFunctionName(type, s)))
-          .distinct()
-          .collect(
-              Collectors.toUnmodifiableMap(
-                  Function.identity(), name -> CatalogSnapshot.hashToOid("function " + name)));
+      CatalogDefinitions.indexOids("pg_proc", "proname");
+
+  private static final Row ENUM_PROPERTIES =
+      copyProperties(Type.INTEGER)
+          .set("typtype", "e")
+          .set("typcategory", "E")
+          .set("typinput", FUNCTION_OIDS.get("enum_in"))
+          .set("typoutput", FUNCTION_OIDS.get("enum_out"))
+          .set("typreceive", FUNCTION_OIDS.get("enum_recv"))
+          .set("typsend", FUNCTION_OIDS.get("enum_send"));
+  private static final Row ENUM_ARRAY_PROPERTIES = copyProperties(Type.createArray(Type.INTEGER));
+  private static final Row TEXT_PROPERTIES = copyProperties(Type.TEXT).set("typispreferred", false);
+  private static final Row TEXT_ARRAY_PROPERTIES = copyProperties(Type.createArray(Type.TEXT));
+  private static final Row ROW_PROPERTIES =
+      copyProperties(Type.of(TypeKind.RECORD)).set("typtype", "c").set("typcategory", "C");
+  private static final Row ROW_ARRAY_PROPERTIES = copyProperties(Type.createArray(Type.BIGINT));
 
   private TypeTables() {}
 
   static Map<String, RowSource> getSources() {
     return Map.of(
         "pg_catalog.pg_type",
-        session ->
-            Stream.concat(TYPES.stream(), listBackendTypes(session.getCatalog()))
-                .map(type -> describeType(session.getCatalog(), type)),
+        TypeTables::listTypes,
         "pg_catalog.pg_enum",
-        TypeTables::listEnumLabels,
-        "pg_catalog.pg_proc",
-        _ ->
-            FUNCTION_OIDS.entrySet().stream()
-                .map(
-                    entry ->
-                        new Row().set("oid", entry.getValue()).set("proname", entry.getKey())));
+        TypeTables::listEnumLabels);
   }
 
   static Map<String, Long> getFunctionOids() {
     return FUNCTION_OIDS;
   }
 
-  /** Looks up a built-in type or a backend's own, and applies an {@code atttypmod}. */
-  static @Nullable Type findType(CatalogSnapshot catalog, long oid, int typeModifier) {
-    Type builtIn = Types.findByOid((int) oid, typeModifier);
+  /** Includes the types that only the catalogs' own rows refer to, such as {@code cstring}. */
+  static Map<String, Long> getBuiltInOids() {
+    return BUILT_IN_OIDS;
+  }
+
+  /** Looks up a built-in type or a backend's own. */
+  static @Nullable Type findType(CatalogSnapshot catalog, long oid) {
+    Type builtIn = Types.findByOid((int) oid);
     return builtIn != null
         ? builtIn
-        : catalog.getBackendTypes().stream()
-            .flatMap(type -> Stream.of(type, Type.createArray(type)))
-            .filter(
-                type ->
-                    type.getCatalogOid() == oid
-                        || (type.containsKind(TypeKind.ENUM) && type.getLabelsOid() == oid))
-            .filter(type -> catalog.getTypeOid(type) == oid)
+        : listBackendTypes(catalog)
+            .filter(type -> type.getCatalogOid() == oid)
             .findFirst()
             .orElse(null);
   }
 
   /**
    * Returns the schema of the tables that use an enum, or its array type, if another type has the
-   * same name. All other types are in pg_catalog.
+   * same name. All other types of backends are in pg_catalog.
    */
   static @Nullable String findOwnSchema(CatalogSnapshot catalog, Type type) {
-    Type scalar = type.kind() == TypeKind.ARRAY ? type.getElementType() : type;
+    Type scalar = type.getScalarType();
     boolean isAmbiguous =
         scalar.kind() == TypeKind.ENUM
             && (Types.findByName(scalar.toString()) != null
@@ -99,10 +88,10 @@ final class TypeTables {
                         other ->
                             other.kind() == TypeKind.ENUM
                                 && other.toString().equals(scalar.toString())
-                                && !other.equals(scalar)));
+                                && other.getCatalogOid() != scalar.getCatalogOid()));
     return isAmbiguous
         ? catalog.getSchemaOids().keySet().stream()
-            .filter(schema -> catalog.getBackendTypes(schema).contains(scalar))
+            .filter(schema -> Catalog.containsOid(catalog.getBackendTypes(schema), scalar))
             .min(String::compareTo)
             .orElse(null)
         : null;
@@ -113,22 +102,13 @@ final class TypeTables {
     if (!(findOwnSchema(catalog, type) instanceof String schema)) {
       return "";
     }
-    Type scalar = type.kind() == TypeKind.ARRAY ? type.getElementType() : type;
+    Type scalar = type.getScalarType();
     boolean isVisible =
         searchPath.contains(schema)
             && Types.findByName(scalar.toString()) == null
-            && scalar.equals(catalog.findType(scalar.toString(), List.of(), searchPath));
+            && catalog.findType(scalar.toString(), List.of(), searchPath) instanceof Type first
+            && first.getCatalogOid() == scalar.getCatalogOid();
     return isVisible ? "" : Quoting.quoteIdentifier(schema) + ".";
-  }
-
-  static int getTypeOid(CatalogSnapshot catalog, Type type) {
-    return CatalogVectors.isVector(type) ? CatalogVectors.getOid(type) : catalog.getTypeOid(type);
-  }
-
-  static long getCollationOid(Type type) {
-    return Types.isString(type.kind() == TypeKind.ARRAY ? type.getElementType() : type)
-        ? DEFAULT_COLLATION_OID
-        : 0;
   }
 
   static String getCatalogName(Type type) {
@@ -140,100 +120,95 @@ final class TypeTables {
         : type.kind().isSentAsText() ? type.toString() : type.kind().getCatalogName();
   }
 
+  /**
+   * Returns a shared row of pg_type whose functions, category, storage and collation are those of
+   * {@code type}.
+   */
+  static Row getProperties(Type type) {
+    boolean isArray = type.kind() == TypeKind.ARRAY;
+    return switch (type.getScalarType().kind()) {
+      case ENUM -> isArray ? ENUM_ARRAY_PROPERTIES : ENUM_PROPERTIES;
+      case CITEXT, OPAQUE -> isArray ? TEXT_ARRAY_PROPERTIES : TEXT_PROPERTIES;
+      case RECORD -> isArray ? ROW_ARRAY_PROPERTIES : ROW_PROPERTIES;
+      default -> getBuiltInRow(type);
+    };
+  }
+
+  private static Row getBuiltInRow(Type type) {
+    return Objects.requireNonNull(BUILT_IN_TYPES.get((long) CatalogVectors.getOid(type)));
+  }
+
+  private static Row copyProperties(Type builtIn) {
+    return new Row().setAll(getBuiltInRow(builtIn));
+  }
+
   private static Stream<Type> listBackendTypes(CatalogSnapshot catalog) {
     return catalog.getBackendTypes().stream()
-        .collect(
-            Collectors.toMap(catalog::getTypeOid, type -> type, (first, _) -> first, TreeMap::new))
-        .values()
-        .stream()
         .flatMap(type -> Stream.of(type, Type.createArray(type)));
+  }
+
+  private static Stream<Row> listTypes(SessionContext session) {
+    CatalogSnapshot catalog = session.getCatalog();
+    return Stream.of(
+            CatalogDefinitions.getConstantRows("pg_catalog.pg_type").stream(),
+            listBackendTypes(catalog).map(type -> describeBackendType(catalog, type)),
+            RelationTables.listRelations(session)
+                .filter(relation -> !relation.isSystemTable())
+                .flatMap(TypeTables::describeRowTypes))
+        .flatMap(rows -> rows);
+  }
+
+  private static Row describeBackendType(CatalogSnapshot catalog, Type type) {
+    Row row =
+        new Row()
+            .setAll(getProperties(type))
+            .set("oid", type.getCatalogOid())
+            .set("typname", getCatalogName(type));
+    if (findOwnSchema(catalog, type) instanceof String schema) {
+      row.set("typnamespace", catalog.getSchemaOids().get(schema));
+    }
+    return type.kind() == TypeKind.ARRAY
+        ? row.set("typelem", type.getElementType().getCatalogOid())
+        : row.set("typarray", Type.createArray(type).getCatalogOid());
+  }
+
+  private static Stream<Row> describeRowTypes(Relation relation) {
+    return Stream.of(
+            new Row()
+                .setAll(ROW_PROPERTIES)
+                .set("oid", relation.oid())
+                .set("typname", relation.name())
+                .set("typrelid", relation.oid())
+                .set("typarray", relation.getRowArrayOid()),
+            new Row()
+                .setAll(ROW_ARRAY_PROPERTIES)
+                .set("oid", relation.getRowArrayOid())
+                .set("typname", "_" + relation.name())
+                .set("typelem", relation.oid()))
+        .map(
+            row ->
+                row.set("typnamespace", relation.schemaOid())
+                    .set("typowner", RelationTables.getOwnerOid(relation)));
   }
 
   /** Labels are data, so a user sees only those of the relations that are listed for that user. */
   private static Stream<Row> listEnumLabels(SessionContext session) {
+    Set<Integer> listedOids = new HashSet<>();
     return RelationTables.listRelations(session)
         .flatMap(relation -> session.listColumns(relation).stream())
-        .map(TableColumn::type)
-        .map(type -> type.kind() == TypeKind.ARRAY ? type.getElementType() : type)
-        .filter(type -> type.kind() == TypeKind.ENUM)
-        .distinct()
+        .map(column -> column.type().getScalarType())
+        .filter(type -> type.kind() == TypeKind.ENUM && listedOids.add(type.getOid()))
         .flatMap(
             type ->
                 IntStream.range(0, type.getLabels().size())
-                    .mapToObj(
-                        index ->
-                            new Row()
-                                .set(
-                                    "oid",
-                                    CatalogSnapshot.hashToOid(
-                                        "label "
-                                            + session.getCatalog().getTypeOid(type)
-                                            + " "
-                                            + index))
-                                .set("enumtypid", session.getCatalog().getTypeOid(type))
-                                .set("enumsortorder", index + 1.0)
-                                .set("enumlabel", type.getLabels().get(index))));
+                    .mapToObj(index -> describeLabel(type, index)));
   }
 
-  private static Row describeType(CatalogSnapshot catalog, Type type) {
-    boolean isArray = type.kind() == TypeKind.ARRAY;
-    int length = Types.getLength(type);
-    String category = getCategory(type.kind());
-    Row row =
-        new Row()
-            .set("oid", getTypeOid(catalog, type))
-            .set("typname", getCatalogName(type))
-            .set("typlen", length)
-            .set("typbyval", length > 0 && length <= Long.BYTES)
-            .set(
-                "typtype",
-                category.equals("P") || category.equals("X")
-                    ? "p"
-                    : type.kind() == TypeKind.ENUM ? "e" : "b")
-            .set("typcategory", category)
-            .set(
-                "typelem",
-                !isArray
-                    ? 0
-                    : type.getElementType().kind() == TypeKind.ENUM
-                        ? catalog.getTypeOid(type.getElementType())
-                        : type.getElementType().getOid())
-            .set(
-                "typarray",
-                isArray
-                    ? 0
-                    : type.kind().isSentAsText()
-                        ? catalog.getTypeOid(Type.createArray(type))
-                        : type.kind().getArrayOid())
-            .set("typcollation", getCollationOid(type));
-    if (findOwnSchema(catalog, type) instanceof String schema) {
-      row.set("typnamespace", catalog.getSchemaOids().get(schema));
-    }
-    FUNCTION_SUFFIXES.forEach(
-        (column, suffix) -> row.set(column, FUNCTION_OIDS.get(getFunctionName(type, suffix))));
-    return row;
-  }
-
-  private static String getFunctionName(Type type, String suffix) {
-    return (type.kind() == TypeKind.ARRAY && !CatalogVectors.isVector(type)
-            ? "array_"
-            : type.kind().isSentAsText() ? "text" : getCatalogName(type))
-        + suffix;
-  }
-
-  private static String getCategory(TypeKind kind) {
-    return switch (kind) {
-      case ARRAY -> "A";
-      case BOOLEAN -> "B";
-      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
-      case INTERVAL -> "T";
-      case TEXT, VARCHAR, BPCHAR, NAME, CITEXT -> "S";
-      case CHAR -> "Z";
-      case ENUM -> "E";
-      case INET, CIDR -> "I";
-      case RECORD -> "P";
-      case UNKNOWN -> "X";
-      default -> kind.getStorage() == TypeKind.Storage.OBJECT ? "U" : "N";
-    };
+  private static Row describeLabel(Type type, int index) {
+    return new Row()
+        .set("oid", CatalogSnapshot.hashToOid("label " + type.getOid() + " " + index))
+        .set("enumtypid", type.getOid())
+        .set("enumsortorder", index + 1.0)
+        .set("enumlabel", type.getLabels().get(index));
   }
 }

@@ -81,7 +81,8 @@ class JdbcMetadataTest {
     assertThat(readRows(metadata.getTablePrivileges(null, "sales", "orders"))).isNotEmpty();
     assertThat(readRows(metadata.getFunctions(null, "sales", "%"))).isEmpty();
     assertThat(readRows(metadata.getProcedures(null, "sales", "%"))).isEmpty();
-    assertThat(readRows(metadata.getUDTs(null, "sales", "%", null))).isEmpty();
+    assertThat(readRows(metadata.getUDTs(null, "sales", "%", null), "TYPE_NAME"))
+        .containsExactly("orders", "salaries");
   }
 
   @Test

@@ -161,9 +161,7 @@ final class CallBinder {
               instanceof TypeDefinition.RelationRow(var relation)
           ? Constants.createFromText(
               isArray ? relation + "[]" : relation, Type.of(TypeKind.REGTYPE))
-          : new Literal(
-              (long) terms.context.getAnalysis().catalog().getTypeOid(type),
-              Type.of(TypeKind.REGTYPE));
+          : new Literal((long) type.getCatalogOid(), Type.of(TypeKind.REGTYPE));
     }
     Type castType =
         functions.isScalar(name) || arguments.size() != 1 ? null : Types.findByName(name);

@@ -305,9 +305,8 @@ class HiddenValuesTest {
     }
   }
 
-  /** SQLAlchemy expects the driver to decode the type that the catalogs name. */
+  /** USER75. SQLAlchemy expects the driver to decode the type that the catalogs name. */
   @Test
-  @KnownBug(id = "USER75", symptom = "the type in the result")
   void describesARangeAsTheCatalogsDo() throws SQLException {
     try (Connection administrator = SharedFixtures.openConnection(sandbox, 0);
         var statement = administrator.prepareStatement("SELECT validity FROM sales.tasks")) {

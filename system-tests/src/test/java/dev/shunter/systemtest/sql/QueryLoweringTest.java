@@ -1000,8 +1000,8 @@ class QueryLoweringTest {
         """);
   }
 
+  /** KA37. */
   @Test
-  @KnownBug(id = "KA37", symptom = "policy learned: ")
   void listsTheRowTypeOfATable() throws SQLException {
     assertSameOutcomes(
         "UTC", 1, "SELECT count(*) FROM pg_type WHERE oid = 'sales.orders'::regtype");
@@ -1137,8 +1137,8 @@ class QueryLoweringTest {
         """);
   }
 
+  /** QRY58. */
   @Test
-  @KnownBug(id = "QRY58", symptom = "the type of the second column")
   void describesEnumsOfOneNameAndFirstLabel() throws SQLException {
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
         var statement = connection.createStatement();

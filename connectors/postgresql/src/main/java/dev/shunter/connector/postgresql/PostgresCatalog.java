@@ -31,6 +31,10 @@ final class PostgresCatalog {
   private static final long DEFAULT_COLLATION_OID = 100;
   private static final long C_COLLATION_OID = 950;
 
+  private static final String COLLATION_WARNING =
+      "the database's default collation is not known to order by code point, as Shunter does; <, >, BETWEEN, min, max and ORDER BY"
+          + " on text can give other results than in the database (see docs/sql.md#text-order)";
+
   /** The start of each query. */
   private static final String RELATIONS =
       """
@@ -103,6 +107,7 @@ final class PostgresCatalog {
   private final @Nullable String schema;
   private final DatabaseProfile profile;
   private final TypeCatalog types;
+  private final DetailCatalog details;
   private final List<Row> relations;
   private final Set<String> objectNames;
   private final Map<Long, List<Row>> columnsByRelation;
@@ -157,14 +162,23 @@ final class PostgresCatalog {
                     INDEX_QUERY, List.of(Type.BIGINT, Type.BOOLEAN, Type.createArray(Type.TEXT))),
                 createQuery(SOURCE_QUERY, List.of(Type.BIGINT, Type.BIGINT)),
                 createQuery(OBJECT_QUERY, List.of(Type.TEXT)),
-                createQuery(FOREIGN_TABLE_QUERY, List.of(Type.BIGINT))));
-    types = new TypeCatalog(results.get(0), profile);
+                createQuery(FOREIGN_TABLE_QUERY, List.of(Type.BIGINT)),
+                createQuery(DetailCatalog.COLUMN_QUERY, DetailCatalog.COLUMN_TYPES),
+                createQuery(DetailCatalog.KEY_QUERY, DetailCatalog.KEY_TYPES),
+                createQuery(DetailCatalog.FOREIGN_KEY_QUERY, DetailCatalog.FOREIGN_KEY_TYPES)));
+    types = new TypeCatalog(results.get(0), profile, backendName);
     relations = results.get(1);
     columnsByRelation = groupByRelation(results.get(2));
     indexesByRelation = groupByRelation(results.get(3));
     sourcesByRelation = groupByRelation(results.get(4));
     objectNames = results.get(5).stream().map(row -> row.getString(0)).collect(Collectors.toSet());
     foreignTableOids = groupByRelation(results.get(6)).keySet();
+    details =
+        new DetailCatalog(
+            groupByRelation(results.get(7)),
+            groupByRelation(results.get(8)),
+            groupByRelation(results.get(9)),
+            name -> formatExposedSchema(backendName, schema, name));
   }
 
   /** Returns the entries of {@code names} that a catalog of {@code schema} would have. */
@@ -223,7 +237,11 @@ final class PostgresCatalog {
         unserved.add(new UnservedRelation(exposedSchema, relation.getString(2), reason));
       }
     }
-    return new Discovery(tables, unserved, objectNames);
+    return new Discovery(
+        tables,
+        unserved,
+        objectNames,
+        profile.isBytewise() ? List.of() : List.of(COLLATION_WARNING));
   }
 
   private String getExposedSchema(Row relation) {
@@ -291,7 +309,12 @@ final class PostgresCatalog {
                     .filter(column -> column.getBoolean(8))
                     .map(column -> column.getString(1))
                     .toList(),
-                collationsByColumn));
+                collationsByColumn,
+                details.createDetails(
+                    oid,
+                    columns.stream()
+                        .map(column -> column.getString(1))
+                        .collect(Collectors.toSet()))));
   }
 
   private void addColumn(TableBuilder table, Row column, TypeCatalog.Usage usage) {

@@ -4,6 +4,7 @@ import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableDetails;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
@@ -28,8 +29,13 @@ record PostgresTable(
     @Nullable String citextSchema,
     boolean isPartition,
     List<String> generatedColumnNames,
-    Map<String, ColumnCollation> collationsByColumn)
-    implements Table.Collated, Table.InheritanceMember, Table.Indexable, Table.Stored {
+    Map<String, ColumnCollation> collationsByColumn,
+    TableDetails details)
+    implements TableDetails.Source,
+        Table.Collated,
+        Table.InheritanceMember,
+        Table.Indexable,
+        Table.Stored {
 
   /** The values of {@code pg_class.relkind} whose rows lie in pages of their own. */
   static final Set<String> HEAP_KINDS = Set.of("r", "m");
@@ -65,7 +71,8 @@ record PostgresTable(
         citextSchema,
         isPartition,
         generatedColumnNames,
-        collationsByColumn);
+        collationsByColumn,
+        details);
   }
 
   @Override

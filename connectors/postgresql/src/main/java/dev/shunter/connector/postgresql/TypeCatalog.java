@@ -37,7 +37,8 @@ final class TypeCatalog {
                   THEN t.typnamespace::regnamespace::text ELSE '' END,
              coalesce(f.names, ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum
                                      WHERE enumtypid = t.oid ORDER BY enumsortorder)),
-             f.oids, f.modifiers, f.nondeterministic_collations, f.collations
+             f.oids, f.modifiers, f.nondeterministic_collations, f.collations,
+             t.typnamespace::regnamespace::text
       FROM types JOIN pg_catalog.pg_type t USING (oid)
       JOIN pg_catalog.pg_proc i ON i.oid = t.typinput
       LEFT JOIN pg_catalog.pg_type e ON e.oid = t.typelem AND e.typarray = t.oid,
@@ -68,7 +69,8 @@ final class TypeCatalog {
           TEXT_ARRAY,
           TEXT_ARRAY,
           TEXT_ARRAY,
-          TEXT_ARRAY);
+          TEXT_ARRAY,
+          Type.TEXT);
 
   private static final long FIRST_USER_OID = 16_384;
 
@@ -113,6 +115,10 @@ final class TypeCatalog {
       return row.getString(7);
     }
 
+    String getNamespace() {
+      return row.getString(13);
+    }
+
     /** Returns the labels of an enum or the field names of a composite type. */
     List<String> getMemberNames() {
       return row.getStrings(8);
@@ -122,8 +128,10 @@ final class TypeCatalog {
   private final Map<Long, TypeRow> rowsByOid = new HashMap<>();
   private final Map<Long, Type> enumsByOid = new HashMap<>();
   private final DatabaseProfile profile;
+  private final String backendName;
 
-  TypeCatalog(List<Row> rows, DatabaseProfile profile) {
+  TypeCatalog(List<Row> rows, DatabaseProfile profile, String backendName) {
+    this.backendName = backendName;
     rows.forEach(row -> rowsByOid.put(row.getLong(0), new TypeRow(row)));
     this.profile = profile;
   }
@@ -152,7 +160,12 @@ final class TypeCatalog {
         usage.enumDigests.put(oid, row.getDigest());
         yield recordOids(
             enumsByOid.computeIfAbsent(
-                oid, _ -> Type.createEnum(row.getName(), row.getMemberNames())),
+                oid,
+                _ ->
+                    Type.createEnum(
+                        row.getName(),
+                        row.getMemberNames(),
+                        List.of(backendName, row.getNamespace(), row.getName()))),
             oid,
             usage);
       }

@@ -153,7 +153,7 @@ public final class ClickHouseCatalog {
           declarations.timestampColumns().getOrDefault(name, List.of()).contains(column);
       table.addColumn(
           column,
-          type.toSqlType(isLocalTime),
+          type.toSqlType(isLocalTime, List.of(client.getBackendName(), name, column)),
           type.isNullable(),
           keysPreserveOrder ? row.getString(2) : NativeType.markKeyOperand(row.getString(2)));
     }

@@ -120,8 +120,9 @@ public record NativeType(
    * structured, and otherwise opaque.
    *
    * @param isLocalTime whether a DateTime holds a local time as if it were UTC, and not an instant
+   * @param enumOrigin the backend, table and column, since each column declares its own enum
    */
-  public Type toSqlType(boolean isLocalTime) {
+  public Type toSqlType(boolean isLocalTime, List<String> enumOrigin) {
     return switch (name) {
       case "Bool" -> Type.BOOLEAN;
       case "Int8", "UInt8", "Int16" -> Type.SMALLINT;
@@ -140,10 +141,12 @@ public record NativeType(
       // ClickHouse lists the labels in the order of their numbers.
       case "Enum8", "Enum16" ->
           Type.createEnum(
-              name.toLowerCase(Locale.ROOT), listStringLiterals(String.join(",", arguments)));
+              name.toLowerCase(Locale.ROOT),
+              listStringLiterals(String.join(",", arguments)),
+              enumOrigin);
       case "UUID" -> Type.UUID;
       case "Array" -> {
-        Type element = getElementType().toSqlType(isLocalTime);
+        Type element = getElementType().toSqlType(isLocalTime, enumOrigin);
         boolean isNested = element.kind() == TypeKind.ARRAY || element.kind() == TypeKind.JSON;
         yield isNested ? Type.JSON : Type.createArray(element);
       }

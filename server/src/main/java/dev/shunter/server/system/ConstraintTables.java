@@ -1,0 +1,89 @@
+package dev.shunter.server.system;
+
+import dev.shunter.core.catalog.TableConstraint;
+import dev.shunter.core.catalog.TableConstraint.ForeignKey;
+import dev.shunter.core.catalog.TableConstraint.PrimaryKey;
+import dev.shunter.core.type.ZeroBasedList;
+import dev.shunter.server.system.SystemTable.RowSource;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The tables of pg_catalog that describe keys, their indexes, and foreign keys. */
+final class ConstraintTables {
+  private ConstraintTables() {}
+
+  static Map<String, RowSource> getSources() {
+    return Map.of(
+        "pg_catalog.pg_index",
+            session -> ListedConstraint.listKeys(session).map(ConstraintTables::describeIndex),
+        "pg_catalog.pg_indexes",
+            session ->
+                ListedConstraint.listKeys(session).map(ConstraintTables::describeIndexByName),
+        "pg_catalog.pg_constraint",
+            session ->
+                ListedConstraint.listAll(session)
+                    .filter(ListedConstraint::isConstraint)
+                    .map(each -> describeConstraint(session, each)));
+  }
+
+  private static Row describeIndex(ListedConstraint key) {
+    List<?> zeros = new ZeroBasedList(Collections.nCopies(key.columns().size(), 0L));
+    return new Row()
+        .set("indexrelid", key.getIndexOid())
+        .set("indrelid", key.table().oid())
+        .set("indnatts", zeros.size())
+        .set("indnkeyatts", zeros.size())
+        .set("indnullsnotdistinct", key.areNullsEqual())
+        .set("indisprimary", key.getRule() instanceof PrimaryKey)
+        .set("indimmediate", !key.constraint().definition().isDeferrable())
+        .set("indkey", new ZeroBasedList(getNumbers(key.columns())))
+        .set(
+            "indcollation",
+            new ZeroBasedList(key.columns().stream().map(ListedColumn::getCollationOid).toList()))
+        .set("indclass", zeros)
+        .set("indoption", zeros);
+  }
+
+  private static Row describeIndexByName(ListedConstraint key) {
+    return RelationTables.describeByName(key.table(), "tablename")
+        .set("indexname", key.getName())
+        .set("indexdef", key.formatIndexDefinition());
+  }
+
+  private static Row describeConstraint(SessionContext session, ListedConstraint listed) {
+    TableConstraint definition = listed.constraint().definition();
+    Row row =
+        new Row()
+            .set("oid", listed.constraint().oid())
+            .set("conname", definition.name())
+            .set("connamespace", listed.table().schemaOid())
+            .set("condeferrable", definition.isDeferrable())
+            .set("condeferred", definition.isDeferred())
+            .set("conrelid", listed.table().oid())
+            .set("conindid", listed.getIndexOid())
+            .set("conkey", getNumbers(listed.columns()));
+    if (!(definition.rule() instanceof ForeignKey rule)) {
+      return row.set("contype", definition.rule() instanceof PrimaryKey ? "p" : "u")
+          .set("confupdtype", " ")
+          .set("confdeltype", " ")
+          .set("confmatchtype", " ");
+    }
+    ListedConstraint key = Objects.requireNonNull(listed.referencedKey());
+    List<Long> deleteColumnNumbers =
+        getNumbers(ListedColumn.findColumns(session, listed.table(), rule.deleteColumnNames()));
+    return row.set("contype", "f")
+        .set("convalidated", rule.isValidated())
+        .set("confrelid", key.table().oid())
+        .set("confkey", getNumbers(key.columns()))
+        .set("confupdtype", rule.updateCode())
+        .set("confdeltype", rule.deleteCode())
+        .set("confmatchtype", rule.matchCode())
+        .set("confdelsetcols", deleteColumnNumbers.isEmpty() ? null : deleteColumnNumbers);
+  }
+
+  private static List<Long> getNumbers(List<ListedColumn> columns) {
+    return columns.stream().map(column -> (long) column.number()).toList();
+  }
+}

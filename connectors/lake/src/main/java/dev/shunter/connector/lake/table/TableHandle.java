@@ -1,6 +1,7 @@
 package dev.shunter.connector.lake.table;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.ReadGuarantees;
 import dev.shunter.core.type.Type;
 import java.util.Collection;
 import java.util.Map;
@@ -26,13 +27,18 @@ public record TableHandle(
     Set<String> listingNames,
     boolean isSplittable,
     @Nullable TableLog log)
-    implements Table.Stored {
+    implements Table.Stored, ReadGuarantees.Handle {
   /** A smaller split would not repay the round trip to another planner. */
   public static final long MINIMUM_SPLIT_BYTE_COUNT = 32 << 20;
 
   static boolean canSplitFiles(Collection<DataFile> files) {
     return files.stream().mapToLong(file -> file.object().size()).sum()
         >= 2 * MINIMUM_SPLIT_BYTE_COUNT;
+  }
+
+  @Override
+  public ReadGuarantees findReadGuarantees() {
+    return new LakeReadGuarantees(partitionNames);
   }
 
   @Override

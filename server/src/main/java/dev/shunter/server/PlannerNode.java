@@ -190,7 +190,9 @@ public final class PlannerNode implements AutoCloseable {
                 new ModelAdapter()));
     CatalogStore catalogStore = new CatalogStore(cluster.getDefinitionStore());
     BackendRegistry backends =
-        own(new BackendRegistry(new SystemConnector(), new ModelSchemaFactStore(cluster)));
+        own(
+            new BackendRegistry(
+                new SystemConnector(), new ModelSchemaFactStore(cluster), catalogStore));
     QueryExecutor executor = new QueryExecutor(createExecutorOptions(root));
     own(new LeaseExchange(root.node().name(), cluster, backends, executor.getClientLoad()));
     backends.setDistributor(

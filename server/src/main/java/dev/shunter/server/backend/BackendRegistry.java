@@ -13,12 +13,16 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentDistributor;
+import dev.shunter.core.connector.PrimaryTrackingConnector;
 import dev.shunter.core.connector.SplittingConnector;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.executor.Backend;
 import dev.shunter.server.PeriodicTask;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.configuration.BackendConfiguration;
 import dev.shunter.server.query.BackendDirectory;
+import dev.shunter.server.store.CatalogStore;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
 import java.time.Duration;
@@ -51,6 +55,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private static final int SYSTEM_CONNECTION_LIMIT = 4096;
 
   private final SchemaFactStore factStore;
+  private final CatalogStore catalogStore;
   private final Backend systemBackend;
   private final Discovery systemTables;
   private final PeriodicTask scheduler = new PeriodicTask("backend-availability");
@@ -67,7 +72,9 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private volatile Supplier<Collection<View>> createdViews = List::of;
   private volatile BiConsumer<QueryTemplate, CatalogSnapshot> ownerGrantCheck = (_, _) -> {};
 
-  public BackendRegistry(Connector systemConnector, SchemaFactStore factStore) {
+  public BackendRegistry(
+      Connector systemConnector, SchemaFactStore factStore, CatalogStore catalogStore) {
+    this.catalogStore = catalogStore;
     this.factStore = factStore;
     systemBackend = new Backend(SYSTEM_BACKEND, systemConnector);
     systemBackend.setConnectionLimit(SYSTEM_CONNECTION_LIMIT);
@@ -170,6 +177,20 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
 
   public List<BackendStatus> listStatuses() {
     return backends.values().stream().map(ManagedBackend::getStatus).toList();
+  }
+
+  /** Runs {@link PrimaryTrackingConnector#resetPrimary} for the backend {@code name}. */
+  public String resetPrimary(String name) {
+    if (backends.get(name) instanceof ManagedBackend managed
+        && managed.backend.getConnector() instanceof PrimaryTrackingConnector connector) {
+      var reset =
+          CompletableFuture.supplyAsync(connector::resetPrimary, Thread::startVirtualThread);
+      waitInStatement(reset);
+      return reset.resultNow();
+    }
+    throw new SqlException(
+        SqlState.UNDEFINED_OBJECT,
+        "\"%s\" is not a PostgreSQL backend with failover_hosts".formatted(name));
   }
 
   /** Reads the tables of the reachable ones among {@code names} again, and waits briefly. */
@@ -287,7 +308,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
       }
     }
     ManagedBackend candidate =
-        new ManagedBackend(name, configuration, factStore, this::publishTables);
+        new ManagedBackend(name, configuration, factStore, catalogStore, this::publishTables);
     if (distributor != null
         && candidate.backend.getConnector() instanceof SplittingConnector connector) {
       connector.setDistributor(distributor);

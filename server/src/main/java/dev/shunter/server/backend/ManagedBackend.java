@@ -3,9 +3,11 @@ package dev.shunter.server.backend;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FactRecordingConnector;
+import dev.shunter.core.connector.PrimaryTrackingConnector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.Backend;
 import dev.shunter.server.configuration.BackendConfiguration;
+import dev.shunter.server.store.CatalogStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -25,11 +27,15 @@ final class ManagedBackend implements AutoCloseable {
       String name,
       BackendConfiguration configuration,
       SchemaFactStore factStore,
+      CatalogStore catalogStore,
       Consumer<ManagedBackend> onTablesChanged) {
     this.configuration = configuration;
     backend = new Backend(name, configuration.createConnector(name));
     if (backend.getConnector() instanceof FactRecordingConnector connector) {
       connector.setFacts(new BackendFacts(name, factStore));
+    }
+    if (backend.getConnector() instanceof PrimaryTrackingConnector connector) {
+      connector.setPrimaryStore(new CatalogPrimaryStore(catalogStore, name));
     }
     backend.enableMerging();
     backend.getCopies().setByteLimit(configuration.commonKeys().tableCopyMemory().byteCount());

@@ -12,6 +12,7 @@ import dev.shunter.core.type.TypeKind;
 import dev.shunter.pgwire.ResultColumn;
 import dev.shunter.pgwire.ResultTypeChangedException;
 import dev.shunter.pgwire.StatementResult;
+import dev.shunter.server.backend.CatalogPrimaryStore;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.inference.InferredColumnCheck;
 import dev.shunter.server.query.BackendDirectory;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -119,10 +121,14 @@ final class QueryHandle {
       updateQuery();
     }
     registerBackendReads();
+    Predicate<String> hasNewPrimary =
+        CatalogPrimaryStore.createChangeTest(session.getServices().catalogStore());
     QueryResult result;
     try {
       result = runQuery(parameters, cancellation);
-      if (isRepeatable && session.getViewRevision() != viewRevision && discardIfOutdated(result)) {
+      if (isRepeatable
+          && session.getViewRevision() != viewRevision
+          && discardIfOutdated(result, hasNewPrimary)) {
         result = null;
       }
     } catch (SqlException error) {
@@ -232,13 +238,13 @@ final class QueryHandle {
   }
 
   /** Closes {@code result} and returns true if the query reads a changed view, or the catalogs. */
-  private boolean discardIfOutdated(QueryResult result) {
+  private boolean discardIfOutdated(QueryResult result, Predicate<String> hasNewPrimary) {
     boolean isOutdated = true;
     try {
       isOutdated =
           refreshChangesQuery()
-              || SessionAnalysis.listBackends(query.getTemplate())
-                  .contains(BackendDirectory.SYSTEM_BACKEND);
+              || SessionAnalysis.listBackends(query.getTemplate()).stream()
+                  .anyMatch(hasNewPrimary.or(BackendDirectory.SYSTEM_BACKEND::equals));
       return isOutdated;
     } finally {
       if (isOutdated) {

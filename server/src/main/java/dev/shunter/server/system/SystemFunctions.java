@@ -136,6 +136,13 @@ public final class SystemFunctions {
     define(volatiles, "pg_reload_conf() bool", (session, _) -> reloadConfiguration(session));
     define(
         volatiles,
+        "shunter.reset_primary(text) text",
+        (session, arguments) -> {
+          beginAdministration(session, "reset_primary");
+          return session.getServices().backends().resetPrimary(getArgument(arguments, 0));
+        });
+    define(
+        volatiles,
         "pg_sleep(float8) text",
         (_, arguments) -> sleepInterruptibly(getArgument(arguments, 0)));
     define(
@@ -156,12 +163,17 @@ public final class SystemFunctions {
         .isEmpty();
   }
 
-  private static boolean reloadConfiguration(SessionContext session) {
+  /** Refuses a user who is no administrator, and writes the statement to the audit log. */
+  private static void beginAdministration(SessionContext session, String functionName) {
     if (!session.getUser().isAdministrator()) {
       throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for function pg_reload_conf");
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for function " + functionName);
     }
     session.recordStatementStart();
+  }
+
+  private static boolean reloadConfiguration(SessionContext session) {
+    beginAdministration(session, "pg_reload_conf");
     String problems = session.getServices().configuration().reload();
     if (problems != null) {
       throw new SqlException(SqlState.CONFIG_FILE_ERROR, problems);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.server.store.CatalogStore;
+import dev.shunter.server.store.InMemoryDefinitionStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -76,6 +78,7 @@ class ManagedBackendTest {
         "sales",
         new ConfigurationLoader(file, List.of(engine)).loadConfiguration().backends().get("sales"),
         new EmptyFactStore(),
+        new CatalogStore(new InMemoryDefinitionStore()),
         _ -> {});
   }
 }

@@ -84,6 +84,15 @@ class AccessControlTest {
     assertThat(catchState(analyst, text)).isEqualTo("42501");
   }
 
+  @Test
+  void letsOnlyTheAdministratorResetAPrimary() {
+    String text = "SELECT shunter.reset_primary('sales')";
+    assertThat(catchState(administrator, text))
+        .as("sales has no failover_hosts")
+        .isEqualTo("42704");
+    assertThat(catchState(analyst, text)).isEqualTo("42501");
+  }
+
   private void applyRole(String keys) throws Exception {
     applyUsers(BASE_USERS.replace("grants: [sales.orders, reports]", keys));
   }

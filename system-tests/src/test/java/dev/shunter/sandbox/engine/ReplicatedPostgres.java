@@ -1,5 +1,6 @@
 package dev.shunter.sandbox.engine;
 
+import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.process.ManagedProcess;
 import dev.shunter.sandbox.process.PortAllocator;
@@ -29,6 +30,12 @@ public final class ReplicatedPostgres implements AutoCloseable {
     public Connection openConnection() throws SQLException {
       return DriverManager.getConnection(
           "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=postgres");
+    }
+
+    public void executeStatement(String text) throws SQLException {
+      try (Connection connection = openConnection()) {
+        Sql.executeStatement(connection, text);
+      }
     }
 
     public void start() {

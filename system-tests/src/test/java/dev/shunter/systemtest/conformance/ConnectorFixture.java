@@ -2,6 +2,7 @@ package dev.shunter.systemtest.conformance;
 
 import static dev.shunter.systemtest.conformance.ConformanceData.BACKEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
@@ -74,6 +75,10 @@ abstract class ConnectorFixture {
     Map<String, Object> keys = new HashMap<>(getConfiguration());
     keys.put("failover_hosts", List.of(Map.of("host", keys.get("host"), "port", keys.get("port"))));
     keys.put("port", PortAllocator.allocateRange(1));
+    assertThatThrownBy(() -> new ConnectorHarness(BACKEND, keys))
+        .as("KA24: a copy may lag")
+        .hasMessageContaining("failover_hosts requires allow_stale_reads: true");
+    keys.put("allow_stale_reads", true);
     String query = "SELECT count(*) FROM samples WHERE id > 3";
     try (ConnectorHarness failover = new ConnectorHarness(BACKEND, keys).discoverTables()) {
       assertThat(failover.readRows(query)).isEqualTo(harness.readRows(query));

@@ -307,26 +307,6 @@ final class PostgresDatabaseTest {
   }
 
   @Test
-  void failsOverWithoutMixingHostsInASession() throws SQLException {
-    String definition = "CREATE VIEW origin AS SELECT current_setting('port') AS port";
-    server.executeStatement(definition);
-    try (PostgresFixture first = new PostgresFixture();
-        ConnectorHarness harness =
-            first.createHarness(
-                Map.of(
-                    "failover_hosts",
-                    List.of(Map.of("host", "127.0.0.1", "port", server.getPort()))));
-        BackendSession session = harness.openSession(true, 1)) {
-      first.executeStatement(definition);
-      BoundFragment scan = harness.discoverTables().prepareQuery("TABLE origin");
-      assertThat(scan.readRows(session)).containsExactly(Integer.toString(first.getPort()));
-      first.close();
-      assertThatThrownBy(() -> scan.readRows(session)).isInstanceOf(SnapshotChangedException.class);
-      assertThat(readOnce(harness, scan)).containsExactly(Integer.toString(server.getPort()));
-    }
-  }
-
-  @Test
   void replacesPooledConnectionsThatTheServerClosed() throws SQLException {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       server.executeStatement(

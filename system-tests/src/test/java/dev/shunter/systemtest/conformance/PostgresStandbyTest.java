@@ -3,14 +3,21 @@ package dev.shunter.systemtest.conformance;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.PrimaryTrackingConnector;
+import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
+import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.ReplicatedPostgres;
 import dev.shunter.sandbox.engine.ReplicatedPostgres.Server;
 import dev.shunter.sandbox.process.Commands;
+import dev.shunter.sandbox.process.PortAllocator;
+import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.support.SharedFixtures;
 import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
@@ -20,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,15 +37,45 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The PostgreSQL connector with a streaming standby. */
 final class PostgresStandbyTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final String CREATE_STANDBY_SIGNAL =
+      "COPY (SELECT WHERE false) TO PROGRAM 'touch standby.signal'";
   private static final String BALANCE = "SELECT amount FROM balances";
 
+  /** Stands for the catalog, which the connectors of one test share as planners would. */
+  private static final class MemoryStore implements PrimaryStore {
+    private List<Primary> primaries = List.of();
+    private volatile boolean isWritable = true;
+    private int commitCount;
+
+    @Override
+    public synchronized List<Primary> getPrimaries() {
+      return primaries;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return isWritable;
+    }
+
+    @Override
+    public synchronized boolean replacePrimaries(List<Primary> expected, List<Primary> updated) {
+      assertThat(isWritable).as("the store is writable").isTrue();
+      if (!primaries.equals(expected)) {
+        return false;
+      }
+      primaries = updated;
+      commitCount++;
+      return true;
+    }
+  }
+
+  private final MemoryStore store = new MemoryStore();
   private ReplicatedPostgres servers;
 
   @BeforeEach
   void startServers() throws Exception {
     servers = new ReplicatedPostgres(SharedFixtures.createDirectory("replicated"));
-    executeOn(
-        servers.primary,
+    servers.primary.executeStatement(
         """
         CREATE ROLE reader LOGIN IN ROLE pg_read_all_data;
         CREATE TABLE balances AS SELECT 1 AS amount;
@@ -53,370 +91,273 @@ final class PostgresStandbyTest {
     servers.close();
   }
 
-  /** KA24 and REL16: stale answers end when the primary is back. */
+  /** KA24 and REL16. */
   @Test
-  void returnsFromALaggingStandbyToThePrimary() throws Exception {
+  void refusesALaggingStandbyUntilThePrimaryIsBack() throws Exception {
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      stopPrimaryAfterUnreplayedUpdate(harness);
-      waitForFailover(harness);
+      servers.standby.executeStatement("SELECT pg_wal_replay_pause()");
+      servers.primary.executeStatement("UPDATE balances SET amount = 2");
+      servers.primary.stop();
+      assertThatThrownBy(() -> readBalance(harness))
+          .isInstanceOf(BackendUnavailableException.class)
+          .hasMessageContainingAll(
+              "no host responds as the primary", servers.standby.getPort() + " is a standby");
       servers.primary.start();
-      waitUntil(
-          "the primary answers",
-          TIMEOUT,
-          () -> {
-            harness.getConnector().checkHealth();
-            return harness.readRows(BALANCE).equals(List.of("2"));
-          });
+      assertThat(readBalance(harness)).isEqualTo("2");
     }
   }
 
   @Test
-  void keepsAPromotedStandby() throws Exception {
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+  void failsOverWithoutMixingHostsInASession() throws Exception {
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby);
+        BackendSession session = harness.openSession(true, 1)) {
+      BoundFragment scan = harness.prepareQuery(BALANCE);
+      assertThat(scan.readRows(session)).containsExactly("1");
       servers.primary.stop();
-      waitForFailover(harness);
-      executeOn(servers.standby, "SELECT pg_promote()");
-      executeOn(servers.standby, "UPDATE balances SET amount = 3");
-      servers.primary.start();
-      for (int count = 0; count < 12; count++) {
+      promoteServer(servers.standby);
+      assertThatThrownBy(() -> scan.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+      for (int count = 0; count < 10; count++) {
         harness.getConnector().checkHealth();
         assertThat(harness.readRows(BALANCE)).containsExactly("3");
-        Thread.sleep(500);
       }
+      assertThat(store.commitCount).as("one commit for each primary").isEqualTo(2);
     }
   }
 
-  /** HIST11. The former primary has more WAL than the standby, but of a diverged history. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsAStandbyOfAnotherPrimary(boolean isPromotedServerDown) throws Exception {
-    Server promoted = servers.startStandby(SharedFixtures.createDirectory("promoted"));
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      try (Connection connection = servers.primary.openConnection()) {
-        waitUntil(
-            "both standbys stream, and so will receive the shutdown checkpoint",
-            TIMEOUT,
-            () ->
-                Sql.queryLong(
-                        connection,
-                        "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'")
-                    == 2);
-      }
-      servers.primary.stop();
-      waitForFailover(harness);
-      executeOn(promoted, "SELECT pg_promote()");
-      executeOn(
-          servers.standby,
-          "ALTER SYSTEM SET primary_conninfo = 'host=127.0.0.1 user=postgres port=%d'"
-              .formatted(promoted.getPort()));
-      executeOn(servers.standby, "SELECT pg_reload_conf()");
-      executeOn(promoted, "UPDATE balances SET amount = 3");
-      waitForStandby("balances WHERE amount = 3");
-      if (isPromotedServerDown) {
-        promoted.stop();
-      }
-      servers.primary.start();
-      executeOn(servers.primary, "SELECT pg_switch_wal(); CREATE TABLE diverged ()");
-      for (int count = 0; count < 12; count++) {
-        harness.getConnector().checkHealth();
-        assertThat(harness.readRows(BALANCE)).containsExactly("3");
-        Thread.sleep(500);
-      }
-    } finally {
-      promoted.stop();
-    }
-  }
-
-  /** HIST11. */
+  /** REL100. The first standby keeps following the former primary. */
   @Test
-  void ignoresAFormerPrimaryAtItsStart() throws Exception {
-    servers.primary.stop();
-    executeOn(servers.standby, "SELECT pg_promote()");
-    executeOn(servers.standby, "UPDATE balances SET amount = 3");
-    servers.primary.start();
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      assertThat(harness.readRows(BALANCE)).as("the balance after the start").containsExactly("3");
-    }
-  }
-
-  /** REL60. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void returnsToASuccessorThatWasDown(boolean isDownAtStart) throws Exception {
-    servers.primary.stop();
-    executeOn(servers.standby, "SELECT pg_promote()");
-    executeOn(servers.standby, "UPDATE balances SET amount = 3");
-    servers.primary.start();
-    if (isDownAtStart) {
-      servers.standby.stop();
-    }
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      if (!isDownAtStart) {
-        servers.standby.stop();
-        assertThat(catchThrowable(() -> harness.readRows(BALANCE)))
-            .isInstanceOf(BackendUnavailableException.class);
-      }
-      servers.standby.start();
-      waitForBalance(harness, "3", TIMEOUT);
-    }
-  }
-
-  /** REL100. The other standby still follows the former primary. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void returnsToTheSuccessorFromAStandbyOfTheFormerPrimary(boolean isFenced) throws Exception {
-    Server other = servers.startStandby(SharedFixtures.createDirectory("other"));
-    other.stop();
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby, other)) {
-      servers.primary.stop();
-      executeOn(servers.standby, "SELECT pg_promote()");
-      executeOn(servers.standby, "UPDATE balances SET amount = 3");
-      harness.getConnector().checkNewConnection();
-      other.start();
-      if (!isFenced) {
-        servers.primary.start();
-      }
-      servers.standby.stop();
-      harness.getConnector().checkNewConnection();
-      servers.standby.start();
-      waitForBalance(harness, "3", TIMEOUT);
-    } finally {
-      other.stop();
-    }
-  }
-
-  /** REL100. */
-  @Test
-  void doesNotReturnFromAStandbyToAFormerPrimary() throws Exception {
-    executeOn(
-        servers.primary, "CREATE VIEW roles AS SELECT pg_is_in_recovery()::int AS is_standby");
-    Server other = servers.startStandby(SharedFixtures.createDirectory("other"));
-    other.stop();
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby, other)) {
-      waitForStandby("pg_class WHERE relname = 'roles'");
-      servers.primary.stop();
-      executeOn(servers.standby, "SELECT pg_promote()");
-      harness.getConnector().checkNewConnection();
-      servers.primary.start();
-      other.start();
-      servers.standby.stop();
-      harness.getConnector().checkNewConnection();
-      for (int count = 0; count < 12; count++) {
-        harness.getConnector().checkHealth();
-        assertThat(harness.readRows("SELECT is_standby FROM roles")).containsExactly("1");
-        Thread.sleep(500);
-      }
-    } finally {
-      other.stop();
-    }
-  }
-
-  @Test
-  @KnownBug(id = "REL100", symptom = "the balance is 3")
-  void leavesAStandbyAfterThePromotionOfAnother() throws Exception {
+  void findsTheSuccessorBehindAStandby() throws Exception {
     Server promoted = servers.startStandby(SharedFixtures.createDirectory("promoted"));
     promoted.stop();
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby, promoted)) {
       servers.primary.stop();
-      harness.getConnector().checkNewConnection();
+      assertThatThrownBy(() -> readBalance(harness))
+          .isInstanceOf(BackendUnavailableException.class);
       promoted.start();
-      executeOn(promoted, "SELECT pg_promote()");
-      executeOn(promoted, "UPDATE balances SET amount = 3");
-      waitForBalance(harness, "3", Duration.ofSeconds(5));
+      promoteServer(promoted);
+      waitForBalance(harness, "3");
+      promoted.stop();
+      assertThatThrownBy(() -> readBalance(harness))
+          .isInstanceOf(BackendUnavailableException.class);
     } finally {
       promoted.stop();
     }
   }
 
-  /** REL90, and the error message of REL91. */
+  /** REL101. */
   @Test
-  void refusesTheFormerPrimaryAfterAFailoverToItsSuccessor() throws Exception {
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      servers.primary.stop();
-      executeOn(servers.standby, "SELECT pg_promote()");
-      harness.getConnector().checkNewConnection();
-      servers.primary.start();
-      servers.standby.stop();
-      assertThat(catchThrowable(() -> harness.readRows(BALANCE)))
-          .isInstanceOf(BackendUnavailableException.class)
-          .hasMessageContaining(servers.primary.getPort() + " is a former primary")
-          .hasMessageContaining("restart the planner");
-    }
-  }
-
-  /** REL91. The copy has replayed a commit of the running primary, or was started after it. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsThePrimaryBesideAPromotedCopy(boolean isCopyOlder) throws Exception {
-    if (isCopyOlder) {
-      servers.primary.stop();
-      servers.primary.start();
-      executeOn(servers.primary, "CREATE TABLE replayed ()");
-      waitForStandby("pg_class WHERE relname = 'replayed'");
-    } else {
-      executeOn(servers.primary, "CHECKPOINT");
-      servers.standby.stop();
-      servers.standby.start();
-    }
-    executeOn(servers.standby, "SELECT pg_promote()");
-    executeOn(servers.primary, "UPDATE balances SET amount = 2");
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      assertThat(harness.readRows(BALANCE)).containsExactly("2");
-      servers.standby.stop();
-      harness.getConnector().checkNewConnection();
-      assertThat(harness.readRows(BALANCE)).containsExactly("2");
-    }
-  }
-
-  /** REL91. Crash recovery also leaves a replay position, and a start after the primary's. */
-  @Test
-  void movesToASuccessorThatHasRecoveredFromACrash() throws Exception {
+  void ignoresADivergedFormerPrimaryThatRunsAsAStandby() throws Exception {
+    servers.standby.stop();
+    servers.primary.executeStatement("UPDATE balances SET amount = 2");
+    servers.primary.executeStatement(CREATE_STANDBY_SIGNAL);
     servers.primary.stop();
-    executeOn(servers.standby, "SELECT pg_promote()");
-    servers.primary.start();
-    executeOn(servers.primary, "CREATE TABLE diverged ()");
-    executeOn(servers.primary, "DROP TABLE diverged");
-    executeOn(servers.standby, "CREATE TABLE later AS SELECT generate_series(1, 100000)");
-    executeOn(servers.standby, "UPDATE balances SET amount = 3");
-    servers.standby.crash();
     servers.standby.start();
+    promoteServer(servers.standby);
+    servers.primary.start();
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
       assertThat(harness.readRows(BALANCE)).containsExactly("3");
     }
   }
 
-  /**
-   * The states are also those of a successor beside a former primary with an unreplicated commit.
-   */
+  /** HIST11 and REL91: an unfenced failover and the test of a promotion leave equal states. */
   @Test
-  @KnownBug(id = "REL91", symptom = "is a former primary")
-  void returnsToThePrimaryAfterARestartedCopyStops() throws Exception {
-    executeOn(servers.standby, "SELECT pg_promote()");
-    servers.standby.stop();
-    servers.standby.start();
-    executeOn(servers.primary, "UPDATE balances SET amount = 2");
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      servers.standby.stop();
-      harness.getConnector().checkNewConnection();
-      assertThat(harness.readRows(BALANCE)).containsExactly("2");
+  void refusesTheFirstQueryAfterAPromotionBesideThePrimary() throws Exception {
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby);
+        ConnectorHarness copying = createHarness(servers.primary, servers.standby)) {
+      assertThat(copying.readRowsFromCopies(BALANCE)).containsExactly("1");
+      promoteServer(servers.standby);
+      assertConflict(() -> readBalance(copying));
+      assertConflict(() -> readBalance(harness));
+      assertConflict(harness.getConnector()::checkHealth);
+    }
+  }
+
+  /** HIST11 and REL91. Only the first planner has seen both primaries. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAConflictAfterOneServerStopsUntilTheReset(boolean isCopyValid) throws Exception {
+    Server valid = isCopyValid ? servers.standby : servers.primary;
+    try (ConnectorHarness first = createHarness(servers.primary, servers.standby);
+        ConnectorHarness second = createHarness(servers.primary, servers.standby)) {
+      promoteServer(servers.standby);
+      assertConflict(() -> readBalance(first));
+      assertThatThrownBy(() -> resetPrimary(first))
+          .hasMessageContaining("must have exactly one running primary");
+      (isCopyValid ? servers.primary : servers.standby).stop();
+      assertConflict(() -> readBalance(second));
+      assertConflict(() -> createHarness(servers.primary, servers.standby));
+
+      assertThat(resetPrimary(first)).isEqualTo("127.0.0.1:" + valid.getPort());
+
+      assertThat(readBalance(second)).isEqualTo(isCopyValid ? "3" : "1");
+    }
+  }
+
+  /** REL91. The planner that still lists the copy must not undo the other's commits. */
+  @Test
+  void endsAConflictWhenOneHostLeavesTheConfiguration() throws Exception {
+    try (ConnectorHarness outdated = createHarness(servers.primary, servers.standby)) {
+      promoteServer(servers.standby);
+      assertConflict(() -> readBalance(outdated));
+      try (ConnectorHarness reloaded =
+          createHarness(servers.primary.getPort(), List.of(PortAllocator.allocateRange(1)))) {
+        assertThat(readBalance(reloaded)).isEqualTo("1");
+        assertConflict(() -> readBalance(outdated));
+        assertThat(store.commitCount).isEqualTo(2);
+      }
     }
   }
 
   @Test
-  @KnownBug(id = "REL101", symptom = "the balance after the start")
-  void ignoresADivergedFormerPrimaryThatRunsAsAStandby() throws Exception {
-    servers.standby.stop();
-    executeOn(servers.primary, "UPDATE balances SET amount = 2");
-    executeOn(servers.primary, "COPY (SELECT WHERE false) TO PROGRAM 'touch standby.signal'");
-    servers.primary.stop();
-    servers.standby.start();
-    executeOn(servers.standby, "SELECT pg_promote()");
-    executeOn(servers.standby, "UPDATE balances SET amount = 3");
-    servers.primary.start();
+  void endsAConflictWhenTheFormerPrimaryIsAStandby() throws Exception {
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      assertThat(harness.readRows(BALANCE)).as("the balance after the start").containsExactly("3");
+      promoteServer(servers.standby);
+      assertConflict(() -> readBalance(harness));
+      restartAsStandby(servers.primary);
+      waitForBalance(harness, "3");
     }
   }
 
-  /** During the outage, the two listed servers have the states of REL101. */
+  /** A failover manager restarts a crashed primary in recovery, before it promotes it again. */
   @Test
-  void keepsAStandbyBesideAPromotedCopyWhileItsPrimaryIsDown() throws Exception {
-    Server copy = servers.startStandby(SharedFixtures.createDirectory("copy"));
-    try {
-      executeOn(copy, "SELECT pg_promote()");
-      executeOn(copy, "UPDATE balances SET amount = 3");
-      executeOn(servers.primary, "UPDATE balances SET amount = 2");
-      waitForStandby("balances WHERE amount = 2");
+  void keepsAConflictWhileAStandbyHasTheLaterTimeline() throws Exception {
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      promoteServer(servers.standby);
+      assertConflict(() -> readBalance(harness));
+      restartAsStandby(servers.standby);
+      assertConflict(() -> createHarness(servers.primary, servers.standby));
+    }
+  }
+
+  /** REL102. */
+  @Test
+  void refusesAPromotedCopyDuringAndAfterAPauseOfThePrimary() throws Exception {
+    String postmasterId = readPostmasterId();
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      promoteServer(servers.standby);
+      assertConflict(() -> readBalance(harness));
+      sendSignal("STOP", postmasterId);
+      try {
+        assertConflict(harness.getConnector()::checkNewConnection);
+      } finally {
+        sendSignal("CONT", postmasterId);
+      }
+      assertConflict(() -> readBalance(harness));
+    }
+  }
+
+  /** HIST11, REL60 and REL90. The second and the third planner have never reached the successor. */
+  @Test
+  void refusesAFormerPrimaryWhoseSuccessorIsDown() throws Exception {
+    try (ConnectorHarness first = createHarness(servers.primary, servers.standby);
+        ConnectorHarness second = createHarness(servers.primary, servers.standby)) {
       servers.primary.stop();
-      waitForStandby("balances WHERE NOT EXISTS (SELECT FROM pg_stat_wal_receiver)");
-      try (ConnectorHarness harness = createHarness(servers.standby, copy)) {
-        assertThat(harness.readRows(BALANCE)).containsExactly("2");
-      }
-    } finally {
-      copy.stop();
+      promoteServer(servers.standby);
+      assertThat(readBalance(first)).isEqualTo("3");
+      servers.standby.stop();
+      servers.primary.start();
+      assertConflict(() -> readBalance(second));
+      assertConflict(() -> createHarness(servers.primary, servers.standby));
     }
   }
 
-  @Test
-  @KnownBug(id = "REL102", symptom = "the balance is 2")
-  void returnsFromAPromotedCopyAfterAPauseOfThePrimary() throws Exception {
-    String postmasterId = readPostmasterId();
-    executeOn(servers.standby, "SELECT pg_promote()");
-    executeOn(servers.primary, "UPDATE balances SET amount = 2");
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      assertThat(harness.readRows(BALANCE)).containsExactly("2");
-      try {
-        pausePostmasterAndWaitForFailover(harness, postmasterId);
-      } finally {
-        sendSignal("CONT", postmasterId);
-      }
-      waitForBalance(harness, "2", Duration.ofSeconds(5));
-    }
-  }
-
-  /** REL102. The former primary has ended more transactions than its successor. */
-  @Test
-  void keepsTheSuccessorAfterAPauseOfTheFormerPrimary() throws Exception {
-    String postmasterId = readPostmasterId();
-    executeOn(servers.standby, "ALTER SYSTEM SET primary_conninfo = ''");
-    executeOn(servers.standby, "SELECT pg_reload_conf()");
-    waitForStandby("balances WHERE NOT EXISTS (SELECT FROM pg_stat_wal_receiver)");
-    executeOn(servers.primary, "CREATE TABLE diverged ()");
-    executeOn(servers.primary, "DROP TABLE diverged");
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      try {
-        pausePostmasterAndWaitForFailover(harness, postmasterId);
-        executeOn(servers.standby, "SELECT pg_promote()");
-        executeOn(servers.standby, "UPDATE balances SET amount = 3");
-      } finally {
-        sendSignal("CONT", postmasterId);
-      }
-      for (int count = 0; count < 12; count++) {
-        harness.getConnector().checkHealth();
-        assertThat(harness.readRows(BALANCE)).containsExactly("3");
-        Thread.sleep(500);
-      }
-    }
-  }
-
-  /** REL60 and REL91: the writes show which of two running primaries is in use. */
-  @Test
-  void movesToAPromotedServerThatGetsTheWrites() throws Exception {
-    executeOn(servers.standby, "SELECT pg_promote()");
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      // Autovacuum can end some transactions on the primary.
-      executeOn(
-          servers.standby,
-          "DO $$ BEGIN FOR i IN 1..500 LOOP UPDATE balances SET amount = 3; COMMIT; END LOOP; END $$");
-      waitForBalance(harness, "3", TIMEOUT);
-    }
-  }
-
-  /** The servers' states are those of a test that promotes a copy and writes to it. */
-  @Test
-  @KnownBug(id = "HIST11", symptom = "the balance is 3")
-  void leavesAPrimaryWhoseStandbyIsPromotedWhileThePlannerRuns() throws Exception {
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      executeOn(servers.standby, "SELECT pg_promote()");
-      executeOn(servers.standby, "UPDATE balances SET amount = 3");
-      waitForBalance(harness, "3", Duration.ofSeconds(5));
-    }
-  }
-
+  /** The former primary has the state that it would have if no server had been promoted. */
   @Test
   @KnownBug(id = "HIST11", symptom = "the balance without the successor")
-  void refusesAFormerPrimaryWhoseSuccessorIsDown() throws Exception {
+  void refusesAFormerPrimaryWhoseSuccessorNoPlannerHasReached() throws Exception {
     servers.primary.stop();
-    executeOn(servers.standby, "SELECT pg_promote()");
-    executeOn(servers.standby, "UPDATE balances SET amount = 3");
+    promoteServer(servers.standby);
     servers.standby.stop();
     servers.primary.start();
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      assertThat(harness.readRows(BALANCE))
-          .as("the balance without the successor")
-          .doesNotContain("1");
+      assertThat(readBalance(harness)).as("the balance without the successor").isNotEqualTo("1");
     } catch (BackendUnavailableException refusal) {
       assertThat(refusal).hasMessageContaining("shop");
+    }
+  }
+
+  /** No health check runs, so only the query's own transaction can notice the new role. */
+  @Test
+  void readsNoRowFromAPrimaryThatHasRestartedAsAStandby() throws Exception {
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      BoundFragment scan = harness.prepareQuery(BALANCE);
+      restartAsStandby(servers.primary);
+      for (boolean isMultiStatement : List.of(false, true)) {
+        try (BackendSession session = harness.openSession(isMultiStatement, 1)) {
+          assertThatThrownBy(() -> scan.readRows(session))
+              .hasMessageContaining(servers.primary.getPort() + " is a standby");
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesAnUnrelatedServer() throws Exception {
+    try (PostgresFixture unrelated = new PostgresFixture()) {
+      try (ConnectorHarness harness =
+          createHarness(servers.primary.getPort(), List.of(unrelated.getPort()))) {
+        servers.primary.stop();
+        unrelated.executeStatement("CREATE ROLE reader LOGIN");
+        waitUntil(
+            "the conflict is reported",
+            TIMEOUT,
+            () ->
+                catchThrowable(harness.getConnector()::checkHealth)
+                    .getMessage()
+                    .contains("conflicting primaries"));
+      }
+    }
+  }
+
+  /** Two poolers give one server two addresses. */
+  @Test
+  void failsOverBetweenAddressesOfOnePrimary() throws Exception {
+    DroppingProxy proxy = new DroppingProxy(servers.primary.getPort());
+    try (ConnectorHarness harness =
+        createHarness(proxy.getPort(), List.of(servers.primary.getPort()))) {
+      try (proxy) {
+        assertThat(readBalance(harness)).isEqualTo("1");
+      }
+      waitForBalance(harness, "1");
+      assertThat(store.commitCount).isOne();
+    }
+  }
+
+  /** During a rolling upgrade, the catalog cannot hold the record. */
+  @Test
+  void commitsAConflictThatBeganBeforeTheStoreWasWritable() throws Exception {
+    store.isWritable = false;
+    try (ConnectorHarness witness = createHarness(servers.primary, servers.standby);
+        ConnectorHarness other = createHarness(servers.primary, servers.standby)) {
+      assertThat(readBalance(witness)).isEqualTo("1");
+      promoteServer(servers.standby);
+      assertConflict(() -> readBalance(witness));
+      servers.standby.stop();
+      assertConflict(() -> readBalance(witness));
+
+      store.isWritable = true;
+      other.getConnector().checkHealth();
+
+      assertConflict(witness.getConnector()::checkHealth);
+      assertConflict(() -> readBalance(other));
+    }
+  }
+
+  /** The idle planner's last observation is of the former primary. */
+  @Test
+  void commitsAFailoverThatHappenedBeforeTheStoreWasWritable() throws Exception {
+    store.isWritable = false;
+    try (ConnectorHarness witness = createHarness(servers.primary, servers.standby);
+        ConnectorHarness idle = createHarness(servers.primary, servers.standby)) {
+      servers.primary.stop();
+      promoteServer(servers.standby);
+      assertThat(readBalance(witness)).isEqualTo("3");
+
+      store.isWritable = true;
+
+      assertThat(readBalance(witness)).isEqualTo("3");
+      assertThat(readBalance(idle)).isEqualTo("3");
+      assertThat(store.getPrimaries()).extracting(Primary::timeline).containsExactly(2L);
     }
   }
 
@@ -425,16 +366,14 @@ final class PostgresStandbyTest {
   void failsOverFromAPrimaryThatRefusesNewConnections() throws Exception {
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby);
         Connection _ = servers.primary.openConnection()) {
-      harness.getConnector().checkHealth();
       harness.getConnector().closeIdleConnections(0);
       sendSignal("TERM", readPostmasterId());
       waitUntil(
           "the primary refuses connections",
           TIMEOUT,
-          () -> catchThrowable(() -> executeOn(servers.primary, "SELECT 1")) != null);
-      assertThat(catchThrowable(() -> harness.readRows(BALANCE)))
-          .isInstanceOf(SnapshotChangedException.class);
-      assertThat(harness.readRows(BALANCE)).containsExactly("1");
+          () -> catchThrowable(() -> servers.primary.executeStatement("SELECT 1")) != null);
+      promoteServer(servers.standby);
+      assertThat(readBalance(harness)).isEqualTo("3");
     }
   }
 
@@ -443,34 +382,33 @@ final class PostgresStandbyTest {
   void failsOverFromAPrimaryThatIgnoresNewConnections() throws Exception {
     String postmasterId = readPostmasterId();
     try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      pausePostmasterAndWaitForFailover(harness, postmasterId);
-      assertThat(harness.readRows(BALANCE)).containsExactly("1");
+      harness.getConnector().closeIdleConnections(0);
+      sendSignal("STOP", postmasterId);
+      FutureTask<Throwable> query =
+          ConnectorConformance.startTask(() -> catchThrowable(() -> harness.readRows(BALANCE)));
+      waitUntil(
+          "a health check fails",
+          TIMEOUT,
+          () -> catchThrowable(harness.getConnector()::checkHealth) != null);
+      promoteServer(servers.standby);
+      waitUntil(
+          "the query restarts",
+          Duration.ofSeconds(20),
+          () -> catchThrowable(harness.getConnector()::checkHealth) == null && query.isDone());
+      assertThat(query.get()).isInstanceOf(SnapshotChangedException.class);
+      assertThat(harness.readRows(BALANCE)).containsExactly("3");
     } finally {
       sendSignal("CONT", postmasterId);
     }
   }
 
-  @Test
-  @KnownBug(id = "KA24", symptom = "the balance after the failover")
-  void neverAnswersWithOlderDataAfterAFailover() throws Exception {
-    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
-      stopPrimaryAfterUnreplayedUpdate(harness);
-      if (!(catchThrowable(() -> harness.readRows(BALANCE))
-          instanceof BackendUnavailableException)) {
-        assertThat(harness.readRows(BALANCE))
-            .as("the balance after the failover")
-            .containsExactly("2");
-      }
-    }
-  }
-
-  /** KA27. */
+  /** KA27. Without failover_hosts, a standby is the backend. */
   @Test
   void ignoresALockOnAPartitionThatIsNotRead() throws Exception {
-    try (ConnectorHarness harness = createHarness(servers.standby, servers.primary);
+    try (ConnectorHarness harness = createHarness(servers.standby);
         Connection writer = servers.primary.openConnection()) {
       Sql.executeStatement(writer, "BEGIN; LOCK old_events");
-      executeOn(servers.primary, "SELECT pg_switch_wal()");
+      servers.primary.executeStatement("SELECT pg_switch_wal()");
       waitForStandby("pg_locks WHERE mode = 'AccessExclusiveLock'");
       assertThat(
               ConnectorConformance.startTask(
@@ -480,29 +418,39 @@ final class PostgresStandbyTest {
     }
   }
 
-  private void stopPrimaryAfterUnreplayedUpdate(ConnectorHarness harness) throws Exception {
-    executeOn(servers.standby, "SELECT pg_wal_replay_pause()");
-    waitForStandby("pg_get_wal_replay_pause_state() state WHERE state = 'paused'");
-    executeOn(servers.primary, "UPDATE balances SET amount = 2");
-    assertThat(harness.readRows(BALANCE)).containsExactly("2");
-    servers.primary.stop();
+  private void assertConflict(ThrowingCallable action) {
+    assertThatThrownBy(action)
+        .isInstanceOf(BackendUnavailableException.class)
+        .hasMessageContainingAll(
+            "conflicting primaries",
+            ":" + servers.primary.getPort(),
+            ":" + servers.standby.getPort(),
+            "shunter.reset_primary('shop')");
   }
 
-  private static void pausePostmasterAndWaitForFailover(
-      ConnectorHarness harness, String postmasterId) throws Exception {
-    harness.getConnector().checkHealth();
-    harness.getConnector().closeIdleConnections(0);
-    sendSignal("STOP", postmasterId);
-    FutureTask<Throwable> query =
-        ConnectorConformance.startTask(() -> catchThrowable(() -> harness.readRows(BALANCE)));
-    waitUntil(
-        "the query restarts",
-        Duration.ofSeconds(20),
-        () -> {
-          harness.getConnector().checkHealth();
-          return query.isDone();
-        });
-    assertThat(query.get()).isInstanceOf(SnapshotChangedException.class);
+  /** Promotes {@code standby}, and sets its balance to 3. */
+  private static void promoteServer(Server standby) throws SQLException {
+    standby.executeStatement("SELECT pg_promote()");
+    standby.executeStatement("UPDATE balances SET amount = 3");
+  }
+
+  private static void restartAsStandby(Server server) throws SQLException {
+    server.executeStatement(CREATE_STANDBY_SIGNAL);
+    server.stop();
+    server.start();
+  }
+
+  private static String resetPrimary(ConnectorHarness harness) {
+    return ((PrimaryTrackingConnector) harness.getConnector()).resetPrimary();
+  }
+
+  /** Repeats the query once after a change of the server, as a planner does. */
+  private static String readBalance(ConnectorHarness harness) {
+    try {
+      return harness.readRows(BALANCE).getFirst();
+    } catch (SnapshotChangedException _) {
+      return harness.readRows(BALANCE).getFirst();
+    }
   }
 
   private String readPostmasterId() throws SQLException {
@@ -517,23 +465,14 @@ final class PostgresStandbyTest {
     Commands.runCommand(Commands.createCommand("bash", "-c", "kill -" + name + " " + processId));
   }
 
-  private static void waitForBalance(ConnectorHarness harness, String expected, Duration timeout)
+  /** Runs health checks until one succeeds; the first answer must then be {@code expected}. */
+  private static void waitForBalance(ConnectorHarness harness, String expected)
       throws InterruptedException {
     waitUntil(
-        "the balance is " + expected,
-        timeout,
-        () -> {
-          try {
-            harness.getConnector().checkHealth();
-            return harness.readRows(BALANCE).equals(List.of(expected));
-          } catch (SnapshotChangedException | BackendUnavailableException _) {
-            return false;
-          }
-        });
-  }
-
-  private static void waitForFailover(ConnectorHarness harness) throws InterruptedException {
-    waitUntil("the standby answers", TIMEOUT, () -> !harness.readRows(BALANCE).isEmpty());
+        "a health check succeeds",
+        TIMEOUT,
+        () -> catchThrowable(harness.getConnector()::checkHealth) == null);
+    assertThat(readBalance(harness)).isEqualTo(expected);
   }
 
   private void waitForStandby(String source) throws Exception {
@@ -545,25 +484,34 @@ final class PostgresStandbyTest {
     }
   }
 
-  private static ConnectorHarness createHarness(Server first, Server... others) {
-    return new ConnectorHarness(
-            "shop",
-            Map.of(
-                "type", "postgresql",
-                "host", "127.0.0.1",
-                "port", first.getPort(),
-                "database", "postgres",
-                "user", "reader",
-                "failover_hosts",
-                    Stream.of(others)
-                        .map(other -> Map.of("host", "127.0.0.1", "port", other.getPort()))
-                        .toList()))
-        .discoverTables();
+  private ConnectorHarness createHarness(Server first, Server... others) {
+    return createHarness(first.getPort(), Stream.of(others).map(Server::getPort).toList());
   }
 
-  private static void executeOn(Server server, String text) throws SQLException {
-    try (Connection connection = server.openConnection()) {
-      Sql.executeStatement(connection, text);
+  private ConnectorHarness createHarness(int port, List<Integer> failoverPorts) {
+    ConnectorHarness harness =
+        new ConnectorHarness("shop", createConfiguration(port, failoverPorts));
+    if (harness.getConnector() instanceof PrimaryTrackingConnector connector) {
+      connector.setPrimaryStore(store);
     }
+    try {
+      return harness.discoverTables();
+    } catch (BackendUnavailableException refusal) {
+      harness.close();
+      throw refusal;
+    }
+  }
+
+  static Map<String, Object> createConfiguration(int port, List<Integer> failoverPorts) {
+    return Map.of(
+        "type", "postgresql",
+        "host", "127.0.0.1",
+        "port", port,
+        "database", "postgres",
+        "user", "reader",
+        "failover_hosts",
+            failoverPorts.stream()
+                .map(other -> Map.of("host", "127.0.0.1", "port", other))
+                .toList());
   }
 }

@@ -3,6 +3,7 @@ package dev.shunter.connector.clickhouse;
 import dev.shunter.connector.clickhouse.catalog.Declarations;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.connector.sql.network.HostAddress;
+import dev.shunter.connector.sql.network.PreferredHostConnector;
 import dev.shunter.connector.sql.network.TlsConfiguration;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The keys of a backend of type {@code clickhouse}.
  *
  * @param port of the HTTP interface; omitted: 8123
+ * @param allowStaleReads must be true if there are {@code failoverHosts}
  * @param user omitted: {@code default}
  * @param primaryKeys by table, the columns that are expected to be unique
  * @param versionColumns by table, an integer or timestamp column that gives snapshots of an
@@ -23,6 +25,7 @@ public record ClickHouseConfiguration(
     String host,
     @Nullable Integer port,
     List<HostAddress> failoverHosts,
+    @Nullable Boolean allowStaleReads,
     String database,
     @Nullable String user,
     @Nullable String password,
@@ -34,6 +37,7 @@ public record ClickHouseConfiguration(
   private static final int DEFAULT_PORT = 8123;
 
   public ClickHouseConfiguration {
+    PreferredHostConnector.validateKeys(failoverHosts, allowStaleReads);
     HostAddress.createEndpoints(host, port == null ? DEFAULT_PORT : port, failoverHosts, tls);
   }
 

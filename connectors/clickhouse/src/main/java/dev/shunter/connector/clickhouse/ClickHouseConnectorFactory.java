@@ -1,6 +1,6 @@
 package dev.shunter.connector.clickhouse;
 
-import dev.shunter.connector.sql.network.FailoverConnector;
+import dev.shunter.connector.sql.network.PreferredHostConnector;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
 
@@ -18,7 +18,7 @@ public final class ClickHouseConnectorFactory implements ConnectorFactory<ClickH
 
   @Override
   public Connector createConnector(String backendName, ClickHouseConfiguration configuration) {
-    return FailoverConnector.createConnector(
+    return PreferredHostConnector.createConnector(
         backendName,
         configuration.createEndpoints(),
         endpoint -> new ClickHouseConnector(backendName, endpoint, configuration));

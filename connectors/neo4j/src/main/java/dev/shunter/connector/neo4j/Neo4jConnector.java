@@ -65,10 +65,6 @@ final class Neo4jConnector implements Connector {
             SchemaReader.listUndeclaredTables(backend::queryRows, declarations));
   }
 
-  Neo4jBackend getBackend() {
-    return backend;
-  }
-
   @Override
   public InferredSchema findInferredSchema() {
     return backend.getSampler().getSchema();

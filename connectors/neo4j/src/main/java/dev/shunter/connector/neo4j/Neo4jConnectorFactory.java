@@ -1,6 +1,6 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.connector.sql.network.FailoverConnector;
+import dev.shunter.connector.sql.network.PreferredHostConnector;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
 
@@ -18,10 +18,9 @@ public final class Neo4jConnectorFactory implements ConnectorFactory<Neo4jConfig
 
   @Override
   public Connector createConnector(String backendName, Neo4jConfiguration configuration) {
-    return FailoverConnector.createConnector(
+    return PreferredHostConnector.createConnector(
         backendName,
         configuration.createEndpoints(),
-        endpoint -> new Neo4jConnector(backendName, endpoint, configuration),
-        new Neo4jFailbackPolicy(configuration.database()));
+        endpoint -> new Neo4jConnector(backendName, endpoint, configuration));
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The keys of a backend of type {@code postgresql}.
  *
  * @param port omitted: 5432
- * @param failoverHosts servers with the same data, which replace one that fails
+ * @param failoverHosts the other servers that can become the primary
  * @param schema the schema to expose under the backend's name; omitted: every schema
  */
 public record PostgresConfiguration(

@@ -1,13 +1,17 @@
 package dev.shunter.connector.postgresql;
 
 import dev.shunter.connector.postgresql.wire.Login;
+import dev.shunter.connector.postgresql.wire.StatementCheck;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
+import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
 import java.util.Objects;
 import java.util.Set;
@@ -17,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Access to one database of a PostgreSQL server, version 14 or later. */
 final class PostgresConnector extends WireConnector {
   private final @Nullable String schema;
+  private final RoleReader roleReader;
   private final SlowStatementDetector detector = new SlowStatementDetector();
 
   /** That of the latest discovery on any of the backend's hosts. */
@@ -30,10 +35,16 @@ final class PostgresConnector extends WireConnector {
     super(new WireBackend(backendName, login, new PostgresEngine()));
     this.schema = schema;
     this.profile = profile;
+    roleReader = new RoleReader(login.endpoint().toString(), backend);
   }
 
-  ReplicationState readReplicationState() {
-    return ReplicationState.readState(backend);
+  RoleReader getRoleReader() {
+    return roleReader;
+  }
+
+  /** Opens a session that runs {@code transactionCheck} at the start of each transaction. */
+  BackendSession openCheckedSession(SessionOptions options, StatementCheck transactionCheck) {
+    return new WireSession(backend, options, transactionCheck);
   }
 
   @Override

@@ -1,9 +1,11 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.connector.sql.network.FailoverConnector;
+import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /** Creates the connectors of type {@code postgresql}. */
 public final class PostgresConnectorFactory implements ConnectorFactory<PostgresConfiguration> {
@@ -20,12 +22,13 @@ public final class PostgresConnectorFactory implements ConnectorFactory<Postgres
   @Override
   public Connector createConnector(String backendName, PostgresConfiguration configuration) {
     AtomicReference<DatabaseProfile> profile = new AtomicReference<>(DatabaseProfile.UNKNOWN);
-    return FailoverConnector.createConnector(
-        backendName,
-        configuration.createEndpoints(),
+    List<Endpoint> endpoints = configuration.createEndpoints();
+    Function<Endpoint, PostgresConnector> hostFactory =
         endpoint ->
             new PostgresConnector(
-                backendName, configuration.createLogin(endpoint), configuration.schema(), profile),
-        new PostgresFailbackPolicy());
+                backendName, configuration.createLogin(endpoint), configuration.schema(), profile);
+    return endpoints.size() == 1
+        ? hostFactory.apply(endpoints.getFirst())
+        : new PrimaryConnector(backendName, endpoints, hostFactory);
   }
 }

@@ -15,10 +15,13 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,6 +89,25 @@ public final class WireBackend implements AutoCloseable {
     } catch (IOException exception) {
       throw translateFailure(exception);
     }
+  }
+
+  /**
+   * Runs a query of one row on the connection and with the timeout of a health check.
+   *
+   * @throws BackendUnavailableException for any failure
+   */
+  public RowCollector.Row queryStatus(WireStatement statement) {
+    AtomicReference<RowCollector.@Nullable Row> row = new AtomicReference<>();
+    pool.runHealthCheck(
+        () -> {
+          try {
+            int timeoutMillis = (int) Connector.HEALTH_TIMEOUT.toMillis();
+            row.set(queryAll(List.of(statement), timeoutMillis, () -> {}).getFirst().getFirst());
+          } catch (IOException exception) {
+            throw createUnavailable(exception);
+          }
+        });
+    return Objects.requireNonNull(row.get());
   }
 
   /** Throws {@link BackendUnavailableException} unless the server responds. */

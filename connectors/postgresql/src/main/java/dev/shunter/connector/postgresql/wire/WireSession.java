@@ -95,6 +95,7 @@ public final class WireSession implements BackendSession {
   private final WireBackend backend;
   private final WireEngine engine;
   private final SessionOptions options;
+  private final @Nullable StatementCheck transactionCheck;
   private final List<Member> members = new ArrayList<>(1);
   private final Deque<Member> idleMembers = new ArrayDeque<>(1);
   private volatile boolean isTransactional;
@@ -105,7 +106,16 @@ public final class WireSession implements BackendSession {
   private @Nullable SqlException failure;
 
   public WireSession(WireBackend backend, SessionOptions options) {
+    this(backend, options, null);
+  }
+
+  /**
+   * @param transactionCheck precedes the first statement of each transaction, in its round trip
+   */
+  public WireSession(
+      WireBackend backend, SessionOptions options, @Nullable StatementCheck transactionCheck) {
     this.backend = backend;
+    this.transactionCheck = transactionCheck;
     this.options = options;
     engine = backend.getEngine();
     isTransactional = options.isMultiStatement();
@@ -259,6 +269,9 @@ public final class WireSession implements BackendSession {
     if (isBeginning) {
       member.isInTransaction = true;
       queueSnapshotImport(member);
+    }
+    if (transactionCheck != null && (isBeginning || !isTransactional)) {
+      transactionCheck.queueChecks(new CheckQueue(connection, member.getSnapshotSource(), null));
     }
     if (isExporting) {
       connection.queueStatement(LIMIT_LOCK_WAIT, null);

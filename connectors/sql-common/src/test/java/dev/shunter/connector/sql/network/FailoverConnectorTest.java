@@ -75,7 +75,7 @@ final class FailoverConnectorTest {
   }
 
   private Connector createConnector() {
-    return FailoverConnector.createConnector(
+    return PreferredHostConnector.createConnector(
         "shop",
         List.of(new Endpoint("localhost", 1, null), new Endpoint("localhost", 2, null)),
         endpoint -> createProxy(Connector.class, (_, method, _) -> invokeOnHost(endpoint, method)));
@@ -120,7 +120,7 @@ final class FailoverConnectorTest {
   void repeatsASearchAndADiscoveryThatWaitForAReplacedHost() throws Exception {
     CountDownLatch blockedCalls = new CountDownLatch(2);
     Connector connector =
-        FailoverConnector.createConnector(
+        PreferredHostConnector.createConnector(
             "shop",
             List.of(new Endpoint("localhost", 1, null), new Endpoint("localhost", 2, null)),
             endpoint ->

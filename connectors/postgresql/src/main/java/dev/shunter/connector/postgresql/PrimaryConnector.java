@@ -1,0 +1,271 @@
+package dev.shunter.connector.postgresql;
+
+import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.connector.sql.network.FailoverConnector;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.PrimaryTrackingConnector;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the accepted primary among a backend's hosts, and never a standby. */
+final class PrimaryConnector extends FailoverConnector implements PrimaryTrackingConnector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryConnector.class);
+
+  private final PrimaryRecord primaryRecord = new PrimaryRecord();
+
+  /** The process that new sessions expect; null before the first discovery. */
+  private volatile @Nullable Primary selectedPrimary;
+
+  PrimaryConnector(
+      String backendName,
+      List<Endpoint> endpoints,
+      Function<Endpoint, PostgresConnector> connectorFactory) {
+    super(backendName, endpoints, connectorFactory);
+  }
+
+  @Override
+  public void setPrimaryStore(PrimaryStore store) {
+    primaryRecord.setStore(store);
+  }
+
+  @Override
+  public String resetPrimary() {
+    synchronized (primaryRecord) {
+      primaryRecord.changePrimaries(
+          recorded -> {
+            HostRoles roles = readAllRoles();
+            if (roles.listPrimaries().size() != 1) {
+              throw new SqlException(
+                  SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                  "backend \"%s\" must have exactly one running primary: %s"
+                      .formatted(backendName, roles.describeRoles()));
+            }
+            LOGGER.warn(
+                "Backend {} resets its primary from {} to {}",
+                backendName,
+                recorded,
+                roles.listPrimaries());
+            return roles.listPrimaries();
+          });
+    }
+    return selectPrimary().host();
+  }
+
+  @Override
+  public Discovery discoverRelations(RelationFilter filter) {
+    if (selectedPrimary == null) {
+      readAllRoles();
+      selectPrimary();
+    }
+    return super.discoverRelations(filter);
+  }
+
+  @Override
+  public void checkHealth() {
+    for (Host host : hosts) {
+      // The sessions verify the current host, except during a conflict, when none runs.
+      if (!host.equals(getHost()) || !isServing()) {
+        getRoleReader(host).startBackgroundReading();
+      }
+    }
+    replaceHostIfDown(Connector::checkHealth);
+    selectPrimary();
+  }
+
+  @Override
+  protected void replaceFailedHost(Host failedHost, BackendUnavailableException failure) {
+    startReadings(host -> host.equals(failedHost) || getRoleReader(host).isResponding()).join();
+    selectPrimary();
+    if (failedHost.equals(getHost())) {
+      throw failure;
+    }
+  }
+
+  @Override
+  protected HostSession createSession(Host host, SessionOptions options) {
+    if (!(selectedPrimary instanceof Primary expected)) {
+      throw new BackendUnavailableException(backendName, "its primary is not known yet", null);
+    }
+    ProcessCheck check = new ProcessCheck(backendName, expected);
+    return new PrimarySession(host, getConnector(host).openCheckedSession(options, check), check);
+  }
+
+  /** Tests whether the record has one primary, and the current host was last seen as a primary. */
+  private boolean isServing() {
+    return getRoleReader(getHost()).getLatestRole() instanceof HostRole.Writable
+        && primaryRecord.findPrimaries() instanceof List<Primary> recorded
+        && getLatestRoles().selectConfigured(recorded).size() == 1;
+  }
+
+  /** Directs new sessions to the accepted primary, and returns it. */
+  private synchronized Primary selectPrimary() {
+    Primary accepted = resolvePrimary();
+    HostRoles roles = getLatestRoles();
+    Host current = getHost();
+    Host target =
+        Stream.concat(Stream.of(current), hosts.stream())
+            .filter(
+                host ->
+                    roles.findPrimary(host.endpoint().toString()) instanceof Primary primary
+                        && primary.isSameProcess(accepted))
+            .findFirst()
+            .orElseThrow(this::createNoPrimaryError);
+    if (!target.equals(current)) {
+      prepareHost(target);
+    }
+    selectedPrimary = accepted;
+    replaceHost(current, target, "it is the primary on timeline " + accepted.timeline());
+    return accepted;
+  }
+
+  /** Returns the accepted primary. Does I/O only if the latest roles change the record. */
+  private Primary resolvePrimary() {
+    List<Primary> recorded = findUnchangedRecord();
+    if (recorded == null) {
+      synchronized (primaryRecord) {
+        // A change rests on roles that are newer than the record, and than the roles that caused
+        // it.
+        recorded =
+            findUnchangedRecord() instanceof List<Primary> current
+                ? current
+                : primaryRecord.changePrimaries(previous -> readAllRoles().updateRecord(previous));
+      }
+    }
+    List<Primary> primaries = getLatestRoles().selectConfigured(recorded);
+    return switch (primaries.size()) {
+      case 0 -> throw createNoPrimaryError();
+      case 1 -> primaries.getFirst();
+      default -> throw createConflictError(primaries);
+    };
+  }
+
+  private @Nullable List<Primary> findUnchangedRecord() {
+    List<Primary> recorded = primaryRecord.findPrimaries();
+    return recorded != null && getLatestRoles().updateRecord(recorded).equals(recorded)
+        ? recorded
+        : null;
+  }
+
+  private HostRoles readAllRoles() {
+    startReadings(_ -> true).join();
+    return getLatestRoles();
+  }
+
+  private CompletableFuture<?> startReadings(Predicate<Host> filter) {
+    return CompletableFuture.allOf(
+        hosts.stream()
+            .filter(filter)
+            .map(host -> getRoleReader(host).startReading())
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private HostRoles getLatestRoles() {
+    Map<String, HostRole> roles = new LinkedHashMap<>();
+    hosts.forEach(
+        host -> roles.put(host.endpoint().toString(), getRoleReader(host).getLatestRole()));
+    return new HostRoles(roles);
+  }
+
+  private BackendUnavailableException createNoPrimaryError() {
+    return new BackendUnavailableException(
+        backendName, "no host responds as the primary: " + getLatestRoles().describeRoles(), null);
+  }
+
+  private BackendUnavailableException createConflictError(List<Primary> primaries) {
+    String descriptions =
+        primaries.stream()
+            .map(
+                primary ->
+                    "%s (system %d, timeline %d)"
+                        .formatted(primary.host(), primary.systemId(), primary.timeline()))
+            .collect(Collectors.joining(" and "));
+    return new BackendUnavailableException(
+        backendName,
+        """
+        it has conflicting primaries, %s. Make the invalid one a standby of the valid one, \
+        or remove it from host and failover_hosts, or stop it and run SELECT shunter.reset_primary('%s')\
+        """
+            .formatted(descriptions, backendName),
+        null);
+  }
+
+  private static RoleReader getRoleReader(Host host) {
+    return getConnector(host).getRoleReader();
+  }
+
+  private static PostgresConnector getConnector(Host host) {
+    return (PostgresConnector) host.connector();
+  }
+
+  /** Reads the roles of the other responding hosts concurrently with its first statement. */
+  private final class PrimarySession extends HostSession {
+    private final ProcessCheck check;
+    private @Nullable CompletableFuture<?> readings;
+
+    PrimarySession(Host host, BackendSession session, ProcessCheck check) {
+      super(host, session);
+      this.check = check;
+    }
+
+    @Override
+    public void verifySnapshot() {
+      super.verifySnapshot();
+      verifyPrimary();
+    }
+
+    @Override
+    public List<?> readTableVersions(List<Table> tables) {
+      List<?> versions = super.readTableVersions(tables);
+      verifyPrimary();
+      return versions;
+    }
+
+    @Override
+    protected void runOnHost(Runnable operation) {
+      var _ = startReadingsOnce();
+      try {
+        super.runOnHost(operation);
+      } catch (SnapshotChangedException change) {
+        if (check.hasFailed()) {
+          startReadings(other -> other.equals(host) || getRoleReader(other).isResponding()).join();
+          selectPrimary();
+        }
+        throw change;
+      }
+    }
+
+    private void verifyPrimary() {
+      startReadingsOnce().join();
+      if (!resolvePrimary().isSameProcess(check.getExpected())) {
+        selectPrimary();
+        throw new SnapshotChangedException(backendName);
+      }
+    }
+
+    private synchronized CompletableFuture<?> startReadingsOnce() {
+      if (readings == null) {
+        readings =
+            startReadings(other -> !other.equals(host) && getRoleReader(other).isResponding());
+      }
+      return readings;
+    }
+  }
+}

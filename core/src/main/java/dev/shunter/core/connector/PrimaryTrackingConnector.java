@@ -1,0 +1,54 @@
+package dev.shunter.core.connector;
+
+import java.util.List;
+
+/**
+ * A connector that reads only the one of its hosts that the cluster has accepted as the primary.
+ */
+public interface PrimaryTrackingConnector extends Connector {
+  /**
+   * A server process that was seen as a primary. The catalog stores this record.
+   *
+   * @param host the configured address at which it was seen, with the port
+   * @param systemId equal on all physical copies of a server
+   * @param timeline increases with each promotion
+   * @param startMicros when the process started; it is only compared for equality
+   */
+  record Primary(String host, long systemId, long timeline, long startMicros) {
+    /** Tests whether {@code other} is the same process, possibly at another address. */
+    public boolean isSameProcess(Primary other) {
+      return systemId == other.systemId
+          && timeline == other.timeline
+          && startMicros == other.startMicros;
+    }
+
+    /** Tests whether this is a copy of {@code other}'s system, on its timeline or a later one. */
+    public boolean canContinue(Primary other) {
+      return systemId == other.systemId && timeline >= other.timeline;
+    }
+  }
+
+  /** The recorded primaries of one backend: the accepted one, or several in a conflict. */
+  interface PrimaryStore {
+    /** Does no I/O. */
+    List<Primary> getPrimaries();
+
+    /** Returns false until this planner has the catalog and all members can read the record. */
+    boolean isWritable();
+
+    /**
+     * Commits {@code updated} and returns true, unless the record differs from {@code expected}.
+     */
+    boolean replacePrimaries(List<Primary> expected, List<Primary> updated);
+  }
+
+  /** Called before the first discovery, and only in a planner. */
+  void setPrimaryStore(PrimaryStore store);
+
+  /**
+   * Replaces the record with the only host that responds as a primary, and returns its address.
+   *
+   * @throws dev.shunter.core.error.SqlException and changes nothing, if there are none or several
+   */
+  String resetPrimary();
+}

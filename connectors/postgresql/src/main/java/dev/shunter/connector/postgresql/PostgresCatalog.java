@@ -66,7 +66,7 @@ final class PostgresCatalog {
                SELECT FROM pg_catalog.pg_constraint x
                WHERE x.conrelid = r.oid AND x.contype = 'n' AND NOT x.convalidated),
              coalesce((SELECT collname::text FROM pg_catalog.pg_collation WHERE oid = a.attcollation), 'default'),
-             a.attgenerated <> ''
+             a.attgenerated <> '', a.attgenerated = 'v'
       FROM relations r
       JOIN pg_catalog.pg_attribute a ON a.attrelid = r.oid AND a.attnum > 0
       LEFT JOIN pg_catalog.pg_collation k ON k.oid = a.attcollation AND NOT k.collisdeterministic
@@ -157,6 +157,7 @@ final class PostgresCatalog {
                         Type.TEXT,
                         Type.BOOLEAN,
                         Type.TEXT,
+                        Type.BOOLEAN,
                         Type.BOOLEAN)),
                 createQuery(
                     INDEX_QUERY, List.of(Type.BIGINT, Type.BOOLEAN, Type.createArray(Type.TEXT))),
@@ -305,16 +306,22 @@ final class PostgresCatalog {
                 usage.typeOids,
                 usage.citextSchema,
                 relation.getBoolean(6),
-                columns.stream()
-                    .filter(column -> column.getBoolean(8))
-                    .map(column -> column.getString(1))
-                    .toList(),
+                listColumnNames(columns, 8),
                 collationsByColumn,
                 details.createDetails(
                     oid,
                     columns.stream()
                         .map(column -> column.getString(1))
-                        .collect(Collectors.toSet()))));
+                        .collect(Collectors.toSet())),
+                new PostgresReadGuarantees(profile.isUtf8(), listColumnNames(columns, 9))));
+  }
+
+  /** Lists the rows of {@link #COLUMN_QUERY} whose output at {@code flagIndex} is true. */
+  private static List<String> listColumnNames(List<Row> columns, int flagIndex) {
+    return columns.stream()
+        .filter(column -> column.getBoolean(flagIndex))
+        .map(column -> column.getString(1))
+        .toList();
   }
 
   private void addColumn(TableBuilder table, Row column, TypeCatalog.Usage usage) {

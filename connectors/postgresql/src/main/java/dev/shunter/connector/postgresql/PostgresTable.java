@@ -5,6 +5,7 @@ import dev.shunter.connector.sql.SqlText;
 import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableDetails;
+import dev.shunter.core.connector.ReadGuarantees;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
@@ -30,8 +31,10 @@ record PostgresTable(
     boolean isPartition,
     List<String> generatedColumnNames,
     Map<String, ColumnCollation> collationsByColumn,
-    TableDetails details)
-    implements TableDetails.Source,
+    TableDetails details,
+    PostgresReadGuarantees guarantees)
+    implements ReadGuarantees.Handle,
+        TableDetails.Source,
         Table.Collated,
         Table.InheritanceMember,
         Table.Indexable,
@@ -63,6 +66,11 @@ record PostgresTable(
   }
 
   @Override
+  public @Nullable ReadGuarantees findReadGuarantees() {
+    return isStored() ? guarantees : null;
+  }
+
+  @Override
   public PostgresTable withoutChildren() {
     return new PostgresTable(
         new SqlTable("ONLY " + definition.sqlName(), sqlTable.storageTypes(), sqlTable.kind()),
@@ -72,7 +80,8 @@ record PostgresTable(
         isPartition,
         generatedColumnNames,
         collationsByColumn,
-        details);
+        details,
+        guarantees);
   }
 
   @Override

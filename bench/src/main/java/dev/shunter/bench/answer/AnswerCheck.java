@@ -1,7 +1,5 @@
 package dev.shunter.bench.answer;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.support.Tasks;
@@ -18,31 +16,58 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The result of comparing recorded answers with a reference server.
  *
  * @param failures one description per wrong answer
+ * @param undecided one description per answer that equals none of the states that were tried, where
+ *     more were possible
  */
-public record AnswerCheck(int checkedCount, List<String> failures) {
+public record AnswerCheck(int checkedCount, List<String> failures, List<String> undecided) {
   private static final int PRINTED_FAILURE_COUNT = 10;
 
-  private interface QueryAction {
-    void run(Connection connection, Query query) throws SQLException;
+  /**
+   * Beside writers each answer needs its own evaluation, so a frequent query is split over the
+   * cores.
+   */
+  private static final int WRITTEN_GROUP_SIZE = 32;
+
+  private interface ReferenceAction<T> {
+    void run(Connection connection, T element) throws SQLException;
+  }
+
+  public AnswerCheck(int checkedCount, List<String> failures) {
+    this(checkedCount, failures, List.of());
   }
 
   /** Runs each distinct query once on the reference, and compares all its recorded answers. */
   public static AnswerCheck checkAnswers(
       List<QueryRecord> records, Callable<Connection> reference) {
-    return checkAnswers(records, reference, (_, _) -> {});
+    return checkAnswers(records, reference, WriteHistory.EMPTY);
+  }
+
+  /**
+   * Checks answers that ran beside {@code history}, which the reference has in {@link
+   * VersionedTables}.
+   */
+  public static AnswerCheck checkAnswers(
+      List<QueryRecord> records, Callable<Connection> reference, WriteHistory history) {
+    return checkAnswers(records, reference, history, (_, _) -> {});
   }
 
   /** Also passes each wrong answer and its difference to {@code listener}, on several threads. */
   public static AnswerCheck checkAnswers(
       List<QueryRecord> records,
       Callable<Connection> reference,
+      BiConsumer<QueryRecord, String> listener) {
+    return checkAnswers(records, reference, WriteHistory.EMPTY, listener);
+  }
+
+  private static AnswerCheck checkAnswers(
+      List<QueryRecord> records,
+      Callable<Connection> reference,
+      WriteHistory history,
       BiConsumer<QueryRecord, String> listener) {
     Map<Query, List<QueryRecord>> recordsByQuery = new LinkedHashMap<>();
     for (QueryRecord record : records) {
@@ -51,20 +76,33 @@ public record AnswerCheck(int checkedCount, List<String> failures) {
       }
     }
     Queue<String> failures = new ConcurrentLinkedQueue<>();
+    Queue<String> undecided = new ConcurrentLinkedQueue<>();
+    int groupSize =
+        history.listBackends().isEmpty() ? Math.max(1, records.size()) : WRITTEN_GROUP_SIZE;
+    List<List<QueryRecord>> groups = new ArrayList<>();
+    for (List<QueryRecord> equal : recordsByQuery.values()) {
+      for (int start = 0; start < equal.size(); start += groupSize) {
+        groups.add(equal.subList(start, Math.min(start + groupSize, equal.size())));
+      }
+    }
     runOnAllCores(
-        recordsByQuery.keySet(),
+        groups,
         reference,
-        (connection, query) -> {
-          Function<Answer, @Nullable String> comparison = createComparison(connection, query);
-          for (QueryRecord record : requireNonNull(recordsByQuery.get(query))) {
-            if (comparison.apply(requireNonNull(record.answer())) instanceof String difference) {
-              failures.add(query.templateName() + ": " + difference + "\n    " + query);
-              listener.accept(record, difference);
+        (connection, group) -> {
+          Query query = group.getFirst().query();
+          var expected = new ExpectedAnswers(connection, query, history);
+          for (QueryRecord record : group) {
+            if (expected.findMismatch(record) instanceof ExpectedAnswers.Mismatch mismatch) {
+              (mismatch.isCertain() ? failures : undecided)
+                  .add(query.templateName() + ": " + mismatch.description() + "\n    " + query);
+              listener.accept(record, mismatch.description());
             }
           }
         });
     return new AnswerCheck(
-        recordsByQuery.values().stream().mapToInt(List::size).sum(), List.copyOf(failures));
+        groups.stream().mapToInt(List::size).sum() - undecided.size(),
+        List.copyOf(failures),
+        List.copyOf(undecided));
   }
 
   /** Returns the reference's answer to each query. */
@@ -83,33 +121,23 @@ public record AnswerCheck(int checkedCount, List<String> failures) {
     failures.stream()
         .limit(PRINTED_FAILURE_COUNT)
         .forEach(failure -> System.out.println("  " + failure));
+    undecided.stream()
+        .limit(PRINTED_FAILURE_COUNT)
+        .forEach(mismatch -> System.out.println("  undecided: " + mismatch));
   }
 
-  private static void runOnAllCores(
-      Collection<Query> queries, Callable<Connection> reference, QueryAction action) {
-    Queue<Query> pending = new ConcurrentLinkedQueue<>(queries);
+  private static <T> void runOnAllCores(
+      Collection<T> elements, Callable<Connection> reference, ReferenceAction<T> action) {
+    Queue<T> pending = new ConcurrentLinkedQueue<>(elements);
     Tasks.runConcurrently(
         "query the reference",
         Collections.nCopies(Runtime.getRuntime().availableProcessors(), pending),
         queue -> {
           try (Connection connection = reference.call()) {
-            for (Query query = queue.poll(); query != null; query = queue.poll()) {
-              action.run(connection, query);
+            for (T element = queue.poll(); element != null; element = queue.poll()) {
+              action.run(connection, element);
             }
           }
         });
-  }
-
-  private static Function<Answer, @Nullable String> createComparison(
-      Connection connection, Query query) throws SQLException {
-    try {
-      Answer expected = Answer.executeQuery(connection, query);
-      return answer -> AnswerComparison.findDifference(query, expected, answer);
-    } catch (SQLException e) {
-      if (connection.isClosed()) {
-        throw e;
-      }
-      return _ -> "expected the error " + e.getMessage();
-    }
   }
 }

@@ -154,14 +154,21 @@ public final class BenchEnvironment implements AutoCloseable {
   /** Returns the reference with the sandbox's data, which the first call starts and loads. */
   public synchronized ReferenceDatabase getReference() throws SQLException {
     if (reference == null) {
-      System.out.println("Loading the reference database");
-      reference = registerResource(ReferenceDatabase.start(scratchDirectory, getDataset()));
-      sandbox.getAddedDatasets().forEach(reference::addRows);
+      reference = startDatabase();
       if (suite == Suite.TPCH) {
         Tpch.indexReference(reference);
       }
     }
     return reference;
+  }
+
+  /** Starts another PostgreSQL server with all the sandbox's data. */
+  public ReferenceDatabase startDatabase() {
+    System.out.println("Loading all tables into one PostgreSQL server");
+    ReferenceDatabase database =
+        registerResource(ReferenceDatabase.start(scratchDirectory, getDataset()));
+    sandbox.getAddedDatasets().forEach(database::addRows);
+    return database;
   }
 
   public synchronized ParameterDomains getDomains() throws SQLException {

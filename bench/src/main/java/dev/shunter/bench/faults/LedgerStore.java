@@ -11,6 +11,7 @@ import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.engine.Change;
 import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.sandbox.engine.PostgresServer;
@@ -64,11 +65,13 @@ final class LedgerStore {
   private void insertEntry(String backend, List<String> tables, long entryId) throws Exception {
     @Nullable Object[] row = {entryId, (int) Ledger.getAccountId(entryId), 0};
     try (WriteSession session = sandbox.openWriteSession(backend)) {
-      session.insertRows(
+      session.commitChanges(
           Ledger.createTables(backend)
               .filter(table -> tables.contains(table.name()))
-              .map(table -> new TableRows(table, Collections.singletonList(row)))
-              .toList());
+              .<Change>map(
+                  table -> new Change.Insert(new TableRows(table, Collections.singletonList(row))))
+              .toList(),
+          WriteSession.Acknowledgement.DURABLE);
     }
   }
 

@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** The queries of one period of load at a constant rate, and the resources per query. */
 record Measurement(double rate, List<QueryRecord> records, ResourceUsage usage) {
@@ -28,6 +31,35 @@ record Measurement(double rate, List<QueryRecord> records, ResourceUsage usage) 
 
   LatencySummary summarizeLatency() {
     return LatencySummary.summarizeRecords(records);
+  }
+
+  /** Returns the RESULT keys and values of each query class's p99. */
+  List<Object> listClassResults() {
+    List<Object> results = new ArrayList<>();
+    records.stream()
+        .collect(
+            Collectors.groupingBy(
+                record -> record.query().queryClass(), TreeMap::new, Collectors.toList()))
+        .forEach(
+            (queryClass, group) ->
+                Collections.addAll(
+                    results,
+                    queryClass.getLabel() + "_p99_ms",
+                    LatencySummary.summarizeRecords(group).p99Millis()));
+    return results;
+  }
+
+  /** Returns the RESULT keys and values of each SQLSTATE's error count. */
+  List<Object> listErrorResults() {
+    List<Object> results = new ArrayList<>();
+    records.stream()
+        .map(QueryRecord::error)
+        .filter(Objects::nonNull)
+        .collect(
+            Collectors.groupingBy(
+                QueryRecord.QueryError::sqlState, TreeMap::new, Collectors.counting()))
+        .forEach((sqlState, count) -> Collections.addAll(results, "errors_" + sqlState, count));
+    return results;
   }
 
   /** Returns the RESULT keys and values of the CPU time in total and per process group. */

@@ -3,6 +3,7 @@ package dev.shunter.bench.peak;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.answer.AnswerCheck;
+import dev.shunter.bench.answer.WriteHistory;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.load.ClosedLoop;
@@ -16,6 +17,7 @@ import dev.shunter.bench.report.ErrorReport;
 import dev.shunter.bench.report.TextTable;
 import dev.shunter.bench.trino.TrinoServer;
 import dev.shunter.bench.workload.Mix;
+import dev.shunter.bench.workload.ParameterDomains;
 import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.SandboxOptions;
@@ -49,6 +51,7 @@ public final class PeakCommand implements Callable<Integer> {
     ORDERED,
     PRIOR,
     POSTGRESQL,
+    POSTGRES_FDW,
     TRINO,
     TRINO_REORDERED;
 
@@ -64,14 +67,23 @@ public final class PeakCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "TARGET",
       description =
-          "The systems to measure in turn: shunter, a fixed policy (pull, push, bind, ordered, prior), postgresql (one server with all the data), trino, trino_reordered (joins ordered by hand).")
+          "The systems to measure in turn: shunter, a fixed policy (pull, push, bind, ordered, prior), postgresql (one server with all the data), postgres_fdw (a second server that federates that one), trino, trino_reordered (joins ordered by hand).")
   private List<TargetKind> targetKinds = List.of(TargetKind.SHUNTER);
 
   @Option(names = "--policy", description = "The value of shunter.policy.")
   private String policy = "learned";
 
-  @Option(names = "--mix", paramLabel = "peak|validation", description = "The templates.")
-  private Mix mix = Mix.PEAK;
+  @Option(
+      names = "--mix",
+      paramLabel = "NAME|DIRECTORY",
+      description = "The templates: peak, validation, or a directory with your own.")
+  private String mixName = "peak";
+
+  @Option(
+      names = "--append-only",
+      description =
+          "Let the writers change no row of the dataset, and wait until each commit is durable. Trino always runs so.")
+  private boolean isAppendOnly;
 
   @Option(names = "--no-writers", description = "Write to no backend during the run.")
   private boolean isStatic;
@@ -128,6 +140,8 @@ public final class PeakCommand implements Callable<Integer> {
   private int trinoWarmUpSeconds = 180;
 
   private @Nullable TrinoServer trino;
+  private Mix mix = Mix.PEAK;
+  private ParameterDomains domains = ParameterDomains.EMPTY;
 
   @Override
   public Integer call() throws SQLException {
@@ -138,17 +152,21 @@ public final class PeakCommand implements Callable<Integer> {
     if (!isStatic && environmentOptions.rotation != 0) {
       throw new SandboxException("--rotate-backends needs --no-writers");
     }
+    mix = Mix.readMix(mixName);
     List<String> resultLines = new ArrayList<>();
     boolean isCorrect = true;
     try (BenchEnvironment environment =
         new BenchEnvironment(environmentOptions, this::omitUnusedProcesses)) {
-      environment.getReference();
+      domains =
+          ParameterDomains.readDomains(
+              environment.getDataset(), environmentOptions.seed, mix.domains());
       for (TargetKind kind : targetKinds) {
         Target target =
             switch (kind) {
               case SHUNTER, PULL, PUSH, BIND, ORDERED, PRIOR ->
                   Target.createShunter(environment, getPolicy(kind));
-              case POSTGRESQL -> Target.createPostgres(environment);
+              case POSTGRESQL, POSTGRES_FDW ->
+                  Target.createPostgres(environment, kind == TargetKind.POSTGRES_FDW);
               case TRINO, TRINO_REORDERED ->
                   prepareTrino(environment, kind == TargetKind.TRINO_REORDERED);
             };
@@ -168,8 +186,7 @@ public final class PeakCommand implements Callable<Integer> {
       try (ClosedLoop loop =
           new ClosedLoop(target.endpoints(), Runtime.getRuntime().availableProcessors() / 2 + 1)) {
         loop.runQueries(
-            new PeakWorkload(
-                mix, environment.getDomains(), ~environmentOptions.seed, target.rewrite()),
+            new PeakWorkload(mix, domains, ~environmentOptions.seed, target.rewrite()),
             Duration.ofSeconds(trinoWarmUpSeconds));
       }
     }
@@ -177,7 +194,12 @@ public final class PeakCommand implements Callable<Integer> {
   }
 
   private void omitUnusedProcesses(SandboxOptions.Builder builder) {
-    if (targetKinds.stream().allMatch(kind -> kind.isTrino() || kind == TargetKind.POSTGRESQL)) {
+    if (targetKinds.stream()
+        .allMatch(
+            kind ->
+                kind.isTrino()
+                    || kind == TargetKind.POSTGRESQL
+                    || kind == TargetKind.POSTGRES_FDW)) {
       builder.plannerCount(0);
     }
   }
@@ -190,28 +212,34 @@ public final class PeakCommand implements Callable<Integer> {
   private boolean measureTarget(
       BenchEnvironment environment, TargetKind kind, Target target, Consumer<String> resultLines)
       throws SQLException {
-    var workload =
-        new PeakWorkload(mix, environment.getDomains(), environmentOptions.seed, target.rewrite());
+    var workload = new PeakWorkload(mix, domains, environmentOptions.seed, target.rewrite());
     List<QueryRecord> checkedRecords = new ArrayList<>();
     Measurement measurement;
     Measurement fastest = Measurement.NONE;
     MemoryUsage memory;
+    int connectionCount =
+        kind == TargetKind.POSTGRES_FDW
+            ? Math.min(loadOptions.connectionCount, PostgresPeers.FOREIGN_DATA_CONNECTION_COUNT)
+            : loadOptions.connectionCount;
     System.out.printf(
         "%n%s: %.0f queries/s over %d connections, %s writers; %d s of warm-up, then %d s measured%n",
         kind.name().toLowerCase(Locale.ROOT),
         loadOptions.rate,
-        loadOptions.connectionCount,
+        connectionCount,
         isStatic ? "without" : "with",
         warmUpSeconds,
         durationSeconds);
-    // Trino reads a static copy of the graph and a fixed list of lake partitions, so it reads no
-    // ledgers.
-    WriteLoad writes = isStatic ? null : new WriteLoad(environment, target, !kind.isTrino());
+    // Trino reads a static copy of the graph and a fixed list of lake partitions, so it misses
+    // their changes.
+    Map<String, List<Long>> hotKeys =
+        isAppendOnly || kind.isTrino() ? Map.of() : domains.listHotKeys();
+    WriteLoad writes =
+        isStatic ? null : new WriteLoad(environment, target, hotKeys, !kind.isTrino());
     try (writes) {
       try (var driver =
           new LoadDriver(
               target.endpoints(),
-              loadOptions.connectionCount,
+              connectionCount,
               LoadDriver.DEFAULT_TIMEOUT,
               environmentOptions.seed)) {
         try (Timeline timeline = new Timeline(TIMELINE_INTERVAL)) {
@@ -253,17 +281,21 @@ public final class PeakCommand implements Callable<Integer> {
             ? Map.of()
             : TemplateProfiler.profileTemplates(
                 target, workload, Duration.ofMillis((long) (profileSeconds * 1000))));
-    AnswerCheck check =
-        AnswerCheck.checkAnswers(checkedRecords, environment.getReference()::openConnection);
-    check.printSummary();
-    LedgerCheck ledgerCheck = writes == null ? LedgerCheck.NONE : writes.checkLedgers();
     List<QueryRecord> ledgerRecords = writes == null ? List.of() : writes.getLedgerRecords();
+    RunCheck run =
+        RunCheck.checkRun(
+            environment,
+            checkedRecords,
+            ledgerRecords,
+            writes == null ? WriteHistory.EMPTY : writes.createHistory());
+    AnswerCheck check = run.answers();
+    check.printSummary();
     if (writes != null) {
       ErrorReport.printErrors(ledgerRecords);
       System.out.printf(
           "Ledgers: %d answers checked, %d wrong%n",
-          ledgerCheck.checkedCount(), ledgerCheck.violations().size());
-      ledgerCheck.describeFailures().forEach(resultLines);
+          run.ledgers().checkedCount(), run.ledgers().failures().size());
+      run.describeLedgerFailures().forEach(resultLines);
     }
     LatencySummary summary = measurement.summarizeLatency();
     resultLines.accept(
@@ -282,28 +314,28 @@ public final class PeakCommand implements Callable<Integer> {
             List.of("max_ms", summary.maximumMillis()),
             List.of("rows_per_query", measurement.usage().transferredRowCount()),
             measurement.listCpuResults(""),
-            List.of("max_rate", fastest.rate(), "mix", mix.getLabel(), "writers", !isStatic),
+            List.of("max_rate", fastest.rate(), "mix", mix.label(), "writers", !isStatic),
             List.of(
                 "write_lag_ms",
                 writes == null ? Double.NaN : writes.computeWriteLagMillis(measurement.records())),
             List.of(
                 "ledger_answers",
-                ledgerCheck.checkedCount(),
+                run.ledgers().checkedCount(),
                 "ledger_violations",
-                ledgerCheck.violations().size(),
+                run.ledgers().failures().size(),
                 "failed_writers",
-                ledgerCheck.writerFailures().size()),
-            List.of(
-                "ledger_unanswered", LatencySummary.summarizeRecords(ledgerRecords).errorCount()),
+                run.writerFailures().size()),
+            List.of("ledger_unanswered", run.unansweredLedgerCount()),
             List.of("planner_rss_mb", memory.residentMegabytes()),
             List.of("planner_peak_rss_mb", MemoryUsage.readUsage(target).peakResidentMegabytes()),
             fastest.listCpuResults("max_rate_"),
             List.of(
                 "max_rate_write_lag_ms",
-                writes == null ? Double.NaN : writes.computeWriteLagMillis(fastest.records()))));
-    return summary.errorCount() == 0
-        && check.failures().isEmpty()
-        && ledgerCheck.describeFailures().isEmpty();
+                writes == null ? Double.NaN : writes.computeWriteLagMillis(fastest.records())),
+            List.of("undecided_answers", run.countUndecidedAnswers()),
+            measurement.listClassResults(),
+            measurement.listErrorResults()));
+    return summary.errorCount() == 0 && run.hasPassed();
   }
 
   /** Returns the period that confirmed the highest rate, and adds it to {@code checkedRecords}. */

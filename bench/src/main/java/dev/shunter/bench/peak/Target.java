@@ -7,9 +7,11 @@ import dev.shunter.bench.trino.TrinoServer;
 import dev.shunter.bench.workload.Template;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.write.Writers;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /**
@@ -19,6 +21,7 @@ import java.util.function.UnaryOperator;
  * @param hasBackendCounters whether the endpoints have the view {@code shunter.backends}
  * @param rewrite adapts each template to the target
  * @param writeSessions connects writers to the servers that the target reads
+ * @param writerStateFile records the keys that writers have used in those servers
  */
 public record Target(
     String name,
@@ -26,7 +29,8 @@ public record Target(
     Map<String, List<Long>> processGroups,
     boolean hasBackendCounters,
     UnaryOperator<Template> rewrite,
-    Writers.SessionFactory writeSessions) {
+    Writers.SessionFactory writeSessions,
+    Path writerStateFile) {
   public static Target createShunter(BenchEnvironment environment, String policy) {
     return new Target(
         "shunter",
@@ -34,19 +38,30 @@ public record Target(
         environment.getProcessGroups(),
         true,
         UnaryOperator.identity(),
-        environment.getSandbox()::openWriteSession);
+        environment.getSandbox()::openWriteSession,
+        environment.getSandbox().getWriterStateFile());
   }
 
-  /** One PostgreSQL server that holds all the data. */
-  public static Target createPostgres(BenchEnvironment environment) throws SQLException {
-    ReferenceDatabase reference = environment.getReference();
+  /**
+   * One PostgreSQL server that holds all the data, read directly or through {@code postgres_fdw}.
+   */
+  static Target createPostgres(BenchEnvironment environment, boolean isForeign)
+      throws SQLException {
+    ReferenceDatabase storage = PostgresPeers.startIndexedServer(environment);
+    ReferenceDatabase front =
+        isForeign ? PostgresPeers.startForeignDataServer(environment, storage) : storage;
+    Map<String, List<Long>> groups = new TreeMap<>(Map.of("postgresql", List.of(storage.getPid())));
+    if (isForeign) {
+      groups.put("planners", List.of(front.getPid()));
+    }
     return new Target(
-        "postgresql",
-        List.of(new Endpoint(reference.getJdbcUrl())),
-        Map.of("postgresql", List.of(reference.getPid())),
+        isForeign ? "postgres_fdw" : "postgresql",
+        List.of(new Endpoint(front.getJdbcUrl())),
+        groups,
         false,
         UnaryOperator.identity(),
-        _ -> reference.openWriteSession());
+        _ -> storage.openWriteSession(),
+        environment.getScratchDirectory().resolve("writers-" + storage.getPort() + ".state"));
   }
 
   /** Trino over the sandbox's engines; the group {@code routes} is the PostgreSQL that it reads. */
@@ -61,6 +76,7 @@ public record Target(
         groups,
         false,
         isReordered ? ReorderedTemplates::reorderJoins : UnaryOperator.identity(),
-        environment.getSandbox()::openWriteSession);
+        environment.getSandbox()::openWriteSession,
+        environment.getSandbox().getWriterStateFile());
   }
 }

@@ -1,46 +1,62 @@
 package dev.shunter.bench.peak;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.shunter.bench.answer.WriteHistory;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.workload.Query;
+import dev.shunter.bench.workload.Template;
 import dev.shunter.sandbox.write.Commit;
 import dev.shunter.sandbox.write.WriteStream;
 import dev.shunter.sandbox.write.Writers;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 
-/** The writers of a run, and the ledger queries that read their rows through the target. */
-public final class WriteLoad implements AutoCloseable {
+/** The writers of a run, and the ledger queries that read their newest rows through the target. */
+final class WriteLoad implements AutoCloseable {
   private static final int CONNECTION_COUNT = 12;
 
   /** How many acknowledged commits a ledger query covers, so that its cost stays constant. */
   private static final int READ_COMMIT_COUNT = 3;
 
-  private final Map<WriteStream, List<Commit>> commits = new ConcurrentHashMap<>();
-  private final Map<Query, FreshnessCheck.LedgerRead> reads = new ConcurrentHashMap<>();
+  private final Queue<Commit> commits = new ConcurrentLinkedQueue<>();
+  private final Map<String, Integer> commitCounts = new ConcurrentHashMap<>();
   private final Writers writers;
   private final CompletableFuture<List<QueryRecord>> records;
   private volatile boolean isClosed;
   private int queryCount;
 
-  /** Starts writing, and reading each ledger once per second if {@code readsLedgers}. */
-  public WriteLoad(BenchEnvironment environment, Target target, boolean readsLedgers) {
+  /**
+   * Starts writing, also to the rows of {@code hotKeys}, and reading each ledger once per second if
+   * {@code readsLedgers}.
+   */
+  WriteLoad(
+      BenchEnvironment environment,
+      Target target,
+      Map<String, List<Long>> hotKeys,
+      boolean readsLedgers) {
     writers =
-        new Writers(
-            environment.getSandbox(),
-            environment.getDataset(),
-            target.writeSessions(),
-            commit -> getCommits(commit.stream()).add(commit));
+        environment.registerResource(
+            new Writers(
+                target.writerStateFile(),
+                environment.getDataset(),
+                environment.getSandbox().getAddedDatasets(),
+                hotKeys,
+                target.writeSessions(),
+                commit -> {
+                  commits.add(commit);
+                  commitCounts.merge(commit.label(), 1, Integer::sum);
+                }));
+    if (writers.hasEarlierChanges()) {
+      System.out.println(
+          "The sandbox has changes of earlier writers. Answers that show them count as wrong.");
+    }
     records =
         readsLedgers
             ? CompletableFuture.supplyAsync(
@@ -52,8 +68,7 @@ public final class WriteLoad implements AutoCloseable {
   double computeWriteLagMillis(List<QueryRecord> load) {
     return load.isEmpty()
         ? Double.NaN
-        : writers.getStreams().stream()
-            .flatMap(stream -> List.copyOf(getCommits(stream)).stream())
+        : commits.stream()
             .filter(
                 commit ->
                     commit.endNanos() >= load.getFirst().scheduledNanos()
@@ -68,32 +83,9 @@ public final class WriteLoad implements AutoCloseable {
     return records.join();
   }
 
-  /** Checks the answered ledger queries of each stream whose commits all succeeded. */
-  LedgerCheck checkLedgers() {
-    List<String> violations = new ArrayList<>();
-    List<String> writerFailures = new ArrayList<>();
-    List<String> unreadLedgers = new ArrayList<>();
-    int checkedCount = 0;
-    for (WriteStream stream : writers.getStreams()) {
-      Optional<String> writeFailure =
-          getCommits(stream).stream().map(Commit::failure).filter(Objects::nonNull).findFirst();
-      List<QueryRecord> sent =
-          getLedgerRecords().stream().filter(record -> getRead(record).stream() == stream).toList();
-      List<QueryRecord> answered = sent.stream().filter(record -> record.error() == null).toList();
-      if (writeFailure.isPresent()) {
-        writerFailures.add(stream.getTableName() + ": " + writeFailure.get());
-      } else if (answered.isEmpty() && !sent.isEmpty()) {
-        unreadLedgers.add(stream.getTableName());
-      } else {
-        checkedCount += answered.size();
-        answered.stream()
-            .map(
-                record -> FreshnessCheck.findViolation(getRead(record), record, getCommits(stream)))
-            .filter(Objects::nonNull)
-            .forEach(violations::add);
-      }
-    }
-    return new LedgerCheck(checkedCount, violations, writerFailures, unreadLedgers);
+  /** Returns all commits. Call after {@link #close}. */
+  WriteHistory createHistory() {
+    return new WriteHistory(commits);
   }
 
   @Override
@@ -115,22 +107,28 @@ public final class WriteLoad implements AutoCloseable {
     }
   }
 
+  /** Selects a stream's updated value, or counts the rows of its latest commits in each table. */
   private Query createNextQuery() {
     WriteStream stream = writers.getStreams().get(queryCount++ % writers.getStreams().size());
     int firstCommitIndex =
         stream.getUpdatedColumn() == null
-            ? Math.max(0, getCommits(stream).size() - READ_COMMIT_COUNT)
+            ? Math.max(0, commitCounts.getOrDefault(stream.getLabel(), 0) - READ_COMMIT_COUNT)
             : 0;
-    Query query = FreshnessCheck.createQuery(stream, writers.getFirstKey(stream, firstCommitIndex));
-    reads.put(query, new FreshnessCheck.LedgerRead(stream, firstCommitIndex));
-    return query;
-  }
-
-  private FreshnessCheck.LedgerRead getRead(QueryRecord record) {
-    return requireNonNull(reads.get(record.query()));
-  }
-
-  private List<Commit> getCommits(WriteStream stream) {
-    return commits.computeIfAbsent(stream, _ -> Collections.synchronizedList(new ArrayList<>()));
+    String firstKey = Template.formatLiteral(writers.getFirstKey(stream, firstCommitIndex));
+    return Query.createAdHoc(
+        "ledger_" + stream.getLabel(),
+        stream.getUpdatedColumn() != null
+            ? "SELECT %s FROM %s WHERE %s = %s"
+                .formatted(
+                    stream.getUpdatedColumn(),
+                    stream.getTableName(),
+                    stream.getKeyColumn(),
+                    firstKey)
+            : stream.getRowsPerKey().keySet().stream()
+                .map(
+                    table ->
+                        "SELECT '%1$s', count(*) FROM %1$s WHERE %2$s >= %3$s"
+                            .formatted(table, stream.getKeyColumn(), firstKey))
+                .collect(Collectors.joining(" UNION ALL ")));
   }
 }

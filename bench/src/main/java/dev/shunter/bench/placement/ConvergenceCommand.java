@@ -10,12 +10,13 @@ import dev.shunter.bench.load.LoadOptions;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.peak.ResourceUsage;
 import dev.shunter.bench.peak.Target;
-import dev.shunter.bench.peak.WriteLoad;
 import dev.shunter.bench.report.ErrorReport;
 import dev.shunter.bench.report.TextTable;
 import dev.shunter.bench.workload.PeakWorkload;
+import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.write.Writers;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -84,8 +85,9 @@ public final class ConvergenceCommand implements Callable<Integer> {
       PeakWorkload workload = environment.createWorkload();
       double earlyRatio;
       double policyRatio;
-      Target target = Target.createShunter(environment, PolicyRunner.LEARNED);
-      try (var _ = new WriteLoad(environment, target, false)) {
+      Sandbox sandbox = environment.getSandbox();
+      try (var _ =
+          new Writers(sandbox, environment.getDataset(), sandbox::openWriteSession, _ -> {})) {
         earlyRatio = measureLearning(environment, workload);
         printPlanningTimes(environment);
         policyRatio = comparePolicies(environment, workload);

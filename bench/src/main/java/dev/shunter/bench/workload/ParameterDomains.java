@@ -1,10 +1,9 @@
 package dev.shunter.bench.workload;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -15,12 +14,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The parameter values of a freight dataset, with their popularity. Immutable. */
 public final class ParameterDomains {
   /** The domains for templates without placeholders. */
   public static final ParameterDomains EMPTY = new ParameterDomains();
+
+  private static final int HOT_KEY_COUNT = 500;
 
   /** The rows that one parameter can take, from the most to the least popular. */
   record Domain(List<String> columnNames, List<Object[]> rows, WeightedChoice popularity) {
@@ -35,6 +38,12 @@ public final class ParameterDomains {
 
   /** Reads the domains from the dataset's files; {@code seed} decides which keys are popular. */
   public static ParameterDomains readDomains(Dataset dataset, long seed) throws SQLException {
+    return readDomains(dataset, seed, List.of());
+  }
+
+  /** Also reads {@code addedDomains}, which replace the standard ones of their names. */
+  public static ParameterDomains readDomains(
+      Dataset dataset, long seed, List<SqlScript.Entry> addedDomains) throws SQLException {
     ParameterDomains result = new ParameterDomains();
     try (Connection connection = dataset.openDatabase()) {
       long lastDay =
@@ -44,15 +53,47 @@ public final class ParameterDomains {
           connection,
           "CREATE MACRO last_order_day() AS DATE '%s'; CREATE MACRO shuffle(key) AS hash(xor(hash(key), hash(%d)))"
               .formatted(LocalDate.ofEpochDay(lastDay), seed));
-      for (SqlScript.Entry entry : SqlScript.readEntries("domains.sql")) {
-        result.domains.put(entry.getName(), readDomain(connection, entry));
+      for (SqlScript.Entry entry :
+          Stream.concat(SqlScript.readEntries("domains.sql").stream(), addedDomains.stream())
+              .toList()) {
+        result.domains.put(
+            entry.getName(),
+            Tasks.callStep(
+                "read the domain at " + entry.location(), () -> readDomain(connection, entry)));
       }
     }
     return result;
   }
 
+  /** Returns the most popular values of each key column, such as {@code order_id}, in order. */
+  public Map<String, List<Long>> listHotKeys() {
+    Map<String, List<Long>> keys = new HashMap<>();
+    domains.forEach(
+        (name, domain) -> {
+          int index = domain.columnNames().indexOf("id");
+          if (index >= 0 && domain.rows().getFirst()[index] instanceof Number) {
+            keys.put(
+                name + "_id",
+                domain.rows().stream()
+                    .map(row -> ((Number) row[index]).longValue())
+                    .distinct()
+                    .limit(HOT_KEY_COUNT)
+                    .toList());
+          }
+        });
+    return keys;
+  }
+
   Domain getDomain(String name) {
-    return requireNonNull(domains.get(name), () -> "unknown parameter domain " + name);
+    Domain domain = domains.get(name);
+    if (domain == null) {
+      throw new SandboxException(
+          "unknown parameter domain "
+              + name
+              + "; expected one of "
+              + new TreeSet<>(domains.keySet()));
+    }
+    return domain;
   }
 
   private static Domain readDomain(Connection connection, SqlScript.Entry entry)
@@ -69,6 +110,13 @@ public final class ParameterDomains {
         Object[] row = new Object[columnNames.size()];
         for (int index = 0; index < row.length; index++) {
           Object value = result.getObject(index + 1);
+          if (value == null) {
+            throw new SandboxException(
+                entry.location()
+                    + ": column "
+                    + columnNames.get(index)
+                    + " of the domain has a NULL");
+          }
           row[index] =
               sharedValues.computeIfAbsent(
                   value instanceof Timestamp timestamp ? timestamp.toLocalDateTime() : value,

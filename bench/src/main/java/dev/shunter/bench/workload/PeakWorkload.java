@@ -17,14 +17,16 @@ public final class PeakWorkload implements Supplier<Query> {
   /** The percentage of traffic whose template is new. */
   public static final double GENERATED_WEIGHT = 2;
 
-  private static final Map<Template, Double> WEIGHTS = Mix.PEAK.readWeights();
+  private static final Map<Template, Double> WEIGHTS = Mix.PEAK.weights();
 
   private final WeightedChoice templateChoice;
 
   private final ParameterDomains domains;
   private final RandomGenerator random;
   private final TemplateGenerator generator;
+  private final ShapeGenerator shapes;
   private final List<Template> templates;
+  private final boolean hasStarJoins;
 
   public PeakWorkload(ParameterDomains domains, long seed) {
     this(Mix.PEAK, domains, seed, UnaryOperator.identity());
@@ -34,15 +36,18 @@ public final class PeakWorkload implements Supplier<Query> {
   public PeakWorkload(
       Mix mix, ParameterDomains domains, long seed, UnaryOperator<Template> rewrite) {
     this.domains = domains;
-    Map<Template, Double> weights = mix.readWeights();
+    Map<Template, Double> weights = mix.weights();
+    weights.keySet().forEach(template -> template.validatePlaceholders(domains));
+    hasStarJoins = mix.starJoinWeight() > 0;
     templateChoice =
         new WeightedChoice(
             DoubleStream.concat(
                 weights.values().stream().mapToDouble(Double::doubleValue),
-                DoubleStream.of(GENERATED_WEIGHT)));
+                DoubleStream.of(mix.starJoinWeight())));
     templates = weights.keySet().stream().map(rewrite).toList();
     random = new SplittableRandom(seed);
     generator = new TemplateGenerator(random);
+    shapes = new ShapeGenerator(random);
   }
 
   /** Returns the peak mix's fixed templates, each with its percentage of all traffic. */
@@ -53,7 +58,8 @@ public final class PeakWorkload implements Supplier<Query> {
   /** Returns the names of the fixed templates, followed by that of the generated ones. */
   public List<String> getTemplateNames() {
     return Stream.concat(
-            templates.stream().map(Template::getName), Stream.of(TemplateGenerator.TEMPLATE_NAME))
+            templates.stream().map(Template::getName),
+            hasStarJoins ? Stream.of(TemplateGenerator.TEMPLATE_NAME) : Stream.empty())
         .toList();
   }
 
@@ -76,7 +82,11 @@ public final class PeakWorkload implements Supplier<Query> {
     Template template =
         templateIndex == templates.size()
             ? generator.generateTemplate()
-            : templates.get(templateIndex);
+            : drawShape(templates.get(templateIndex));
     return template.createQuery(domains, random, random.nextBoolean());
+  }
+
+  private Template drawShape(Template template) {
+    return template.getQueryClass() == QueryClass.GENERATED ? shapes.drawShape(template) : template;
   }
 }

@@ -2,6 +2,7 @@ package dev.shunter.bench.workload;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.data.Sql;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -28,7 +29,9 @@ public final class Template {
   private static final DateTimeFormatter TIMESTAMP_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss");
 
-  /** {@code offset} is in days for a date, and in hours for a timestamp. */
+  /**
+   * {@code offset} is in days for a date, in hours for a timestamp, and in units for an integer.
+   */
   private record Placeholder(String rowName, String domainName, String columnName, int offset) {}
 
   private final String name;
@@ -97,6 +100,17 @@ public final class Template {
     return createQuery(domains, new SplittableRandom(31 * seed + name.hashCode()), false);
   }
 
+  void validatePlaceholders(ParameterDomains domains) {
+    for (Placeholder placeholder : placeholders) {
+      List<String> columnNames = domains.getDomain(placeholder.domainName()).columnNames();
+      if (!columnNames.contains(placeholder.columnName())) {
+        throw new SandboxException(
+            "template %s: domain %s has no column %s, only %s"
+                .formatted(name, placeholder.domainName(), placeholder.columnName(), columnNames));
+      }
+    }
+  }
+
   /** Draws parameter values, and binds them or writes them as literals. */
   public Query createQuery(ParameterDomains domains, RandomGenerator random, boolean isBound) {
     // Drawing in the order of names gives equivalent templates the same values.
@@ -111,6 +125,8 @@ public final class Template {
           switch (row[domain.columnNames().indexOf(placeholder.columnName())]) {
             case LocalDate date -> date.plusDays(placeholder.offset());
             case LocalDateTime time -> time.plusHours(placeholder.offset());
+            case Long number -> number + placeholder.offset();
+            case Integer number -> number + placeholder.offset();
             case Object value -> value;
           });
     }

@@ -59,7 +59,7 @@ final class WorkloadTest {
 
   @Test
   void validationMixMostlyJoinsThreeOrMoreBackends() {
-    Map<Template, Double> weights = Mix.VALIDATION.readWeights();
+    Map<Template, Double> weights = Mix.VALIDATION.weights();
     assertThat(weights).hasSizeGreaterThanOrEqualTo(40);
     assertThat(weights.values().stream().mapToDouble(Double::doubleValue).sum())
         .isEqualTo(100 - PeakWorkload.GENERATED_WEIGHT);

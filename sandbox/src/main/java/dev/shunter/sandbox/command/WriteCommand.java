@@ -44,15 +44,15 @@ final class WriteCommand implements Callable<Integer> {
         Map<String, String> failures = new TreeMap<>();
         for (Commit commit = commits.poll(); commit != null; commit = commits.poll()) {
           if (commit.failure() instanceof String failure) {
-            failures.put(commit.stream().getTableName(), failure);
+            failures.put(commit.backend(), failure);
           } else {
-            counts.merge(commit.stream().getLabel(), 1, Integer::sum);
+            counts.merge(commit.label(), 1, Integer::sum);
           }
         }
         System.out.println(counts);
         failures.forEach(
-            (table, failure) ->
-                System.err.println("warning: cannot write to " + table + ": " + failure));
+            (backend, failure) ->
+                System.err.println("warning: cannot write to " + backend + ": " + failure));
         hasFailed |= !failures.isEmpty();
       }
     }

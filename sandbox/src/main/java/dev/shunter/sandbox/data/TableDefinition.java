@@ -44,6 +44,10 @@ public record TableDefinition(
         .orElseThrow(() -> new SandboxException(sourceName + " has no column " + columnName));
   }
 
+  public int getColumnIndex(String columnName) {
+    return columns.indexOf(getColumn(columnName));
+  }
+
   /** Returns the declared sort key, or else the primary key. May be empty. */
   public List<String> getStorageOrder() {
     return sortKey.isEmpty() ? primaryKey : sortKey;

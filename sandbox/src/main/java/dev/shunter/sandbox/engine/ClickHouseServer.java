@@ -94,12 +94,22 @@ public final class ClickHouseServer extends BackendServer {
 
   @Override
   public WriteSession openWriteSession() {
-    // A backslash starts an escape sequence in ClickHouse's string literals.
-    return (SqlWriteSession)
-        statement ->
-            Http.postText(
-                formatHttpUrl(address.port()) + "/?async_insert=0",
-                statement.replace("\\", "\\\\"));
+    return (changes, _) -> {
+      for (Change change : changes) {
+        String statement =
+            change instanceof Change.Update update
+                ? "ALTER TABLE %s UPDATE %s WHERE %s"
+                    .formatted(
+                        update.getTable().getQuotedName(),
+                        update.formatAssignments(),
+                        update.filter().formatCondition())
+                : change.formatSql();
+        // A backslash starts an escape sequence in ClickHouse's string literals.
+        Http.postText(
+            formatHttpUrl(address.port()) + "/?async_insert=0&mutations_sync=1",
+            statement.replace("\\", "\\\\"));
+      }
+    };
   }
 
   @Override

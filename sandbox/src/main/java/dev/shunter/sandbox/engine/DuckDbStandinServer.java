@@ -29,7 +29,7 @@ public final class DuckDbStandinServer extends StandinServer {
 
   @Override
   public WriteSession openWriteSession() {
-    return (SqlWriteSession) statements -> sendCommand("/write", statements);
+    return (changes, _) -> sendCommand("/write", WriteSession.formatScript(changes));
   }
 
   @Override

@@ -9,16 +9,19 @@ import dev.shunter.sandbox.data.TableDefinition;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.driver.Driver;
+import org.neo4j.driver.Query;
 import org.neo4j.driver.Session;
+import org.neo4j.driver.Value;
+import org.neo4j.driver.Values;
 
 /** Stores tables in Neo4j as nodes and relationships. */
-final class GraphLoader implements WriteSession {
+final class GraphLoader {
   /** Marks an endpoint that exists only because a relationship has an orphan key. */
   static final String PLACEHOLDER_LABEL = "Placeholder";
 
@@ -53,7 +56,7 @@ final class GraphLoader implements WriteSession {
             "(entity:" + quoteName(endpoint.label()) + ")", List.of(endpoint.property()), true);
       }
     }
-    executeStatement("CALL db.awaitIndexes()", Map.of());
+    executeQuery(new Query("CALL db.awaitIndexes()"));
   }
 
   void loadRows(Dataset rows) throws SQLException {
@@ -67,45 +70,21 @@ final class GraphLoader implements WriteSession {
         loadRelationships(rows, table);
       }
     }
-    executeStatement("CALL db.prepareForReplanning()", Map.of());
+    executeQuery(new Query("CALL db.prepareForReplanning()"));
   }
 
-  @Override
-  public void insertRows(List<TableRows> batches) {
-    for (TableRows batch : batches) {
-      TableDefinition table = batch.table();
-      List<Endpoint> endpoints = table.graphMapping().endpoints();
-      sendBatch(
-          batch.rows(),
-          endpoints.isEmpty()
-              ? "CREATE (:" + formatEntity(table) + ")"
-              : "%s %s CREATE (start)-[:%s]->(end)"
-                  .formatted(
-                      formatMerge("start", table, endpoints.getFirst()),
-                      formatMerge("end", table, endpoints.getLast()),
-                      formatEntity(table)));
-    }
-  }
-
-  @Override
-  public void updateRow(TableRows row, String columnName) {
-    TableDefinition table = row.table();
-    UnaryOperator<String> formatEquality =
-        name -> "entity." + quoteName(name) + " = " + formatValue(table, name);
-    sendBatch(
-        row.rows(),
-        "MATCH %s WHERE %s SET %s"
-            .formatted(
-                formatPattern(table),
-                table.primaryKey().stream()
-                    .map(formatEquality)
-                    .collect(Collectors.joining(" AND ")),
-                formatEquality.apply(columnName)));
-  }
-
-  @Override
-  public void close() {
-    driver.close();
+  Query createInsert(TableRows batch) {
+    TableDefinition table = batch.table();
+    List<Endpoint> endpoints = table.graphMapping().endpoints();
+    return createBatchQuery(
+        batch.rows(),
+        endpoints.isEmpty()
+            ? "CREATE (:" + formatEntity(table) + ")"
+            : "%s %s CREATE (start)-[:%s]->(end)"
+                .formatted(
+                    formatMerge("start", table, endpoints.getFirst()),
+                    formatMerge("end", table, endpoints.getLast()),
+                    formatEntity(table)));
   }
 
   /** Formats a clause that finds or creates the node of an endpoint. */
@@ -128,7 +107,7 @@ final class GraphLoader implements WriteSession {
   }
 
   private static String formatValue(TableDefinition table, String columnName) {
-    return "row[" + table.columns().indexOf(table.getColumn(columnName)) + "]";
+    return "row[" + table.getColumnIndex(columnName) + "]";
   }
 
   private static String formatPattern(TableDefinition table) {
@@ -170,17 +149,24 @@ final class GraphLoader implements WriteSession {
   }
 
   private void sendBatch(List<@Nullable Object[]> batch, String clauses) {
-    for (@Nullable Object[] row : batch) {
-      for (int index = 0; index < row.length; index++) {
-        if (row[index] instanceof BigDecimal decimal) {
-          row[index] =
-              decimal.precision() <= MAXIMUM_FLOAT_PRECISION
-                  ? (Object) decimal.doubleValue()
-                  : decimal.toPlainString();
-        }
-      }
+    executeQuery(createBatchQuery(batch, clauses));
+  }
+
+  private static Query createBatchQuery(List<@Nullable Object[]> batch, String clauses) {
+    List<?> rows =
+        batch.stream()
+            .map(row -> Arrays.stream(row).map(GraphLoader::convertValue).toList())
+            .toList();
+    return new Query("UNWIND $rows AS row " + clauses, Map.of("rows", rows));
+  }
+
+  private static Value convertValue(@Nullable Object value) {
+    if (value instanceof BigDecimal decimal) {
+      return decimal.precision() <= MAXIMUM_FLOAT_PRECISION
+          ? Values.value(decimal.doubleValue())
+          : Values.value(decimal.toPlainString());
     }
-    executeStatement("UNWIND $rows AS row " + clauses, Map.of("rows", batch));
+    return value == null ? Values.NULL : Values.value(value);
   }
 
   private void createIndex(String pattern, List<String> properties, boolean isUnique) {
@@ -188,16 +174,20 @@ final class GraphLoader implements WriteSession {
         properties.stream()
             .map(name -> "entity." + quoteName(name))
             .collect(Collectors.joining(", "));
-    executeStatement(
-        isUnique
-            ? "CREATE CONSTRAINT IF NOT EXISTS FOR " + pattern + " REQUIRE (" + key + ") IS UNIQUE"
-            : "CREATE INDEX IF NOT EXISTS FOR " + pattern + " ON (" + key + ")",
-        Map.of());
+    executeQuery(
+        new Query(
+            isUnique
+                ? "CREATE CONSTRAINT IF NOT EXISTS FOR "
+                    + pattern
+                    + " REQUIRE ("
+                    + key
+                    + ") IS UNIQUE"
+                : "CREATE INDEX IF NOT EXISTS FOR " + pattern + " ON (" + key + ")"));
   }
 
-  private void executeStatement(String text, Map<String, Object> parameters) {
+  private void executeQuery(Query query) {
     try (Session session = driver.session()) {
-      session.executeWrite(transaction -> transaction.run(text, parameters).consume());
+      session.executeWrite(transaction -> transaction.run(query).consume());
     }
   }
 

@@ -96,21 +96,26 @@ final class LakeLayout {
               + Sql.formatOrderBy(partitionColumn == null ? List.of() : List.of(partitionColumn)));
       Map<String, String> predicates =
           partitionColumn == null ? Map.of() : listPartitions(connection, partitionColumn);
-      List<String> allColumns = table.columns().stream().map(ColumnDefinition::name).toList();
       for (var partition : (predicates.isEmpty() ? Map.of("", "true") : predicates).entrySet()) {
         Path file = stagingDirectory.resolve("part-" + UUID.randomUUID() + ".parquet");
-        Sql.executeStatement(
-            connection,
-            "COPY (FROM source WHERE %s%s) TO %s (FORMAT parquet, ROW_GROUP_SIZE %s)"
-                .formatted(
-                    partition.getValue(),
-                    Sql.formatOrderBy(
-                        table.getStorageOrder().isEmpty() ? allColumns : table.getStorageOrder()),
-                    Sql.quoteLiteral(file),
-                    ROW_GROUP_ROW_COUNT));
+        writeSortedFile(connection, table, "FROM source WHERE " + partition.getValue(), file);
         files.put(table.name() + "/" + partition.getKey() + file.getFileName(), file);
       }
     }
+  }
+
+  static void writeSortedFile(Connection connection, TableDefinition table, String query, Path file)
+      throws SQLException {
+    List<String> allColumns = table.columns().stream().map(ColumnDefinition::name).toList();
+    Sql.executeStatement(
+        connection,
+        "COPY (%s%s) TO %s (FORMAT parquet, ROW_GROUP_SIZE %s)"
+            .formatted(
+                query,
+                Sql.formatOrderBy(
+                    table.getStorageOrder().isEmpty() ? allColumns : table.getStorageOrder()),
+                Sql.quoteLiteral(file),
+                ROW_GROUP_ROW_COUNT));
   }
 
   /** Returns the predicate of each partition, by its directory. */

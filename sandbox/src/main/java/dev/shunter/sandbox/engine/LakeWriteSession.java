@@ -3,47 +3,102 @@ package dev.shunter.sandbox.engine;
 import dev.shunter.sandbox.data.DuckDb;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.data.TableDefinition;
+import dev.shunter.sandbox.support.Http;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
-import org.duckdb.DuckDBConnection;
+import java.util.stream.Stream;
 
-/** Stores each batch, which must be sorted and lie in one partition, as one Parquet object. */
-record LakeWriteSession(LakeLayout.ObjectStore store) implements WriteSession {
+/**
+ * Stores each insert, whose rows must lie in one partition, as one Parquet object. An update or
+ * deletion overwrites the objects that hold its rows, which must lie in at most two partitions.
+ */
+record LakeWriteSession(Bucket bucket) implements WriteSession {
+  /** The objects of a running lake. */
+  interface Bucket extends LakeLayout.ObjectStore {
+    /** Returns the keys directly in {@code directory}, which ends with a slash. */
+    List<String> listKeys(String directory) throws Exception;
+
+    String formatObjectUrl(String key);
+
+    void deleteObject(String key) throws Exception;
+  }
+
   @Override
-  public void insertRows(List<TableRows> batches) throws Exception {
-    for (TableRows batch : batches) {
-      putObject(batch);
+  public void commitChanges(List<Change> changes, Acknowledgement acknowledgement)
+      throws Exception {
+    for (Change change : changes) {
+      TableDefinition table = change.getTable();
+      Path file = Files.createTempFile("shunter-write-", ".parquet");
+      try (Connection connection = DuckDb.openInMemory()) {
+        Sql.executeStatement(
+            connection,
+            "SET enable_external_file_cache = false; CREATE SCHEMA %s; %s"
+                .formatted(Sql.quoteIdentifier(table.backend()), table.formatCreateStatement()));
+        switch (change) {
+          case Change.Insert insert -> addObject(connection, insert.rows(), file);
+          case Change.Update update -> rewriteObjects(connection, update.filter(), change, file);
+          case Change.Delete delete -> rewriteObjects(connection, delete.filter(), change, file);
+        }
+      } finally {
+        Files.deleteIfExists(file);
+      }
     }
   }
 
-  /** Overwrites the row's object, whose name derives from the first column. */
-  @Override
-  public void updateRow(TableRows row, String columnName) throws Exception {
-    putObject(row);
-  }
-
-  private void putObject(TableRows batch) throws Exception {
-    TableDefinition table = batch.table();
+  private void addObject(Connection connection, TableRows rows, Path file) throws Exception {
+    TableDefinition table = rows.table();
     String column = table.partitionColumn();
-    String partition = column == null ? "" : column + "=" + batch.getFirstValue(column) + "/";
-    Path file = Files.createTempFile("shunter-write-", ".parquet");
-    try (DuckDBConnection connection = DuckDb.openInMemory()) {
-      Sql.executeStatement(
-          connection,
-          "CREATE SCHEMA %s; %s; %s"
-              .formatted(
-                  Sql.quoteIdentifier(table.backend()),
-                  table.formatCreateStatement(),
-                  batch.formatInsert()));
-      DuckDb.writeParquet(connection, "FROM " + table.getQuotedName(), file);
-      store.putObject(
-          "%s/%swritten-%s.parquet"
-              .formatted(
-                  table.name(), partition, batch.getFirstValue(table.columns().getFirst().name())),
-          file);
-    } finally {
-      Files.deleteIfExists(file);
+    Sql.executeStatement(connection, rows.formatInsert());
+    LakeLayout.writeSortedFile(connection, table, "FROM " + table.getQuotedName(), file);
+    bucket.putObject(
+        "%swritten-%s.parquet"
+            .formatted(
+                formatDirectory(table, column == null ? "" : rows.getFirstValue(column)),
+                rows.getFirstValue(table.columns().getFirst().name())),
+        file);
+  }
+
+  private void rewriteObjects(Connection connection, RowFilter filter, Change change, Path file)
+      throws Exception {
+    String name = filter.table().getQuotedName();
+    String countQuery = "SELECT count(*) FROM " + name;
+    for (String directory : listDirectories(filter)) {
+      for (String key : bucket.listKeys(directory)) {
+        Http.downloadFile(bucket.formatObjectUrl(key), file);
+        Sql.executeStatement(
+            connection,
+            "DELETE FROM %1$s; INSERT INTO %1$s FROM read_parquet(%2$s)"
+                .formatted(name, Sql.quoteLiteral(file)));
+        if (Sql.queryLong(connection, countQuery + " WHERE " + filter.formatCondition()) == 0) {
+          continue;
+        }
+        Sql.executeStatement(connection, change.formatSql());
+        if (Sql.queryLong(connection, countQuery) == 0) {
+          bucket.deleteObject(key);
+        } else {
+          LakeLayout.writeSortedFile(connection, filter.table(), "FROM " + name, file);
+          bucket.putObject(key, file);
+        }
+      }
     }
+  }
+
+  private static List<String> listDirectories(RowFilter filter) {
+    TableDefinition table = filter.table();
+    return table.partitionColumn() == null
+        ? List.of(formatDirectory(table, ""))
+        : filter.ranges().stream()
+            .filter(range -> range.columnName().equals(table.partitionColumn()))
+            .flatMap(range -> Stream.of(range.low(), range.high()))
+            .distinct()
+            .map(value -> formatDirectory(table, value))
+            .toList();
+  }
+
+  private static String formatDirectory(TableDefinition table, Object partitionValue) {
+    String column = table.partitionColumn();
+    return table.name() + "/" + (column == null ? "" : column + "=" + partitionValue + "/");
   }
 }

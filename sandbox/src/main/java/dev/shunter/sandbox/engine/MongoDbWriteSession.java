@@ -2,44 +2,30 @@ package dev.shunter.sandbox.engine;
 
 import com.mongodb.TransactionOptions;
 import com.mongodb.WriteConcern;
+import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import dev.shunter.sandbox.data.TableDefinition;
 import java.util.List;
 import org.bson.Document;
+import org.bson.conversions.Bson;
 
-/** Writes with majority acknowledgement, after which snapshot reads see the write. */
+/** Commits each list of changes as one multi-document transaction. */
 record MongoDbWriteSession(MongoClient client) implements WriteSession {
   @Override
-  public void insertRows(List<TableRows> batches) {
-    try (var session = client.startSession()) {
+  public void commitChanges(List<Change> changes, Acknowledgement acknowledgement) {
+    WriteConcern concern =
+        acknowledgement == Acknowledgement.DURABLE ? WriteConcern.MAJORITY : WriteConcern.W1;
+    try (ClientSession session = client.startSession()) {
       session.withTransaction(
           () -> {
-            batches.forEach(
-                batch ->
-                    getCollection(batch.table())
-                        .insertMany(
-                            session, MongoDbServer.createDocuments(batch.table(), batch.rows())));
+            changes.forEach(change -> applyChange(session, change));
             return true;
           },
-          TransactionOptions.builder().writeConcern(WriteConcern.MAJORITY).build());
+          TransactionOptions.builder().writeConcern(concern).build());
     }
-  }
-
-  @Override
-  public void updateRow(TableRows row, String columnName) {
-    TableDefinition table = row.table();
-    Document filter = new Document();
-    table
-        .primaryKey()
-        .forEach(
-            name -> filter.append(table.getColumn(name).documentPath(), row.getFirstValue(name)));
-    getCollection(table)
-        .withWriteConcern(WriteConcern.MAJORITY)
-        .updateOne(
-            filter,
-            Updates.set(table.getColumn(columnName).documentPath(), row.getFirstValue(columnName)));
   }
 
   @Override
@@ -47,7 +33,40 @@ record MongoDbWriteSession(MongoClient client) implements WriteSession {
     client.close();
   }
 
-  private MongoCollection<Document> getCollection(TableDefinition table) {
-    return client.getDatabase(table.backend()).getCollection(table.name());
+  private void applyChange(ClientSession session, Change change) {
+    TableDefinition table = change.getTable();
+    MongoCollection<Document> collection =
+        client.getDatabase(table.backend()).getCollection(table.name());
+    switch (change) {
+      case Change.Insert insert ->
+          collection.insertMany(
+              session, MongoDbServer.createDocuments(table, insert.rows().rows()));
+      case Change.Update update ->
+          collection.updateMany(
+              session,
+              convertFilter(update.filter()),
+              Updates.combine(
+                  update.values().keySet().stream()
+                      .map(
+                          name ->
+                              Updates.set(
+                                  table.getColumn(name).documentPath(), update.values().get(name)))
+                      .toList()));
+      case Change.Delete delete -> collection.deleteMany(session, convertFilter(delete.filter()));
+    }
+  }
+
+  private static Bson convertFilter(RowFilter filter) {
+    return Filters.and(
+        filter.ranges().stream()
+            .map(
+                range -> {
+                  String path = filter.table().getColumn(range.columnName()).documentPath();
+                  return range.isEquality()
+                      ? Filters.eq(path, range.low())
+                      : Filters.and(
+                          Filters.gte(path, range.low()), Filters.lte(path, range.high()));
+                })
+            .toList());
   }
 }

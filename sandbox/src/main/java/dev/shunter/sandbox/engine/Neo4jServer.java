@@ -113,7 +113,7 @@ public final class Neo4jServer extends BackendServer {
 
   @Override
   public WriteSession openWriteSession() {
-    return new GraphLoader(openDriver(), schema);
+    return new GraphWriteSession(openDriver(), schema);
   }
 
   @Override

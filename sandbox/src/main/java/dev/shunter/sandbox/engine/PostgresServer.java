@@ -116,10 +116,16 @@ public final class PostgresServer extends BackendServer {
   @Override
   public WriteSession openWriteSession() throws SQLException {
     Connection connection = openConnection();
-    return new SqlWriteSession() {
+    return new WriteSession() {
       @Override
-      public void executeTransaction(String statements) throws SQLException {
-        Sql.executeStatement(connection, statements);
+      public void commitChanges(List<Change> changes, Acknowledgement acknowledgement)
+          throws SQLException {
+        Sql.executeStatement(
+            connection,
+            "BEGIN; SET LOCAL synchronous_commit = %s; %s; COMMIT"
+                .formatted(
+                    acknowledgement == Acknowledgement.DURABLE,
+                    WriteSession.formatScript(changes)));
       }
 
       @Override

@@ -20,7 +20,7 @@ import java.util.Map;
 import org.apache.commons.io.FileUtils;
 
 /** SeaweedFS, the real S3 server of the lake. Objects are written through its filer. */
-public final class SeaweedFsServer extends BackendServer {
+public final class SeaweedFsServer extends BackendServer implements LakeWriteSession.Bucket {
   /** Each component has an HTTP port and then a gRPC port. */
   private static final List<String> COMPONENTS = List.of("s3", "filer", "master", "volume");
 
@@ -103,7 +103,7 @@ public final class SeaweedFsServer extends BackendServer {
 
   @Override
   public WriteSession openWriteSession() {
-    return new LakeWriteSession(this::putObject);
+    return new LakeWriteSession(this);
   }
 
   @Override
@@ -123,6 +123,7 @@ public final class SeaweedFsServer extends BackendServer {
   }
 
   /** Stores a file in the lake's bucket. Soon after a start, a write can fail transiently. */
+  @Override
   public void putObject(String key, Path file) throws IOException, InterruptedException {
     for (int attempt = 1; attempt < PUT_ATTEMPT_COUNT; attempt++) {
       try {
@@ -141,11 +142,22 @@ public final class SeaweedFsServer extends BackendServer {
         formatObjectUrl(key), "application/vnd.apache.parquet", BodyPublishers.ofFile(file));
   }
 
+  @Override
+  public List<String> listKeys(String directory) throws IOException, InterruptedException {
+    return Http.getJson(formatObjectUrl(directory) + "?limit=100000")
+        .findValuesAsText("FullPath")
+        .stream()
+        .map(path -> directory + path.substring(path.lastIndexOf('/') + 1))
+        .toList();
+  }
+
+  @Override
   public void deleteObject(String key) throws IOException, InterruptedException {
     Http.deleteResource(formatObjectUrl(key));
   }
 
-  private String formatObjectUrl(String key) {
+  @Override
+  public String formatObjectUrl(String key) {
     return "%s/buckets/%s/%s"
         .formatted(formatHttpUrl(getPort("filer")), LakeLayout.BUCKET, key.replace("%", "%25"));
   }

@@ -25,10 +25,14 @@ public record TableRows(TableDefinition table, List<@Nullable Object[]> rows) {
   /** Reads a repeatable random sample of at most {@code rowCount} rows. */
   public static TableRows readSample(Dataset dataset, TableDefinition table, int rowCount)
       throws SQLException {
+    return readRows(
+        table, dataset.formatQuery(table) + " USING SAMPLE " + rowCount + " ROWS (reservoir, 1)");
+  }
+
+  /** Reads the rows of a DuckDB query that has the columns of {@code table}. */
+  public static TableRows readRows(TableDefinition table, String query) throws SQLException {
     List<@Nullable Object[]> rows = Collections.synchronizedList(new ArrayList<>());
-    RowBatches.loadRows(
-        dataset.formatQuery(table) + " USING SAMPLE " + rowCount + " ROWS (reservoir, 1)",
-        rows::addAll);
+    RowBatches.loadRows(query, rows::addAll);
     return new TableRows(table, List.copyOf(rows));
   }
 
@@ -45,7 +49,7 @@ public record TableRows(TableDefinition table, List<@Nullable Object[]> rows) {
 
   /** Returns the first row's value in {@code columnName}, which must not be NULL. */
   Object getFirstValue(String columnName) {
-    return requireNonNull(rows.getFirst()[table.columns().indexOf(table.getColumn(columnName))]);
+    return requireNonNull(rows.getFirst()[table.getColumnIndex(columnName)]);
   }
 
   static String formatLiteral(@Nullable Object value) {

@@ -38,12 +38,15 @@ record Bucket(Path directory) {
     return path;
   }
 
-  /** Creates or replaces an object atomically. */
+  /** Creates or replaces an object atomically. Empty {@code content} deletes it. */
   void putObject(String key, InputStream content) throws IOException, S3Exception {
     Path target = resolveKey(key);
-    Path file =
-        Files.write(
-            Files.createTempFile(directory.getParent(), ".upload-", null), content.readAllBytes());
+    byte[] bytes = content.readAllBytes();
+    if (bytes.length == 0) {
+      Files.delete(target);
+      return;
+    }
+    Path file = Files.write(Files.createTempFile(directory.getParent(), ".upload-", null), bytes);
     Files.createDirectories(target.getParent());
     Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
   }

@@ -1,5 +1,6 @@
 package dev.shunter.sandbox.support;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -9,6 +10,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 
@@ -34,6 +37,18 @@ public final class Http {
     return sendRequest(request);
   }
 
+  public static JsonNode getJson(String url) throws IOException, InterruptedException {
+    return Json.MAPPER.readTree(
+        sendRequest(
+            HttpRequest.newBuilder(URI.create(url))
+                .timeout(READ_TIMEOUT)
+                .header("Accept", "application/json")));
+  }
+
+  public static void downloadFile(String url, Path file) throws IOException, InterruptedException {
+    Files.write(file, receiveBody(HttpRequest.newBuilder(URI.create(url)).timeout(READ_TIMEOUT)));
+  }
+
   public static String postText(String url, String body) throws IOException, InterruptedException {
     return postBody(url, BodyPublishers.ofString(body));
   }
@@ -55,10 +70,18 @@ public final class Http {
 
   private static String sendRequest(HttpRequest.Builder request)
       throws IOException, InterruptedException {
-    HttpResponse<String> response = CLIENT.send(request.build(), BodyHandlers.ofString());
+    return new String(receiveBody(request), StandardCharsets.UTF_8);
+  }
+
+  private static byte[] receiveBody(HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    HttpResponse<byte[]> response = CLIENT.send(request.build(), BodyHandlers.ofByteArray());
     if (response.statusCode() / 100 != 2) {
       throw new IOException(
-          "HTTP status " + response.statusCode() + ": " + response.body().strip());
+          "HTTP status "
+              + response.statusCode()
+              + ": "
+              + new String(response.body(), StandardCharsets.UTF_8).strip());
     }
     return response.body();
   }

@@ -42,6 +42,13 @@ final class ScheduleReservation implements AutoCloseable {
     }
   }
 
+  /** Frees this reservation's keys, after their rows were deleted. */
+  synchronized void releaseCommits() throws IOException {
+    reservedSeconds = 0;
+    file.seek(0);
+    file.writeLong(offsetSeconds);
+  }
+
   @Override
   public void close() throws IOException {
     file.close();

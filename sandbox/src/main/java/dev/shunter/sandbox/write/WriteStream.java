@@ -8,7 +8,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,14 +117,6 @@ public enum WriteStream {
 
   Duration getInterval() {
     return Duration.ofMillis(intervalMillis);
-  }
-
-  /**
-   * Draws the time to the next commit: transactions arrive at random, and batch jobs periodically.
-   */
-  long drawGapNanos(RandomGenerator random) {
-    boolean isBatchJob = intervalMillis >= 1000;
-    return (long) (getInterval().toNanos() * (isBatchJob ? 1 : random.nextExponential()));
   }
 
   /** Returns how many keys the stream uses in {@code duration}. */

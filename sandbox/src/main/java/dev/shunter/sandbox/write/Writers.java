@@ -3,23 +3,30 @@ package dev.shunter.sandbox.write;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
-import dev.shunter.sandbox.engine.TableRows;
+import dev.shunter.sandbox.engine.Change;
 import dev.shunter.sandbox.engine.WriteSession;
+import dev.shunter.sandbox.engine.WriteSession.Acknowledgement;
 import dev.shunter.sandbox.support.Tasks;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * Runs every {@link WriteStream} on its own thread and connection until closed. A stream that falls
- * behind its schedule commits without pauses. After a failed commit it reconnects and continues
- * with the next one.
+ * Runs every stream of commits on its own thread and connection until closed. The commits to one
+ * backend do not overlap, so its states have a known order. A stream that falls behind its schedule
+ * commits without pauses. After a failed commit it reconnects and continues with the next one.
  */
 public final class Writers implements AutoCloseable {
   /** Connects to the server that holds a backend's tables. */
@@ -29,51 +36,64 @@ public final class Writers implements AutoCloseable {
   }
 
   private final List<WriteStream> streams;
+  private final List<CommitSource> sources = new ArrayList<>();
+  private final Map<String, Lock> backendLocks = new ConcurrentHashMap<>();
+  private final boolean changesHotRows;
   private final ScheduleReservation reservation;
   private final RowFactory rows;
   private final SessionFactory sessions;
   private final Consumer<Commit> listener;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final CountDownLatch stopSignal = new CountDownLatch(1);
-  private final long startNanos;
+
+  /** Starts writers that leave the dataset's rows alone, and wait until each commit is durable. */
+  public Writers(
+      Sandbox sandbox, Dataset dataset, SessionFactory sessions, Consumer<Commit> listener) {
+    this(
+        sandbox.getWriterStateFile(),
+        dataset,
+        sandbox.getAddedDatasets(),
+        Map.of(),
+        sessions,
+        listener);
+  }
 
   /**
    * Returns after the first commit of every stream.
    *
-   * @param dataset the initial rows of {@code sandbox}
-   * @param listener receives each stream's commits in order, on several threads
+   * @param hotKeys the values of each key column that are read most, in descending popularity.
+   *     Unless it is empty, their rows are changed too, half of all commits are acknowledged before
+   *     they are durable, and {@link #close} reverses all changes.
+   * @param listener receives each backend's commits in order, on several threads
    */
   public Writers(
-      Sandbox sandbox, Dataset dataset, SessionFactory sessions, Consumer<Commit> listener) {
+      Path stateFile,
+      Dataset dataset,
+      List<Dataset> addedDatasets,
+      Map<String, List<Long>> hotKeys,
+      SessionFactory sessions,
+      Consumer<Commit> listener) {
     this.sessions = sessions;
     this.listener = listener;
+    changesHotRows = !hotKeys.isEmpty();
     streams = WriteStream.listStreams(dataset.schema());
     ScheduleReservation lockedFile =
-        Tasks.callStep(
-            "open " + sandbox.getWriterStateFile(),
-            () -> new ScheduleReservation(sandbox.getWriterStateFile()));
+        Tasks.callStep("open " + stateFile, () -> new ScheduleReservation(stateFile));
     reservation = lockedFile;
     try {
       rows =
           Tasks.callStep(
               "sample the dataset",
-              () -> new RowFactory(dataset, sandbox.getAddedDatasets(), lockedFile.getOffset()));
+              () -> new RowFactory(dataset, addedDatasets, lockedFile.getOffset()));
+      Tasks.runStep("read the hot rows", () -> addSources(dataset, hotKeys));
       // In order, because the new lane refers to the new hub.
-      for (WriteStream stream : streams) {
-        Tasks.runStep(
-            "write to " + stream.getTableName(),
-            () -> {
-              try (WriteSession session = sessions.openSession(stream.getBackend())) {
-                commitRows(session, stream, 0, System.nanoTime());
-              }
-            });
-      }
+      sources.forEach(this::commitFirstChanges);
     } catch (SandboxException exception) {
       Tasks.runStep("release the writers' lock", reservation::close);
       throw exception;
     }
-    startNanos = System.nanoTime();
-    streams.forEach(stream -> threads.execute(() -> runStream(stream)));
+    long startNanos = System.nanoTime();
+    sources.forEach(source -> threads.execute(() -> runStream(source, startNanos)));
   }
 
   public List<WriteStream> getStreams() {
@@ -85,43 +105,123 @@ public final class Writers implements AutoCloseable {
     return rows.getFirstKey(stream, commitIndex);
   }
 
-  @Override
-  public void close() {
-    stopSignal.countDown();
-    threads.close();
-    Tasks.runStep("release the writers' lock", reservation::close);
+  /** Returns whether the backends hold changes that earlier writers did not reverse. */
+  public boolean hasEarlierChanges() {
+    return reservation.getOffset().isPositive();
   }
 
-  private void runStream(WriteStream stream) {
-    RandomGenerator random = new SplittableRandom(stream.name().hashCode());
-    long scheduledNanos = startNanos + stream.drawGapNanos(random);
-    long commitIndex = 1;
+  @Override
+  public synchronized void close() {
+    if (stopSignal.getCount() == 0) {
+      return;
+    }
+    stopSignal.countDown();
+    threads.close();
+    try {
+      if (changesHotRows) {
+        Tasks.runConcurrently(
+            "restore the dataset's rows",
+            sources.stream().map(CommitSource::getBackend).distinct().toList(),
+            this::reverseChanges);
+        Tasks.runStep("release the writers' keys", reservation::releaseCommits);
+      }
+    } finally {
+      Tasks.runStep("release the writers' lock", reservation::close);
+    }
+  }
+
+  private void addSources(Dataset dataset, Map<String, List<Long>> hotKeys) throws SQLException {
+    streams.forEach(stream -> sources.add(new AppendSource(stream, rows, reservation)));
+    for (HotRowStream stream : HotRowStream.values()) {
+      List<Long> keys = hotKeys.get(stream.keyColumn);
+      if (keys != null && dataset.schema().backends().containsKey(stream.getBackend())) {
+        var source = new HotRowSource(stream, dataset, keys);
+        if (source.hasEnoughKeys()) {
+          sources.add(source);
+        } else {
+          System.err.println("warning: the dataset has too few hot rows for " + source.getLabel());
+        }
+      }
+    }
+  }
+
+  private void reverseChanges(String backend) throws Exception {
+    try (WriteSession session = sessions.openSession(backend)) {
+      for (CommitSource source : sources.reversed()) {
+        if (source.getBackend().equals(backend)) {
+          session.commitChanges(source.createReversal(), Acknowledgement.DURABLE);
+        }
+      }
+    }
+  }
+
+  private void commitFirstChanges(CommitSource source) {
+    Tasks.runStep(
+        "write " + source.getLabel() + " to " + source.getBackend(),
+        () -> {
+          try (WriteSession session = sessions.openSession(source.getBackend())) {
+            commitNextChanges(session, source, Acknowledgement.DURABLE, System.nanoTime());
+          }
+        });
+  }
+
+  private void runStream(CommitSource source, long startNanos) {
+    RandomGenerator random = new SplittableRandom(source.getLabel().hashCode());
+    long scheduledNanos = startNanos + drawGapNanos(source, random);
     do {
-      try (WriteSession session = sessions.openSession(stream.getBackend())) {
-        for (; waitUntil(scheduledNanos); scheduledNanos += stream.drawGapNanos(random)) {
-          commitRows(session, stream, commitIndex++, scheduledNanos);
+      try (WriteSession session = sessions.openSession(source.getBackend())) {
+        for (; waitUntil(scheduledNanos); scheduledNanos += drawGapNanos(source, random)) {
+          Acknowledgement acknowledgement =
+              changesHotRows && random.nextBoolean()
+                  ? Acknowledgement.IN_MEMORY
+                  : Acknowledgement.DURABLE;
+          commitNextChanges(session, source, acknowledgement, scheduledNanos);
         }
       } catch (Exception exception) {
         listener.accept(
             new Commit(
-                stream, scheduledNanos, scheduledNanos, System.nanoTime(), exception.toString()));
-        scheduledNanos = System.nanoTime() + stream.drawGapNanos(random);
+                source.getLabel(),
+                source.getBackend(),
+                List.of(),
+                scheduledNanos,
+                scheduledNanos,
+                System.nanoTime(),
+                exception.toString()));
+        scheduledNanos = System.nanoTime() + drawGapNanos(source, random);
       }
     } while (waitUntil(scheduledNanos));
   }
 
-  private void commitRows(
-      WriteSession session, WriteStream stream, long commitIndex, long scheduledNanos)
+  private void commitNextChanges(
+      WriteSession session,
+      CommitSource source,
+      Acknowledgement acknowledgement,
+      long scheduledNanos)
       throws Exception {
-    reservation.reserveCommit(stream.getInterval().multipliedBy(commitIndex));
-    List<TableRows> batches = rows.createRows(stream, commitIndex);
-    long commitNanos = System.nanoTime();
-    if (commitIndex > 0 && stream.getUpdatedColumn() instanceof String columnName) {
-      session.updateRow(batches.getFirst(), columnName);
-    } else {
-      session.insertRows(batches);
+    List<Change> changes = source.createChanges();
+    Lock lock = backendLocks.computeIfAbsent(source.getBackend(), _ -> new ReentrantLock(true));
+    lock.lock();
+    try {
+      long commitNanos = System.nanoTime();
+      session.commitChanges(changes, acknowledgement);
+      listener.accept(
+          new Commit(
+              source.getLabel(),
+              source.getBackend(),
+              changes,
+              scheduledNanos,
+              commitNanos,
+              System.nanoTime(),
+              null));
+    } finally {
+      lock.unlock();
     }
-    listener.accept(new Commit(stream, scheduledNanos, commitNanos, System.nanoTime(), null));
+  }
+
+  /** Transactions arrive at random, and batch jobs periodically. */
+  private static long drawGapNanos(CommitSource source, RandomGenerator random) {
+    boolean isBatchJob = source.getInterval().toSeconds() >= 1;
+    return (long) (source.getInterval().toNanos() * (isBatchJob ? 1 : random.nextExponential()));
   }
 
   /** Returns false if the writers are closed before {@code deadlineNanos}. */

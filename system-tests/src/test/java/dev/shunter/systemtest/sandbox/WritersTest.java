@@ -19,6 +19,8 @@ class WritersTest {
             .execute(
                 "--data=" + SharedFixtures.getDataset().directory(),
                 "--planners=1",
+                // The second run is wrong unless the first has restored the dataset.
+                "--target=SHUNTER,PULL,POSTGRES_FDW",
                 "--rate=15",
                 "--connections=8",
                 "--warm-up=4",

@@ -1,0 +1,76 @@
+package dev.shunter.bench.peak;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shunter.bench.answer.AnswerCheck;
+import dev.shunter.bench.answer.VersionedTables;
+import dev.shunter.bench.answer.WriteHistory;
+import dev.shunter.bench.environment.BenchEnvironment;
+import dev.shunter.bench.load.LatencySummary;
+import dev.shunter.bench.load.QueryRecord;
+import dev.shunter.sandbox.ReferenceDatabase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The result of checking a run's answers and its writers.
+ *
+ * @param writerFailures the first error of each writer that had one
+ * @param unreadLedgers the ledgers of which every query failed
+ */
+record RunCheck(
+    AnswerCheck answers,
+    AnswerCheck ledgers,
+    long unansweredLedgerCount,
+    Map<String, String> writerFailures,
+    Set<String> unreadLedgers) {
+  static RunCheck checkRun(
+      BenchEnvironment environment,
+      List<QueryRecord> records,
+      List<QueryRecord> ledgerRecords,
+      WriteHistory history) {
+    Map<String, String> writerFailures = new TreeMap<>();
+    history
+        .getFailedCommits()
+        .forEach(
+            commit -> writerFailures.putIfAbsent(commit.label(), requireNonNull(commit.failure())));
+    Set<String> unreadLedgers = new TreeSet<>();
+    ledgerRecords.forEach(record -> unreadLedgers.add(record.query().templateName()));
+    ledgerRecords.stream()
+        .filter(record -> record.error() == null)
+        .forEach(record -> unreadLedgers.remove(record.query().templateName()));
+    try (ReferenceDatabase reference = PostgresPeers.startIndexedServer(environment)) {
+      VersionedTables.loadHistory(reference, history);
+      return new RunCheck(
+          AnswerCheck.checkAnswers(records, reference::openConnection, history),
+          AnswerCheck.checkAnswers(ledgerRecords, reference::openConnection, history),
+          LatencySummary.summarizeRecords(ledgerRecords).errorCount(),
+          writerFailures,
+          unreadLedgers);
+    }
+  }
+
+  boolean hasPassed() {
+    return answers.failures().isEmpty()
+        && countUndecidedAnswers() == 0
+        && describeLedgerFailures().isEmpty();
+  }
+
+  int countUndecidedAnswers() {
+    return answers.undecided().size() + ledgers.undecided().size();
+  }
+
+  List<String> describeLedgerFailures() {
+    List<String> lines = new ArrayList<>();
+    ledgers.failures().forEach(violation -> lines.add("Ledger violation: " + violation));
+    ledgers.undecided().forEach(mismatch -> lines.add("Undecided ledger answer: " + mismatch));
+    writerFailures.forEach(
+        (label, failure) -> lines.add("Failed writer: " + label + ": " + failure));
+    unreadLedgers.forEach(name -> lines.add("Every query of " + name + " failed"));
+    return lines;
+  }
+}

@@ -44,7 +44,8 @@ final class TemplateProfile {
             template.getPerRowPlan(),
             template.getParameterCount(),
             template.getColumnCount(),
-            template.getTables());
+            template.getTables(),
+            template.getBarrierVerdicts().filteringBackends());
     this.templateId = templateId;
     tableKeys =
         query.tables().stream().map(Table::getQualifiedName).mapToLong(Hashes::hashText).toArray();

@@ -20,8 +20,11 @@ public enum Laziness {
   OVERFLOWS,
   /** Also comparisons under a nondeterministic collation, which become filters in subqueries. */
   COLLATIONS,
+  /** Also a view's aggregates and table functions, which see only the rows that its joins keep. */
+  HIDDEN_ROWS,
+
   /** Also the columns of a view's rows, which are read only after the rows prove to be visible. */
-  HIDDEN_ROWS;
+  HIDDEN_VALUES;
 
   /** The errors of {@link FailureMode#OVERFLOW}. */
   public static final List<SqlState> OVERFLOW_STATES =

@@ -7,6 +7,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.algebra.PlanSizes;
 import dev.shunter.sql.parameter.ParameterProgram;
+import dev.shunter.sql.rewrite.BarrierVerdicts;
 import dev.shunter.sql.rewrite.LimitPushdown;
 import dev.shunter.sql.rewrite.ScanSharing;
 import java.util.List;
@@ -31,7 +32,8 @@ public final class QueryTemplate {
       List<Table> tables,
       List<RelationUse> relationUses,
       Map<Table, Set<Integer>> dividedColumnIndexes,
-      int relationHash) {}
+      int relationHash,
+      BarrierVerdicts barrierVerdicts) {}
 
   private final Description description;
   private final PlanNode plan;
@@ -135,6 +137,10 @@ public final class QueryTemplate {
     return description.parameters();
   }
 
+  public BarrierVerdicts getBarrierVerdicts() {
+    return description.barrierVerdicts();
+  }
+
   /** Returns the template that reads each table of {@code backend} once, or null if this does. */
   @Nullable QueryTemplate createSharedScanVariant(String backend) {
     ScanSharing sharing = new ScanSharing(backend, description.columnCount());
@@ -151,7 +157,8 @@ public final class QueryTemplate {
             description.tables(),
             description.relationUses(),
             description.dividedColumnIndexes(),
-            getRelationHash());
+            getRelationHash(),
+            getBarrierVerdicts());
     return new QueryTemplate(
         extended,
         shared,

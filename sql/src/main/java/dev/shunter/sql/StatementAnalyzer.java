@@ -22,6 +22,7 @@ import dev.shunter.sql.lexer.Token;
 import dev.shunter.sql.parameter.ParameterTable;
 import dev.shunter.sql.parser.QueryParser;
 import dev.shunter.sql.parser.StatementParser;
+import dev.shunter.sql.rewrite.ClosedViewException;
 import dev.shunter.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,11 +114,17 @@ public final class StatementAnalyzer {
     StatementText text = query.getText();
     AnalysisContext typedContext =
         context.withParameterTypes(query.getEnvironment().parameterTypes());
-    PreparedQuery variant =
-        reportErrors(
-                text.source(),
-                () -> prepareQuery(text, tokenizeStatement(text), typedContext, laziness))
-            .withRowLimitOf(query);
+    PreparedQuery variant;
+    try {
+      variant =
+          reportErrors(
+                  text.source(),
+                  () -> prepareQuery(text, tokenizeStatement(text), typedContext, laziness))
+              .withRowLimitOf(query);
+    } catch (ClosedViewException _) {
+      // Deferring a failed constant would close a view that reads a setting.
+      return null;
+    }
     PlanNode plan = query.getTemplate().getPlan();
     // Constants fail before the run, and are computed outside the plan, so equal plans can differ
     // in them.

@@ -69,7 +69,8 @@ final class TemplateCompiler {
             binding.getTables().stream().anyMatch(InferredSchema::isInferred)
                 ? DivisionOperands.findColumnIndexes(boundPlan, factory)
                 : Map.of(),
-            List.of(tableDefinitions, binding.getViews()).toString().hashCode());
+            List.of(tableDefinitions, binding.getViews()).toString().hashCode(),
+            forms.barrierVerdicts());
     // The catalog version is local to a node, so the tables' definitions take its place.
     List<Object> identity =
         List.of(

@@ -4,7 +4,10 @@ import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
+import dev.shunter.core.connector.ReadGuarantees;
+import dev.shunter.core.connector.ReadGuarantees.FailingRows;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.expression.Expression;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.type.Type;
@@ -18,6 +21,29 @@ import org.jspecify.annotations.Nullable;
 
 /** A catalog of two tables and any views, with an analyzer over it. */
 final class TestDatabase implements Catalog {
+  /** As in PostgreSQL, a timestamp may be undecodable, but can always be compared. */
+  private record TableHandle() implements Table.Stored, ReadGuarantees, ReadGuarantees.Handle {
+    @Override
+    public boolean isStored() {
+      return true;
+    }
+
+    @Override
+    public ReadGuarantees findReadGuarantees() {
+      return this;
+    }
+
+    @Override
+    public FailingRows getFailingRows(TableColumn column) {
+      return column.type().equals(Type.TIMESTAMP) ? FailingRows.RETURNED : FailingRows.NONE;
+    }
+
+    @Override
+    public boolean isAlwaysPushed(Expression node) {
+      return !(node instanceof Expression.Call);
+    }
+  }
+
   static final EvaluationContext EVALUATION =
       new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null);
 
@@ -44,7 +70,7 @@ final class TestDatabase implements Catalog {
 
   private static Table createTable(String name, TableColumn... columns) {
     return new Table(
-        "sales", "sales", name, List.of(columns), List.of(0), List.of(), (Table.Stored) () -> true);
+        "sales", "sales", name, List.of(columns), List.of(0), List.of(), new TableHandle());
   }
 
   void defineView(String name, String definition) {

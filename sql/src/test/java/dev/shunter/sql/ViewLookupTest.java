@@ -4,15 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.testing.KnownBug;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** USER80. A reader's comparison enters an ordinary view. */
+/** USER80. A reader's comparison enters a view unless something can fail on a hidden row. */
 class ViewLookupTest {
   private static final String JOIN = " from orders o join customers c on c.id = customer";
   private static final String TOTALS =
@@ -23,22 +24,41 @@ class ViewLookupTest {
       strings = {
         "select id from orders where note <> 'x'",
         "select o.id, e from orders o cross join jsonb_array_elements(to_jsonb(note)) e join customers c on c.id = customer",
-        "select id, d from orders, generate_series(created, now(), interval '1 day') d where extract(isodow from d) < 6",
         "select id, e from orders, regexp_split_to_table(note, ',') e where e <> 'x'",
+        "select * from orders where created > now() - interval '30 days'",
+        "select * from orders where created is null or created > now() or due > now()",
+        "select * from orders where created::date = current_date",
+        "select o.*, name" + JOIN + " where name like 'A%' order by created",
+        "select customer as id, date_trunc('month', created), sum(quantity)"
+            + JOIN
+            + " group by 1, 2",
+        "select distinct o.id, created" + JOIN,
+        "select o.id, rank() over (partition by o.id order by created)" + JOIN,
+        "select o.id, created"
+            + JOIN
+            + " union all select id, created from orders where due is null",
+        "select id, (select name from customers c where c.id = customer) from orders where id % 2 = 0",
+        "select * from orders where customer in (select id from customers where lower(name) = 'a')",
+        "select * from orders o where not exists (select from orders p where p.id = o.customer)",
+        "select * from orders where note ~ '^a' and note similar to '%b' and substr(note, 2, 1) = 'c'",
+        "select * from orders where note like any (string_to_array(now()::text, ','))",
+        "select * from orders where note not like all (string_to_array(now()::text, ','))",
+        "select id from orders where quantity::bigint * quantity > 4 and quantity / 2 > 1",
+        "select id, sum(quantity * 1.2) from orders group by 1 having sum(quantity * 1.2) > 9",
+        "with o as (select * from orders where due is null) select a.id from o a join o b using (id)",
         "select * from (select id, ntile(4) over (partition by id) as n from orders) o where n = 1",
         "select id, percentile_cont(0.5) within group (order by quantity) as n from orders group by 1 having count(*) > 1",
         "select id, e from orders, jsonb_array_elements(to_jsonb(note)) e where quantity > 1",
         "select o.id, e" + JOIN + ", jsonb_array_elements(to_jsonb(note)) e",
         "select id, e from orders, unnest(array[note]) e where e <> 'x'",
         "select o.id, jsonb_object_agg(note, quantity) as n" + JOIN + " group by 1",
-        "select id from orders where created + interval '5 years' > now()",
         "select o.id, sum(quantity::float8) as n" + JOIN + " group by 1",
         "select id from orders where quantity * 1.2 - customer > 10",
         "select o.id, sum(quantity * 1.2) as n" + JOIN + " group by 1",
         "select o.id, string_agg(quantity::text, ',') as n" + JOIN + " group by 1"
       })
   void admitsAFilter(String definition) {
-    assertThat(hasFilterAboveBarrier(definition)).isFalse();
+    assertOpen(definition);
   }
 
   /** USER90. */
@@ -47,10 +67,11 @@ class ViewLookupTest {
       strings = {
         "select id, sum(quantity * customer) as n from orders group by 1 having count(*) > 1",
         "select id, n from customers join " + TOTALS + " using (id)",
+        "select id, n from customers join " + TOTALS + " using (id) order by n",
         "select id, coalesce(n, 0) as n from customers left join " + TOTALS + " using (id)"
       })
   void admitsAFilterAboveIntegerArithmeticInAnAggregate(String definition) {
-    assertThat(hasFilterAboveBarrier(definition)).isFalse();
+    assertOpen(definition);
   }
 
   /** The overflow of a hidden group cannot be postponed, so a filter would reveal that group. */
@@ -58,37 +79,91 @@ class ViewLookupTest {
   @ValueSource(
       strings = {
         "select id, n from customers join " + TOTALS + " using (id) where n > 0",
-        "select id, n from customers join " + TOTALS + " using (id) order by n",
         "select id, sum(quantity / customer) as n from orders group by 1 having count(*) > 1",
         "select id, sum(quantity * 2) as n from orders group by 1, quantity * 2 having count(*) > 1"
       })
   void admitsNoFilter(String definition) {
-    assertThat(hasFilterAboveBarrier(definition)).isTrue();
+    assertThat(hasFilterAboveBarrier(prepareLookup(definition).getPlan())).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          due + interval '5 years' > now(); +(date, interval)
+          quantity + 1 > 0; +(integer, integer)
+          -quantity > 0; -(integer)
+          abs(id) > 0; abs(bigint)
+          id / -1 > 0; /(bigint, integer)
+          id::integer > 0; a cast from bigint to integer
+          (quantity * 1.5)::bigint > 0; a cast from numeric to bigint
+          quantity::numeric(9) > 0; a cast from integer to numeric
+          quantity * 2e131070 > 0; *(numeric, numeric)
+          note ~ '('; ~(text, text)
+          note like 'a\\'; ~~(text, text)
+          'a' like note; ~~(text, text)
+          lower(note collate "C") = 'a'; lower COLLATE C(text)
+          replace(note, 'a', note) = ''; replace(text, text, text)
+          extract(dow from created) = 1; a value of sales.orders.created
+          id = (select id from customers where name = note); a scalar subquery without a key
+          """)
+  void namesWhatCanFailOnAHiddenRow(String condition, String expectedHazard) {
+    QueryTemplate template = prepareLookup("select id from orders where " + condition);
+    assertThat(template.getBarrierVerdicts().hazards()).containsExactly(expectedHazard);
+    assertThat(hasFilterAboveBarrier(template.getPlan())).isTrue();
   }
 
   @Test
   @KnownBug(id = "USER90", symptom = "the filter stays above the barrier")
   void admitsAFilterAboveADifferenceOfDatesInACondition() {
-    String definition = "select id from orders where current_date - created::date < 9000";
-    assertThat(hasFilterAboveBarrier(definition))
+    String definition = "select id from orders where current_date - due < 9000";
+    assertThat(hasFilterAboveBarrier(prepareLookup(definition).getPlan()))
         .as("the filter stays above the barrier")
         .isFalse();
   }
 
-  private static boolean hasFilterAboveBarrier(String definition) {
+  /** USER120. Only the run that follows an error joins before it calls the function. */
+  @Test
+  void filtersTheOutputOfATableFunctionBeforeAJoin() {
+    String definition =
+        "select o.id from orders o cross join jsonb_array_elements_text(to_jsonb(note)) e"
+            + " join customers c on c.id = customer where e = 'x'";
+    List<PlanNode> leftInputs = new ArrayList<>();
+    Plans.visitAll(
+        prepareLookup(definition).getPlan(),
+        node -> {
+          if (node instanceof PlanNode.Join join) {
+            Plans.visitAll(join.left(), leftInputs::add);
+          }
+        });
+    assertThat(leftInputs).hasAtLeastOneElementOfType(PlanNode.Expand.class);
+  }
+
+  private static void assertOpen(String definition) {
+    QueryTemplate template = prepareLookup(definition);
+    assertThat(template.getBarrierVerdicts().hazards()).as(definition).isEmpty();
+    assertThat(hasFilterAboveBarrier(template.getPlan())).as(definition).isFalse();
+  }
+
+  private static QueryTemplate prepareLookup(String definition) {
     TestDatabase database = new TestDatabase();
     database.defineView("visible", definition);
     AnalysisContext context =
-        new AnalysisContext(database, List.of("sales"), ZoneOffset.UTC, List.of(), _ -> true);
-    PlanNode node =
-        database
-            .analyzer
-            .refreshQuery(database.prepareQuery("select * from visible where id = 3"), context)
-            .getTemplate()
-            .getPlan();
-    while (!ViewBarriers.isBarrier(node) && !(node instanceof PlanNode.Filter)) {
-      node = Plans.getChildren(node).getFirst();
+        new AnalysisContext(
+            database, List.of("sales"), ZoneId.of("Europe/Berlin"), List.of(), _ -> true);
+    return database
+        .analyzer
+        .refreshQuery(database.prepareQuery("select * from visible where id = 3"), context)
+        .getTemplate();
+  }
+
+  private static boolean hasFilterAboveBarrier(PlanNode node) {
+    if (node instanceof PlanNode.Limit limit && !limit.isMaterialization()) {
+      return false;
     }
-    return node instanceof PlanNode.Filter;
+    return node instanceof PlanNode.Filter
+        || hasFilterAboveBarrier(Plans.getChildren(node).getFirst());
   }
 }

@@ -127,6 +127,14 @@ public sealed interface PlanNode {
     /** The count of a view's barrier, which no input reaches. */
     public static final Expression BARRIER_COUNT = new Expression.Literal(1L << 60, Type.BIGINT);
 
+    /** The count of a barrier that runs in Shunter, and reads all rows before it returns one. */
+    public static final Expression MATERIALIZATION_COUNT =
+        new Expression.Literal((1L << 60) + 1, Type.BIGINT);
+
+    public boolean isMaterialization() {
+      return count.equals(MATERIALIZATION_COUNT);
+    }
+
     @Override
     public List<Column> columns() {
       return input.columns();

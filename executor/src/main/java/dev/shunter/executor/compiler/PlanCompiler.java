@@ -128,6 +128,7 @@ public final class PlanCompiler {
         List<CompiledNode> inputs = compileAll(union.inputs(), environment, isOrdered);
         yield createNode(node, new UnionOperator(inputs, isOrdered), combineMasks(inputs));
       }
+      case Limit limit when limit.isMaterialization() -> compileMaterialization(limit, environment);
       case Limit limit -> compileLimit(limit, environment);
       case Apply apply -> compileApply(apply, environment, isOrdered);
       case With with -> compileWith(with, environment, isOrdered);
@@ -190,6 +191,14 @@ public final class PlanCompiler {
       input = compile(limit.input(), environment, true);
     }
     return createNode(limit, new LimitOperator(input, rowLimit, limit.tieKeys()), input);
+  }
+
+  private CompiledNode compileMaterialization(Limit limit, Environment environment) {
+    CompiledNode input = compile(limit.input(), environment, true);
+    int relationKey = relationCount++;
+    int[] columnIndexes = IntStream.range(0, limit.columns().size()).toArray();
+    Operator reference = RowOperators.createReference(relationKey, columnIndexes, true);
+    return createNode(limit, RowOperators.createWith(relationKey, input, reference), input);
   }
 
   private CompiledNode compileApply(Apply apply, Environment environment, boolean isOrdered) {

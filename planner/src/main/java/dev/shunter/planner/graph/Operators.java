@@ -60,7 +60,8 @@ public final class Operators {
   /** Tests whether a node, not counting its inputs, may be offered to a connector. */
   public static boolean isPushable(PlanNode node) {
     return switch (node) {
-      case Scan _, Aggregate _, Window _, Sort _, Limit _, Union _ -> true;
+      case Scan _, Aggregate _, Window _, Sort _, Union _ -> true;
+      case Limit limit -> !limit.isMaterialization();
       case Filter filter -> !ExpressionProperties.isVolatile(filter.predicate());
       case Project project ->
           project.assignments().stream()

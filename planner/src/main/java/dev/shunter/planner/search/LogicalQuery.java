@@ -4,6 +4,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,20 +13,27 @@ import org.jspecify.annotations.Nullable;
  * @param perRowPlan an equivalent plan that evaluates subqueries for each outer row, or null
  * @param parameterCount the first parameter index that the plan does not use
  * @param columnCount the first column id that the plan does not use
+ * @param filteringBackends the backends that must get all filters of a scan or none
  */
 public record LogicalQuery(
     PlanNode plan,
     @Nullable PlanNode perRowPlan,
     int parameterCount,
     int columnCount,
-    List<Table> tables) {
+    List<Table> tables,
+    Set<String> filteringBackends) {
   public LogicalQuery(PlanNode plan, int parameterCount, int columnCount, List<Table> tables) {
-    this(plan, null, parameterCount, columnCount, tables);
+    this(plan, null, parameterCount, columnCount, tables, Set.of());
   }
 
   /** Returns the query that has only one of the two plans. */
   LogicalQuery selectForm(boolean isPerRow) {
     return new LogicalQuery(
-        isPerRow ? Objects.requireNonNull(perRowPlan) : plan, parameterCount, columnCount, tables);
+        isPerRow ? Objects.requireNonNull(perRowPlan) : plan,
+        null,
+        parameterCount,
+        columnCount,
+        tables,
+        filteringBackends);
   }
 }

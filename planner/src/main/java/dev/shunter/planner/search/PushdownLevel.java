@@ -1,17 +1,13 @@
 package dev.shunter.planner.search;
 
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.Expression.And;
-import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Cast;
-import dev.shunter.core.expression.Expression.Comparison;
-import dev.shunter.core.expression.Expression.IsNull;
-import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.Predicates;
 
 /**
  * How much the running query may still push to a backend, from most to least. Each fragment that
@@ -42,7 +38,7 @@ public enum PushdownLevel {
     return switch (this) {
       case ALL, FILTERS_AND_KEYS -> true;
       case ZONE_INDEPENDENT -> !mayReadTimeZone(expression);
-      case COMPARISONS_AND_KEYS, COMPARISONS -> isPlainComparison(expression);
+      case COMPARISONS_AND_KEYS, COMPARISONS -> Predicates.isPlainComparison(expression);
       case SCANS -> false;
     };
   }
@@ -72,16 +68,5 @@ public enum PushdownLevel {
 
   private static boolean isTimestamptz(Expression expression) {
     return expression.type().kind() == TypeKind.TIMESTAMPTZ;
-  }
-
-  private static boolean isPlainComparison(Expression conjunct) {
-    return switch (conjunct) {
-      case And(var operands) -> operands.stream().allMatch(PushdownLevel::isPlainComparison);
-      case Not(var operand) -> isPlainComparison(operand);
-      case Comparison _, ArrayComparison _, IsNull _ ->
-          Expressions.getChildren(conjunct).stream()
-              .allMatch(operand -> Expressions.getChildren(operand).isEmpty());
-      default -> conjunct instanceof Expression.ColumnReference;
-    };
   }
 }

@@ -35,8 +35,13 @@ public record Restrictions(
                 .map(PlanAnnotation.Statement::remote)
                 .filter(remote -> remote.backend().equals(backend))
                 .anyMatch(remote -> PushdownLevel.mayReadTimeZone(remote.fragment()));
+    return withPushdownLevel(
+        backend, getPushdownLevel(backend).getNextLevel(mayBeTimeZoneRejection));
+  }
+
+  public Restrictions withPushdownLevel(String backend, PushdownLevel level) {
     Map<String, PushdownLevel> levels = new HashMap<>(pushdownLevels);
-    levels.put(backend, getPushdownLevel(backend).getNextLevel(mayBeTimeZoneRejection));
+    levels.put(backend, level);
     return new Restrictions(levels, unstableBackends, allowsReductions, stalls);
   }
 

@@ -34,12 +34,19 @@ public final class ViewColumns {
 
   /** Returns the template of a query that reads all of {@code view}. */
   public static QueryTemplate analyzeView(StatementAnalyzer analyzer, Catalog catalog, View view) {
+    return analyzeView(analyzer, catalog, view, false);
+  }
+
+  /** With {@code hasHiddenRows}, the query is that of a reader without grants on the tables. */
+  public static QueryTemplate analyzeView(
+      StatementAnalyzer analyzer, Catalog catalog, View view, boolean hasHiddenRows) {
     String text =
         "TABLE "
             + Quoting.quoteIdentifier(view.schema())
             + "."
             + Quoting.quoteIdentifier(view.name());
-    AnalysisContext context = new AnalysisContext(catalog, List.of(), ZoneOffset.UTC, List.of());
+    AnalysisContext context =
+        new AnalysisContext(catalog, List.of(), ZoneOffset.UTC, List.of(), _ -> hasHiddenRows);
     WorkMeter meter = WorkMeter.getCurrent();
     long initialByteCount = meter.getChargedByteCount();
     try {

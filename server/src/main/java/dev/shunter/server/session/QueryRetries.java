@@ -38,14 +38,21 @@ final class QueryRetries implements RequestSource {
           SqlState.UNDEFINED_TABLE,
           SqlState.UNDEFINED_COLUMN);
 
-  /** The errors for a stored value that cannot be decoded. */
-  private static final Set<SqlState> DECODING_STATES =
+  /** The errors other than data exceptions that a row's values can cause. */
+  private static final Set<SqlState> ROW_STATES =
       EnumSet.of(
           SqlState.FEATURE_NOT_SUPPORTED,
           SqlState.FDW_INVALID_DATA_TYPE,
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          SqlState.DATETIME_FIELD_OVERFLOW,
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
           SqlState.STATEMENT_TOO_COMPLEX);
+
+  /** Errors that no decoding raises, so that the costly late reads would not avoid them. */
+  private static final Set<SqlState> EVALUATION_STATES =
+      EnumSet.of(
+          SqlState.DIVISION_BY_ZERO,
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          SqlState.INVALID_PARAMETER_VALUE,
+          SqlState.CARDINALITY_VIOLATION);
 
   private final ClientSession session;
   private final QueryHandle handle;
@@ -153,8 +160,13 @@ final class QueryRetries implements RequestSource {
       return variant == null ? handle.getQuery().findSharedScanVariant(change.getBackend()) : null;
     }
     Laziness needed;
-    if (isBound && DECODING_STATES.contains(error.getState()) && handle.readsUngrantedTable()) {
-      needed = Laziness.HIDDEN_ROWS;
+    if (isBound
+        && (error.getState().isDataError() || ROW_STATES.contains(error.getState()))
+        && handle.readsUngrantedTable()) {
+      needed =
+          EVALUATION_STATES.contains(error.getState())
+              ? Laziness.HIDDEN_ROWS
+              : Laziness.HIDDEN_VALUES;
     } else if (isBound
         && error.getState() == SqlState.FEATURE_NOT_SUPPORTED
         && handle.getQuery().hasCollatedComparison()) {

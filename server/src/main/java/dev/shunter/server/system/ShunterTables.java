@@ -74,6 +74,7 @@ final class ShunterTables {
                                     query.finishedAt(),
                                     query.elapsedMs()))
                     .toList()),
+        SystemTable.createFromRecords("shunter.views", 14_040, ViewRow.class, ViewRow::listRows),
         createTable("plans", 14_002, PlanRow.class, node -> node.engine().listPlans()),
         createTable("costs", 14_003, CostRow.class, node -> node.engine().listCosts()),
         createTable("tables", 14_004, TableRow.class, node -> node.engine().listTableStatistics()),

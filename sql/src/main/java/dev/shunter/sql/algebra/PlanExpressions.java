@@ -116,6 +116,18 @@ public final class PlanExpressions {
     return columns;
   }
 
+  /** Returns the input columns that {@code node} itself reads, by name or by position. */
+  public static Set<Column> collectUsedColumns(PlanNode node) {
+    Set<Column> columns = collectColumns(getOwn(node));
+    columns.addAll(ColumnMapper.getInputColumns(node));
+    if (node instanceof PlanNode.With with) {
+      columns.addAll(with.definition().columns());
+    } else if (node instanceof PlanNode.Union || node instanceof PlanNode.Recursion) {
+      Plans.getChildren(node).forEach(child -> columns.addAll(child.columns()));
+    }
+    return columns;
+  }
+
   /** Returns the columns that {@code plan} uses but does not produce, in a new mutable set. */
   public static Set<Column> collectFreeColumns(PlanNode plan) {
     Set<Column> free = collectColumns(getAll(plan));

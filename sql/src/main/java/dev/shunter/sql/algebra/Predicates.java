@@ -213,4 +213,16 @@ public final class Predicates {
     }
     return count;
   }
+
+  /** Tests whether {@code conjunct} only compares columns and values, and has no disjunction. */
+  public static boolean isPlainComparison(Expression conjunct) {
+    return switch (conjunct) {
+      case And(var operands) -> operands.stream().allMatch(Predicates::isPlainComparison);
+      case Not(var operand) -> isPlainComparison(operand);
+      case Comparison _, ArrayComparison _, IsNull _ ->
+          Expressions.getChildren(conjunct).stream()
+              .allMatch(operand -> Expressions.getChildren(operand).isEmpty());
+      default -> conjunct instanceof Expression.ColumnReference;
+    };
+  }
 }

@@ -2,40 +2,38 @@ package dev.shunter.sql.algebra;
 
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.And;
+import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.Call;
+import dev.shunter.core.expression.Expression.Case;
 import dev.shunter.core.expression.Expression.Cast;
+import dev.shunter.core.expression.Expression.Coalesce;
 import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.expression.Expression.Comparison;
+import dev.shunter.core.expression.Expression.Constructor;
+import dev.shunter.core.expression.Expression.IsNull;
 import dev.shunter.core.expression.Expression.Literal;
-import dev.shunter.core.expression.ExpressionProperties;
+import dev.shunter.core.expression.Expression.Not;
+import dev.shunter.core.expression.Expression.Or;
+import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.function.FailureMode;
-import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
-import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
-import dev.shunter.core.plan.PlanNode.Apply;
-import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Filter;
-import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.Union;
-import dev.shunter.core.plan.PlanNode.Window;
-import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.sql.parameter.Constants;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Keeps expressions from the rows that a view hides. A barrier is a limit that no input reaches: no
@@ -44,30 +42,45 @@ import java.util.stream.IntStream;
  */
 public final class ViewBarriers {
 
-  /** The offset of a barrier that admits no filter. That of any other is NULL. */
+  private static final Literal NO_OFFSET = new Literal(null, Type.BIGINT);
   private static final Literal CLOSED_OFFSET = Constants.createBigint(0);
 
   private ViewBarriers() {}
 
   /** Returns the plan of a view behind a barrier, unless it outputs every row of one table. */
   public static PlanNode addBarrier(PlanNode view) {
-    return hidesRows(view)
-        ? new Limit(view, Limit.BARRIER_COUNT, new Literal(null, Type.BIGINT), List.of())
-        : view;
+    return hidesRows(view) ? new Limit(view, Limit.BARRIER_COUNT, NO_OFFSET, List.of()) : view;
   }
 
+  /** Tests for an open or closed barrier, or a materialization. */
   public static boolean isBarrier(PlanNode node) {
+    return isOpenBarrier(node)
+        || isClosedBarrier(node)
+        || (node instanceof Limit limit && limit.isMaterialization());
+  }
+
+  /** Tests for a barrier that admits no filter, and is never removed. */
+  public static boolean isClosedBarrier(PlanNode node) {
+    return isBarrierWithOffset(node, CLOSED_OFFSET);
+  }
+
+  private static boolean isOpenBarrier(PlanNode node) {
+    return isBarrierWithOffset(node, NO_OFFSET);
+  }
+
+  private static boolean isBarrierWithOffset(PlanNode node, Literal offset) {
     return node instanceof Limit limit
         && limit.count().equals(Limit.BARRIER_COUNT)
-        && (Constants.isNullLiteral(limit.offset()) || limit.offset().equals(CLOSED_OFFSET));
+        && limit.offset().equals(offset);
   }
 
-  /** Returns {@code plan} with barriers that admit no filter and are never removed. */
-  public static PlanNode closeBarriers(PlanNode plan) {
-    PlanNode node = Plans.mapChildren(plan, ViewBarriers::closeBarriers);
-    return node instanceof Limit limit && isBarrier(limit)
-        ? new Limit(limit.input(), limit.count(), CLOSED_OFFSET, List.of())
-        : node;
+  public static PlanNode closeBarrier(PlanNode barrier) {
+    return new Limit(((Limit) barrier).input(), Limit.BARRIER_COUNT, CLOSED_OFFSET, List.of());
+  }
+
+  /** Returns a plan that reads all rows of {@code input} before it returns the first. */
+  public static PlanNode addMaterialization(PlanNode input) {
+    return new Limit(input, Limit.MATERIALIZATION_COUNT, NO_OFFSET, List.of());
   }
 
   public static boolean containsBarrier(PlanNode plan) {
@@ -77,7 +90,7 @@ public final class ViewBarriers {
 
   /** Tests whether {@code node} is a barrier below which {@code filter} may be evaluated. */
   public static boolean admitsFilter(PlanNode node, Expression filter) {
-    return isPermeableBarrier(node) && isLeakproof(filter, findFallibleColumns(node));
+    return isOpenBarrier(node) && isLeakproof(filter, findFallibleColumns(node));
   }
 
   /** Tests whether {@code node} is a barrier, and {@code filter} can fail on none of its rows. */
@@ -100,16 +113,16 @@ public final class ViewBarriers {
   private static PlanNode removeBarriers(
       PlanNode node, Set<Column> fallibleColumns, boolean hasReductionAbove) {
     if (isBarrier(node)) {
-      return hasReductionAbove && isPermeableBarrier(node)
+      return hasReductionAbove && isOpenBarrier(node)
           ? removeBarriers(((Limit) node).input(), fallibleColumns, true)
           : node;
     }
     boolean isInfallibleOperator =
         switch (node) {
           case Filter _, Project _, Sort _ -> true;
-          case Limit _ -> !FallibleOperators.canOperatorFail(node);
-          case Aggregate aggregate ->
-              aggregate.calls().stream().noneMatch(ViewBarriers::canAggregateFail);
+          case Limit limit ->
+              !Constants.hasColumns(limit.count()) && !Constants.hasColumns(limit.offset());
+          case Aggregate _ -> TotalOperators.isTotal(node);
           default -> false;
         };
     if (!isInfallibleOperator
@@ -119,165 +132,6 @@ public final class ViewBarriers {
     }
     boolean hasReduction = hasReductionAbove || node instanceof Limit || node instanceof Aggregate;
     return Plans.mapChildren(node, input -> removeBarriers(input, fallibleColumns, hasReduction));
-  }
-
-  /**
-   * Tests for a barrier whose view cannot fail on a row that it may hide. Below any other, a filter
-   * would decide whether that error occurs.
-   */
-  private static boolean isPermeableBarrier(PlanNode node) {
-    return node instanceof Limit limit
-        && isBarrier(limit)
-        && Constants.isNullLiteral(limit.offset())
-        && !canFailOnHiddenRow(limit.input(), false, Set.copyOf(limit.columns()));
-  }
-
-  /**
-   * @param outputOnlyColumns the columns that reach the barrier without a use, through operators
-   *     above which a projection is lifted
-   */
-  private static boolean canFailOnHiddenRow(
-      PlanNode node, boolean isBelowCondition, Set<Column> outputOnlyColumns) {
-    if (isBelowCondition && FallibleOperators.canOperatorFail(node)) {
-      return true;
-    }
-    if (node instanceof With with) {
-      // The definition lies below whatever conditions its references have above them.
-      return canFailOnHiddenRow(with.definition(), true, Set.of())
-          || canFailOnHiddenRow(with.body(), isBelowCondition, Set.of());
-    }
-    if (node instanceof Aggregate aggregate && aggregate.input() instanceof Project project) {
-      Set<Column> arguments = findDeferrableArguments(aggregate, outputOnlyColumns);
-      return (isBelowCondition
-              && project.assignments().stream()
-                  .filter(
-                      each ->
-                          !arguments.contains(each.column())
-                              || canFailWithoutOverflow(each.expression()))
-                  .anyMatch(each -> canExpressionFail(each.expression())))
-          || canFailOnHiddenRow(project.input(), isBelowCondition, Set.of());
-    }
-    Set<Column> unusedColumns = removeUsedColumns(outputOnlyColumns, node);
-    boolean seesHiddenRows =
-        isBelowCondition
-            || node instanceof Filter
-            || (node instanceof Join join && canJoinHideRows(join.kind()))
-            || (node instanceof Apply apply && canJoinHideRows(apply.kind()));
-    // An input row for which a table function returns no row is hidden too.
-    boolean isInputBelowCondition =
-        seesHiddenRows || (node instanceof Expand expand && !expand.isOuter());
-    return (seesHiddenRows
-            && PlanExpressions.getOwn(node).stream().anyMatch(ViewBarriers::canExpressionFail))
-        || Plans.getChildren(node).stream()
-            .anyMatch(child -> canFailOnHiddenRow(child, isInputBelowCondition, unusedColumns));
-  }
-
-  private static boolean canJoinHideRows(JoinKind kind) {
-    return kind != JoinKind.SINGLE && kind != JoinKind.MARK;
-  }
-
-  private static Set<Column> removeUsedColumns(Set<Column> columns, PlanNode node) {
-    List<Expression> expressions;
-    switch (node) {
-      case Project project -> expressions = List.copyOf(Nodes.getDefinitions(project).values());
-      case Filter _, Join _, Sort _, Limit _, Window _ ->
-          expressions = PlanExpressions.getOwn(node);
-      default -> {
-        return Set.of();
-      }
-    }
-    Set<Column> remaining = new HashSet<>(columns);
-    remaining.removeAll(PlanExpressions.collectColumns(expressions));
-    ColumnMapper.getInputColumns(node).forEach(remaining::remove);
-    // The right input of a join can use the columns of the left one.
-    if (node instanceof Join join && !remaining.isEmpty()) {
-      remaining.removeAll(PlanExpressions.collectFreeColumns(join.right()));
-    }
-    return remaining;
-  }
-
-  /** Returns the arguments whose overflow the second run raises only for a visible row. */
-  private static Set<Column> findDeferrableArguments(
-      Aggregate aggregate, Set<Column> outputOnlyColumns) {
-    Set<Column> arguments = new HashSet<>();
-    List<AggregateCall> otherCalls = new ArrayList<>();
-    for (AggregateCall call : aggregate.calls()) {
-      if (canDeferOverflow(call) && outputOnlyColumns.contains(call.output())) {
-        arguments.add(call.arguments().getFirst());
-      } else {
-        otherCalls.add(call);
-      }
-    }
-    ColumnMapper.getInputColumns(new Aggregate(aggregate.input(), aggregate.keys(), otherCalls))
-        .forEach(arguments::remove);
-    aggregate.calls().forEach(call -> arguments.remove(call.filter()));
-    return arguments;
-  }
-
-  /** Tests whether {@code call} has one argument, and ignores the rows in which that is NULL. */
-  public static boolean canDeferOverflow(AggregateCall call) {
-    return call.arguments().size() == 1
-        && call.ordering().isEmpty()
-        && Set.of("sum", "avg", "min", "max", "count").contains(call.function().getName());
-  }
-
-  /** Ignores the overflows of arithmetic on numerics and times, whose ranges no real data nears. */
-  private static boolean canExpressionFail(Expression expression) {
-    return canFailWithoutOverflow(expression)
-        || Expressions.containsMatch(expression, ViewBarriers::canNumberOverflow);
-  }
-
-  /**
-   * Tests for an error that a second run does not defer. Among the operations that can overflow,
-   * those are 0A000 for a numeric NaN as an integer, and 54000 for a text that is too long.
-   */
-  public static boolean canFailWithoutOverflow(Expression expression) {
-    return !ExpressionProperties.isSafe(expression)
-        || Expressions.containsMatch(
-            expression,
-            node ->
-                switch (node) {
-                  case Cast(var operand, var type) ->
-                      convertsNumericToInteger(operand.type(), type);
-                  case Call call ->
-                      call.function().getName().equals("repeat")
-                          || (Set.of("lpad", "rpad").contains(call.function().getName())
-                              && Constants.hasColumns(call.arguments().get(1)));
-                  default -> false;
-                });
-  }
-
-  private static boolean convertsNumericToInteger(Type source, Type target) {
-    return (source.kind() == TypeKind.NUMERIC && Types.isInteger(target))
-        || (source.kind() == target.kind()
-            && IntStream.range(0, target.components().size())
-                .anyMatch(
-                    index ->
-                        convertsNumericToInteger(
-                            source.getComponentType(index), target.getComponentType(index))));
-  }
-
-  private static boolean canNumberOverflow(Expression node) {
-    boolean isBoundedNumber =
-        Types.isInteger(node.type())
-            || Types.isFloat(node.type())
-            || (node.type().kind() == TypeKind.NUMERIC
-                && node.type().precision() != Type.UNCONSTRAINED);
-    return isBoundedNumber
-        && (node instanceof Call || node instanceof Cast)
-        && ExpressionProperties.getFailureMode(node) == FailureMode.OVERFLOW;
-  }
-
-  private static boolean canAggregateFail(AggregateCall call) {
-    return switch (call.function().getName()) {
-      case "count", "min", "max", "bool_and", "bool_or", "every" -> false;
-      case "sum", "avg" -> {
-        Type type = call.arguments().getFirst().type();
-        yield !Types.isInteger(type)
-            && !(type.kind() == TypeKind.NUMERIC && type.precision() != Type.UNCONSTRAINED);
-      }
-      default -> true;
-    };
   }
 
   private static boolean hidesRows(PlanNode view) {
@@ -319,12 +173,30 @@ public final class ViewBarriers {
     return !Expressions.containsMatch(
         expression,
         node ->
-            switch (node) {
-              case ColumnReference(var column) -> fallibleColumns.contains(column);
-              case Call call -> !call.function().getName().equals("starts_with");
-              case Cast(var operand, var type) -> !isTotalCast(operand.type(), type);
-              default -> false;
-            });
+            !isLeakproofNode(node)
+                || (node instanceof ColumnReference(var column)
+                    && fallibleColumns.contains(column)));
+  }
+
+  /** Tests whether {@code node} itself has no error and no effect, whatever its operands. */
+  public static boolean isLeakproofNode(Expression node) {
+    return switch (node) {
+      case ColumnReference _,
+          Literal _,
+          Parameter _,
+          And _,
+          Or _,
+          Not _,
+          IsNull _,
+          Case _,
+          Coalesce _,
+          Constructor _ ->
+          true;
+      case Comparison comparison -> Types.isOrderable(comparison.left().type());
+      case ArrayComparison comparison -> Types.isOrderable(comparison.value().type());
+      case Call call -> call.function().getName().equals("starts_with");
+      case Cast(var operand, var type) -> isTotalCast(operand.type(), type);
+    };
   }
 
   private static boolean isTotalCast(Type source, Type target) {

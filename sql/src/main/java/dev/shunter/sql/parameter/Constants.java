@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 
 /** Expressions whose values are known when a template is bound. */
 public final class Constants {
-  private static final EvaluationContext EMPTY_CONTEXT =
+  public static final EvaluationContext EMPTY_CONTEXT =
       new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null);
 
   private static final Set<String> ARITHMETIC_OPERATORS = Set.of("+", "-", "*", "/");

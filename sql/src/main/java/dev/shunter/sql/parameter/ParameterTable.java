@@ -133,6 +133,14 @@ public final class ParameterTable {
     return Constants.isValue(folded) ? folded : addSource(new DerivedValue(folded), folded.type());
   }
 
+  /** Returns the expression from which {@link #deriveValue} made {@code value}, or null. */
+  public @Nullable Expression findDerivation(Expression value) {
+    return value instanceof Parameter parameter
+            && sources.get(parameter.index()) instanceof DerivedValue(var expression)
+        ? expression
+        : null;
+  }
+
   /** Returns a parameter that an Apply sets for each of its left rows. */
   public Parameter createCorrelation(Type type) {
     sources.add(new NoValue());

@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * projection is lifted above the barrier, so a hidden group raises none.
  */
 final class AggregateOverflows {
+  static final String TRIAL_NAME = "shunter.try";
+
   private AggregateOverflows() {}
 
   /** Returns an equivalent plan, which is {@code plan} if no view has such an aggregate. */
@@ -67,9 +69,10 @@ final class AggregateOverflows {
     List<AggregateCall> calls = new ArrayList<>();
     List<Assignment> results = new ArrayList<>();
     for (AggregateCall call : aggregate.calls()) {
-      if (!ViewBarriers.canDeferOverflow(call)
+      if (!canDeferOverflow(call)
           || !(definitions.get(call.arguments().getFirst()) instanceof Expression argument)
           || ExpressionProperties.getFailureMode(argument) == FailureMode.NEVER
+          || TotalExpressions.isTotalWithoutPatterns(argument)
           || ExpressionProperties.isVolatile(argument)) {
         calls.add(call);
         continue;
@@ -107,6 +110,13 @@ final class AggregateOverflows {
         aggregate.columns());
   }
 
+  /** Tests whether {@code call} has one argument, and ignores the rows in which that is NULL. */
+  private static boolean canDeferOverflow(AggregateCall call) {
+    return call.arguments().size() == 1
+        && call.ordering().isEmpty()
+        && Set.of("sum", "avg", "min", "max", "count").contains(call.function().getName());
+  }
+
   private static Expression createTrial(Expression expression, @Nullable SqlState testedState) {
     Set<Expression> inputs = new LinkedHashSet<>();
     Expressions.visitAll(
@@ -132,7 +142,7 @@ final class AggregateOverflows {
       implements ScalarFunction {
     @Override
     public String getName() {
-      return testedState == null ? "shunter.try" : "shunter.fails_with_" + testedState.getCode();
+      return TRIAL_NAME;
     }
 
     @Override
@@ -147,9 +157,9 @@ final class AggregateOverflows {
 
     @Override
     public FailureMode getFailureMode() {
-      return ViewBarriers.canFailWithoutOverflow(expression)
-          ? FailureMode.DOMAIN
-          : FailureMode.NEVER;
+      return TotalExpressions.failsOnlyByOverflow(expression)
+          ? FailureMode.NEVER
+          : FailureMode.DOMAIN;
     }
 
     @Override

@@ -10,10 +10,12 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
@@ -27,8 +29,10 @@ import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.parameter.Constants;
+import dev.shunter.sql.parameter.ParameterTable;
 import java.math.BigDecimal;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +54,15 @@ final class CastUnwrapper {
 
   private final PlanFactory factory;
   private final boolean hasFixedOffset;
+  private final boolean guardsCasts;
   private final boolean derivesIntegerBounds;
 
   /** The scanned columns whose types are not inferred. */
   private final Set<Column> declaredColumns = new HashSet<>();
 
-  private CastUnwrapper(PlanNode plan, PlanFactory factory, boolean hasFixedOffset) {
+  private CastUnwrapper(
+      PlanNode plan, PlanFactory factory, boolean hasFixedOffset, boolean guardsCasts) {
+    this.guardsCasts = guardsCasts;
     derivesIntegerBounds = !InferredSchema.mayHoldFractions(plan);
     Plans.visitAll(
         plan,
@@ -70,13 +77,18 @@ final class CastUnwrapper {
 
   /**
    * Rewrites all comparisons; {@code hasFixedOffset} if the session's time zone has no transitions.
+   *
+   * @param guardsCasts whether to convert only the local times near the constant, which cannot
+   *     overflow
    */
-  static PlanNode unwrapCasts(PlanNode plan, PlanFactory factory, boolean hasFixedOffset) {
+  static PlanNode unwrapCasts(
+      PlanNode plan, PlanFactory factory, boolean hasFixedOffset, boolean guardsCasts) {
     if (factory.getLaziness() == Laziness.CONSTANTS) {
       // A constant has failed, and it may be one that this rewrite derived.
       return plan;
     }
-    return PlanExpressions.mapAll(plan, new CastUnwrapper(plan, factory, hasFixedOffset)::unwrap);
+    return PlanExpressions.mapAll(
+        plan, new CastUnwrapper(plan, factory, hasFixedOffset, guardsCasts)::unwrap);
   }
 
   private Expression unwrap(Expression expression) {
@@ -156,8 +168,36 @@ final class CastUnwrapper {
     }
     Expression earliest = factory.createCall("-", localTime, OFFSET_MARGIN);
     Expression latest = factory.createCall("+", localTime, OFFSET_MARGIN);
+    Expression exact =
+        guardsCasts
+            ? new Or(
+                List.of(
+                    compareValue(LESS, operand, earliest),
+                    compareValue(GREATER, operand, latest),
+                    original))
+            : original;
     return Predicates.conjoin(
-        compareRange(includeBound(operator), operand, earliest, latest), original);
+        compareRange(includeBound(operator), operand, earliest, latest), exact);
+  }
+
+  /** Recognizes the disjunction of {@link #compareLocalTime} for a column. */
+  static boolean isGuardedLocalTime(Expression expression, ParameterTable parameters) {
+    return expression instanceof Or(var operands)
+        && operands.size() == 3
+        && operands.getLast()
+            instanceof Comparison(_, Cast(ColumnReference column, _), var constant)
+        && Constants.isValue(constant)
+        && isMarginTest(operands.get(0), LESS, column, parameters)
+        && isMarginTest(operands.get(1), GREATER, column, parameters);
+  }
+
+  private static boolean isMarginTest(
+      Expression test, ComparisonOperator operator, Expression column, ParameterTable parameters) {
+    return test instanceof Comparison comparison
+        && comparison.operator() == operator
+        && comparison.left().equals(column)
+        && parameters.findDerivation(comparison.right()) instanceof Call bound
+        && bound.arguments().contains(OFFSET_MARGIN);
   }
 
   /** Compares with a constant that equals exactly the values from {@code first} to {@code last}. */

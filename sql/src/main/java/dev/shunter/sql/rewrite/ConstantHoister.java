@@ -38,21 +38,29 @@ final class ConstantHoister {
   private final ParameterTable parameters;
 
   private final boolean defersFailures;
+  private final boolean hoistsFromArms;
 
-  private ConstantHoister(ParameterTable parameters, boolean defersFailures) {
+  private ConstantHoister(
+      ParameterTable parameters, boolean defersFailures, boolean hoistsFromArms) {
+    this.hoistsFromArms = hoistsFromArms;
     this.parameters = parameters;
     this.defersFailures = defersFailures;
   }
 
   /** Hoists the constants of the query as it was written. */
   static PlanNode hoistConstants(PlanNode plan, ParameterTable parameters) {
-    return new ConstantHoister(parameters, false).hoistInPlan(plan);
+    return new ConstantHoister(parameters, false, false).hoistInPlan(plan);
   }
 
   /** Hoists the constants that rewrites have formed, which PostgreSQL may not evaluate. */
   static PlanNode hoistMergedConstants(PlanNode plan, PlanFactory factory) {
     boolean defersFailures = factory.getLaziness().includes(Laziness.CONSTANTS);
-    return new ConstantHoister(factory.getParameters(), defersFailures).hoistInPlan(plan);
+    return new ConstantHoister(factory.getParameters(), defersFailures, false).hoistInPlan(plan);
+  }
+
+  /** Also hoists the stable functions in arms, so that no row decides whether they fail. */
+  static PlanNode hoistFromArms(PlanNode plan, ParameterTable parameters) {
+    return new ConstantHoister(parameters, false, true).hoistInPlan(plan);
   }
 
   private PlanNode hoistInPlan(PlanNode plan) {
@@ -79,6 +87,7 @@ final class ConstantHoister {
         return LazyEvaluation.deferConstant(folded);
       }
       if (!isInArm
+          || hoistsFromArms
           || failureMode != FailureMode.DOMAIN
           || ExpressionProperties.getVolatility(folded) == Volatility.IMMUTABLE) {
         return parameters.deriveValue(Predicates.createGuarded(guard, folded));

@@ -2,6 +2,8 @@ package dev.shunter.sql.rewrite;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.ReadGuarantees;
+import dev.shunter.core.connector.ReadGuarantees.FailingRows;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -42,6 +44,7 @@ import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.ViewBarriers;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,16 +74,32 @@ final class LateColumnReads {
   }
 
   private final PlanFactory factory;
+  private final Set<Column> fallibleColumns;
+  private final Set<Column> lookupKeys;
   private final Set<Column> usedColumns = new HashSet<>();
   private final List<Lookup> lookups = new ArrayList<>();
 
-  private LateColumnReads(PlanFactory factory) {
+  private LateColumnReads(
+      PlanFactory factory, Set<Column> fallibleColumns, Set<Column> lookupKeys) {
     this.factory = factory;
+    this.fallibleColumns = fallibleColumns;
+    this.lookupKeys = lookupKeys;
   }
 
-  static PlanNode deferReads(PlanNode plan, PlanFactory factory) {
-    PlanNode node = Plans.mapChildren(plan, child -> deferReads(child, factory));
-    return ViewBarriers.isBarrier(node) ? new LateColumnReads(factory).rewriteView(node) : node;
+  /**
+   * Reads each of {@code fallibleColumns} above the outermost barrier that it reaches unused.
+   *
+   * @param lookupKeys receives the columns by which the new scans are searched
+   */
+  static PlanNode deferReads(
+      PlanNode plan, PlanFactory factory, Set<Column> fallibleColumns, Set<Column> lookupKeys) {
+    LateColumnReads reads = new LateColumnReads(factory, fallibleColumns, lookupKeys);
+    return ViewBarriers.isBarrier(plan) ? reads.rewriteView(plan) : reads.rewriteInputs(plan);
+  }
+
+  private PlanNode rewriteInputs(PlanNode plan) {
+    return Plans.mapChildren(
+        plan, input -> deferReads(input, factory, fallibleColumns, lookupKeys));
   }
 
   private PlanNode rewriteView(PlanNode barrier) {
@@ -96,8 +115,9 @@ final class LateColumnReads {
         });
     PlanNode plan = narrowScans(barrier, false, PlanProperties.isVolatile(barrier));
     if (lookups.isEmpty()) {
-      return barrier;
+      return rewriteInputs(barrier);
     }
+    plan = rewriteInputs(plan);
     Set<Column> nonNullColumns = PlanProperties.findNonNullColumns(plan);
     for (Lookup lookup : lookups) {
       plan =
@@ -160,10 +180,15 @@ final class LateColumnReads {
     for (int position = 0; position < scan.columns().size(); position++) {
       Column column = scan.columns().get(position);
       int index = scan.columnIndexes().get(position);
-      (usedColumns.contains(column) || primaryKey.contains(index) ? early : late)
-          .put(index, column);
+      // Without a primary key, every early column becomes a key of the look-up.
+      boolean isLate =
+          !usedColumns.contains(column)
+              && !primaryKey.contains(index)
+              && (primaryKey.isEmpty() || fallibleColumns.contains(column));
+      (isLate ? late : early).put(index, column);
     }
-    if (late.isEmpty() || (primaryKey.isEmpty() && (countsRows || !areExactKeys(early.values())))) {
+    if (Collections.disjoint(fallibleColumns, late.values())
+        || (primaryKey.isEmpty() && (countsRows || !areExactKeys(early.values())))) {
       return scan;
     }
     Map<Column, Column> keyCopies = new LinkedHashMap<>();
@@ -173,6 +198,7 @@ final class LateColumnReads {
           early.computeIfAbsent(index, _ -> factory.createColumn(column.name(), column.type()));
       Column copy = factory.copyColumn(key);
       keyCopies.put(key, copy);
+      lookupKeys.add(copy);
       late.put(index, copy);
     }
     PlanNode narrowed = createScan(table, early);
@@ -312,12 +338,17 @@ final class LateColumnReads {
       Lookup lookup,
       List<Expression> conjuncts,
       List<Correlation> correlation) {
-    return new Apply(
-        kind,
-        left,
-        ViewBarriers.addBarrier(Nodes.addFilter(lookup.scan(), conjuncts)),
-        correlation,
-        null);
+    PlanNode barrier = ViewBarriers.addBarrier(Nodes.addFilter(lookup.scan(), conjuncts));
+    PlanNode right =
+        canFailOnRejectedRows(lookup.scan()) ? ViewBarriers.closeBarrier(barrier) : barrier;
+    return new Apply(kind, left, right, correlation, null);
+  }
+
+  private static boolean canFailOnRejectedRows(Scan scan) {
+    return !(ReadGuarantees.findFor(scan.table()) instanceof ReadGuarantees guarantees)
+        || scan.columnIndexes().stream()
+            .map(scan.table().columns()::get)
+            .anyMatch(column -> guarantees.getFailingRows(column) == FailingRows.ANY);
   }
 
   private Parameter addCorrelation(Column column, List<Correlation> correlation) {

@@ -9,6 +9,7 @@ import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.lexer.SqlLimit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +34,20 @@ public final class PlanNormalizer {
    * @param perRowPlan searches an index for each outer row of a subquery; null if no subquery
    *     allows that
    */
-  public record NormalForms(PlanNode plan, @Nullable PlanNode perRowPlan) {}
+  public record NormalForms(
+      PlanNode plan, @Nullable PlanNode perRowPlan, BarrierVerdicts barrierVerdicts) {}
 
-  private PlanNormalizer() {}
+  private final PlanFactory factory;
+  private final boolean hasFixedOffset;
+
+  /** Whether no other run follows an error, so that nothing may fail on a view's hidden row. */
+  private final boolean guardsHiddenRows;
+
+  private PlanNormalizer(PlanFactory factory, boolean hasFixedOffset, boolean guardsHiddenRows) {
+    this.factory = factory;
+    this.hasFixedOffset = hasFixedOffset;
+    this.guardsHiddenRows = guardsHiddenRows;
+  }
 
   /**
    * Returns normalized plans with the output columns of {@code bound}.
@@ -51,33 +63,55 @@ public final class PlanNormalizer {
     }
     plan = liftExpressions(new ColumnPruner(false).pruneColumns(plan), factory);
     checkDepth(plan, 1);
-    if (ViewBarriers.containsBarrier(plan)) {
-      plan = ViewPatterns.validatePatterns(plan, factory.getParameters());
-      // A second run has no side effects, although its deferred constants count as volatile.
-      if (factory.getLaziness() == Laziness.HIDDEN_ROWS) {
-        plan = LateColumnReads.deferReads(plan, factory);
-      } else if (PlanProperties.hasSideEffects(plan)) {
-        // Such a query gets no second run, so its filters must not decide which rows are decoded.
-        plan = ViewBarriers.closeBarriers(plan);
-      }
-      plan = liftExpressions(ViewBarriers.removeUnneededBarriers(plan), factory);
+    if (!ViewBarriers.containsBarrier(plan)) {
+      return new PlanNormalizer(factory, hasFixedOffset, false)
+          .createForms(plan, BarrierVerdicts.NONE);
     }
-    // Filters and limits go first, because a domain join copies the left input as it is then.
-    plan = FilterPushdown.pushFilters(JoinSimplifier.simplifyJoins(plan));
-    plan = ScalarSubqueryLifter.liftSubqueries(JoinSimplifier.createAntiJoins(plan, factory));
-    plan = LimitPushdown.pushLimits(plan, factory);
-    return new NormalForms(
-        finishPlan(Decorrelator.decorrelate(plan, factory, false), factory, hasFixedOffset),
-        Decorrelator.hasIndexSearch(plan)
-            ? finishPlan(Decorrelator.decorrelate(plan, factory, true), factory, hasFixedOffset)
-            : null);
+    // A second run has no side effects, although its deferred constants count as volatile.
+    boolean isSecondRun = factory.getLaziness().includes(Laziness.HIDDEN_ROWS);
+    boolean canRunAgain = isSecondRun || !PlanProperties.hasSideEffects(plan);
+    PlanNormalizer guarding = new PlanNormalizer(factory, hasFixedOffset, true);
+    BarrierCloser closer =
+        new BarrierCloser(
+            factory,
+            canRunAgain,
+            view ->
+                guarding.finishPlan(guarding.pushFilters(liftExpressions(view, factory)), false));
+    plan = closer.closeBarriers(plan);
+    return isSecondRun || !canRunAgain
+        ? guarding.createForms(liftExpressions(plan, factory), closer.getVerdicts())
+        : new PlanNormalizer(factory, hasFixedOffset, false)
+            .createForms(
+                liftExpressions(ViewBarriers.removeUnneededBarriers(plan), factory),
+                closer.getVerdicts());
   }
 
-  private static PlanNode finishPlan(
-      PlanNode decorrelated, PlanFactory factory, boolean hasFixedOffset) {
-    PlanNode plan = liftExpressions(decorrelated, factory);
-    plan = CastUnwrapper.unwrapCasts(JoinSimplifier.simplifyJoins(plan), factory, hasFixedOffset);
-    plan = TableFunctionLifter.liftTableFunctions(plan);
+  private NormalForms createForms(PlanNode lifted, BarrierVerdicts verdicts) {
+    PlanNode plan = pushFilters(lifted);
+    UnaryOperator<PlanNode> materializer =
+        verdicts.hazards().isEmpty()
+            ? UnaryOperator.identity()
+            : form -> ClosedViewReads.materializeViews(form, factory.getParameters());
+    return new NormalForms(
+        materializer.apply(finishPlan(plan, false)),
+        Decorrelator.hasIndexSearch(plan) ? materializer.apply(finishPlan(plan, true)) : null,
+        verdicts);
+  }
+
+  /** Filters and limits go first, because a domain join copies the left input as it is then. */
+  private PlanNode pushFilters(PlanNode lifted) {
+    PlanNode plan = FilterPushdown.pushFilters(JoinSimplifier.simplifyJoins(lifted));
+    plan = ScalarSubqueryLifter.liftSubqueries(JoinSimplifier.createAntiJoins(plan, factory));
+    return LimitPushdown.pushLimits(plan, factory);
+  }
+
+  private PlanNode finishPlan(PlanNode filtered, boolean keepsIndexSearches) {
+    PlanNode plan =
+        liftExpressions(Decorrelator.decorrelate(filtered, factory, keepsIndexSearches), factory);
+    plan =
+        CastUnwrapper.unwrapCasts(
+            JoinSimplifier.simplifyJoins(plan), factory, hasFixedOffset, guardsHiddenRows);
+    plan = guardsHiddenRows ? TableFunctionLifter.liftTableFunctions(plan) : plan;
     plan = FilterPushdown.pushFilters(ProjectionLifter.liftProjections(plan));
     plan = WindowTopN.limitWindows(plan, factory.getParameters());
     plan = new ColumnPruner(true).pruneColumns(ConstantHoister.hoistMergedConstants(plan, factory));

@@ -10,10 +10,10 @@ import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.sql.algebra.FallibleOperators;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.Predicates;
+import dev.shunter.sql.algebra.TotalOperators;
 import dev.shunter.sql.algebra.ViewBarriers;
 import java.util.List;
 
@@ -87,7 +87,7 @@ final class TableFunctionLifter {
   /** Tests for a table function that can fail, or a filter or table function above one. */
   private static boolean isLiftable(PlanNode node) {
     return switch (node) {
-      case Expand expand -> FallibleOperators.canOperatorFail(expand) || isLiftable(expand.input());
+      case Expand expand -> !TotalOperators.isTotal(expand) || isLiftable(expand.input());
       case Filter filter -> isLiftable(filter.input());
       default -> false;
     };
@@ -105,7 +105,7 @@ final class TableFunctionLifter {
   }
 
   private static boolean isInfallible(PlanNode plan) {
-    return !FallibleOperators.canOperatorFail(plan)
+    return TotalOperators.isTotal(plan)
         && PlanExpressions.getOwn(plan).stream().allMatch(TableFunctionLifter::isTotal)
         && Plans.getChildren(plan).stream().allMatch(TableFunctionLifter::isInfallible);
   }

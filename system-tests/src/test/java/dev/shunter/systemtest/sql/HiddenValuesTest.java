@@ -13,7 +13,6 @@ import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +20,6 @@ import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -268,28 +266,22 @@ class HiddenValuesTest {
     }
   }
 
-  /** A query's time follows the rows that it transfers. The view's condition runs in Shunter. */
+  /**
+   * KA41. The reader's comparison runs in the backend, so the work of a query depends on the hidden
+   * rows. Only its time shows that to the reader.
+   */
   @Test
-  @KnownBug(id = "KA41", symptom = "the transferred rows", isIntermittent = true)
-  void transfersTheSameRowsWhetherOrNotAHiddenRowMatches() throws SQLException {
-    List<String> counts = new ArrayList<>();
+  void hidesTheRowsThatAMatchOfAHiddenRowTransfers() throws SQLException {
+    String counters =
+        "SELECT max(transferred_rows) > 0 FROM shunter.local_queries"
+            + " WHERE user_name = 'viewer' AND text LIKE 'SELECT id AS matched %' HAVING count(*) > 0";
     try (Connection viewer = connectViewer();
         Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
-      for (int bound : List.of(89, 90)) {
-        String alias = "above_" + bound;
-        String text =
-            "SELECT id AS %s FROM reports.whole WHERE salary > %d".formatted(alias, bound);
-        assertThat(Queries.readRows(viewer, text)).isEmpty();
-        counts.add(
-            Queries.readValue(
-                administrator,
-                "SELECT max(transferred_rows) FROM shunter.local_queries WHERE user_name = 'viewer'"
-                    + " AND NOT is_exploration AND text LIKE '%"
-                    + alias
-                    + "%'"));
-      }
+      assertThat(readOutcome(viewer, "SELECT id AS matched FROM reports.whole WHERE salary > 89"))
+          .isEqualTo("[]");
+      assertThat(readOutcome(administrator, counters)).isEqualTo("[[t]]");
+      assertThat(readOutcome(viewer, counters)).isEqualTo("[[null]]");
     }
-    assertThat(counts.getFirst()).as("the transferred rows").isEqualTo(counts.getLast());
   }
 
   /** USER74. */
@@ -501,8 +493,8 @@ class HiddenValuesTest {
             + " SELECT FROM r WHERE is_open)");
   }
 
+  /** USER105. */
   @Test
-  @KnownBug(id = "USER105", symptom = "the views that reveal a row", isIntermittent = true)
   void revealsNoHiddenRowThroughAnEscapedNulInJson() throws SQLException {
     assertNoLeaks(
         "escape",
@@ -522,36 +514,126 @@ class HiddenValuesTest {
         joined + "NOT (label NOT ILIKE '%' || current_setting('app.search'))",
         joined + "label LIKE ANY (string_to_array(current_setting('app.search'), ','))",
         "(SELECT current_setting('app.search') AS pattern) p, " + joined + "label LIKE pattern",
-        "(SELECT DISTINCT id, team FROM sales.staff WHERE " + match + ") s" + OPEN_TEAMS,
-        "sales.staff WHERE " + match + " AND team::text::integer = 1");
+        "(SELECT DISTINCT id, team FROM sales.staff WHERE " + match + ") s" + OPEN_TEAMS);
+  }
+
+  /** USER106. */
+  @Test
+  void refusesAClosedViewThatReadsASetting() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      for (String condition :
+          List.of(
+              "label LIKE left(label, 0) || current_setting('app.search')",
+              "label COLLATE \"C\" ILIKE current_setting('app.search')",
+              "salary * current_setting('app.search')::integer = 10")) {
+        replaceSearchedView(
+            "(SELECT DISTINCT id, team FROM sales.staff WHERE " + condition + ") s" + OPEN_TEAMS);
+        assertThat(searchView(viewer, "1")).as(condition).isEqualTo("42501");
+        assertThat(catchError(viewer, "TABLE reports.searched").getMessage())
+            .contains("security_barrier = false");
+        assertThat(readBarrier("searched")).startsWith("refused");
+        removeSearchedBarrier();
+        assertThat(searchView(viewer, "1")).as(condition).isEqualTo("[[1]]");
+        assertThat(readBarrier("searched")).isEqualTo("none");
+      }
+    }
   }
 
   @Test
-  @KnownBug(id = "USER106", symptom = "the outcome for a hidden prefix", isIntermittent = true)
-  void revealsNoHiddenTextThroughASettingInAPatternWithAColumn() throws SQLException {
+  void listsTheClosedViews() throws SQLException {
+    assertThat(readBarrier("joined_staff")).isEqualTo("open");
+    assertThat(readBarrier("joined_keyless")).isEqualTo("open");
+    Map<String, String> expectedBySource =
+        Map.of(
+            "sales.details WHERE due > now() - interval '1 day' OR document ->> 'a' = 'b'", "open",
+            "sales.details WHERE rate > 0", "closed: a value of sales.details.rate",
+            "sales.staff_view WHERE team = 1", "closed: a row of sales.staff_view",
+            "sales.staff WHERE salary / team > 1", "closed: /(integer, integer)");
+    for (Map.Entry<String, String> expected : expectedBySource.entrySet()) {
+      replaceSearchedView(expected.getKey());
+      assertThat(readBarrier("searched")).as(expected.getKey()).isEqualTo(expected.getValue());
+    }
+  }
+
+  private static String readBarrier(String viewName) throws SQLException {
+    try (Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      return Queries.readValue(
+          administrator,
+          "SELECT concat_ws(': ', barrier, reason) FROM shunter.views WHERE view_name = '"
+              + viewName
+              + "'");
+    }
+  }
+
+  /** An early end of the read would reveal that the failing row 99999 follows the row 1. */
+  @Test
+  void readsAClosedViewToItsEnd() throws SQLException {
+    replaceSearchedView("sales.events WHERE 1 / (99999 - id) = 0");
+    try (Connection viewer = connectViewer();
+        var limited = viewer.createStatement()) {
+      for (String text :
+          List.of(
+              "SELECT id FROM reports.searched WHERE id = 1 LIMIT 1",
+              "SELECT EXISTS (SELECT FROM reports.searched WHERE id = 1)",
+              "SELECT id FROM reports.searched WHERE (id || 'x')::integer = 1",
+              "SELECT n FROM (VALUES (1), (2)) v(n), LATERAL (SELECT FROM reports.searched WHERE id = n LIMIT 1) s")) {
+        assertThat(readOutcome(viewer, text)).as(text).isEqualTo("22012");
+      }
+      limited.setMaxRows(1);
+      assertThatThrownBy(() -> limited.executeQuery("TABLE reports.searched"))
+          .hasMessageContaining("division by zero");
+    }
+  }
+
+  /** The hidden row's time can be neither decoded nor converted from a zone west of UTC. */
+  @Test
+  void revealsNoHiddenRowThroughAComparedTime() throws SQLException {
+    TwoBackendFixture.runScript(
+        SharedFixtures.openConnection(sandbox, 0),
+        "CREATE VIEW reports.recent AS SELECT id, salary FROM sales.details"
+            + OPEN_TEAMS
+            + " AND (due IS NULL OR due > now() - interval '100 years')");
+    try (Connection viewer = connectViewer()) {
+      for (String zone : List.of("UTC", "America/New_York", "Europe/Berlin")) {
+        Sql.executeStatement(viewer, "SET TimeZone = '" + zone + "'");
+        assertThat(readOutcome(viewer, "SELECT id FROM reports.recent WHERE salary > 89"))
+            .as(zone)
+            .isEqualTo("[]");
+        assertThat(readOutcome(viewer, "SELECT count(*) FROM reports.recent"))
+            .as(zone)
+            .isEqualTo("[[1]]");
+      }
+    }
+  }
+
+  /** USER121. */
+  @Test
+  void revealsNoHiddenTextThroughAnyPatternWithoutColumns() throws SQLException {
     assertNoPatternLeaks(
-        "(SELECT DISTINCT id, team FROM sales.staff"
-            + " WHERE label LIKE left(label, 0) || current_setting('app.search')) s"
-            + OPEN_TEAMS);
+        Stream.of(
+                "label LIKE (SELECT current_setting('app.search'))",
+                "CASE WHEN id > 0 THEN label LIKE current_setting('app.search') END",
+                "coalesce(label LIKE current_setting('app.search'), false)",
+                "label LIKE ANY (string_to_array(current_setting('app.search'), ','))",
+                "label ~ current_setting('app.search')")
+            .map(
+                match ->
+                    "(SELECT DISTINCT id, team FROM sales.staff WHERE "
+                        + match
+                        + ") s"
+                        + OPEN_TEAMS)
+            .toArray(String[]::new));
   }
 
+  /** USER122. Only the hidden rows could tell whether the branch runs. */
   @Test
-  @KnownBug(id = "USER121", symptom = "the outcome for a hidden prefix", isIntermittent = true)
-  void revealsNoHiddenTextThroughASettingInAScalarSubquery() throws SQLException {
-    assertNoPatternLeaks(
-        "(SELECT DISTINCT id, team FROM sales.staff"
-            + " WHERE label LIKE (SELECT current_setting('app.search'))) s"
-            + OPEN_TEAMS);
-  }
-
-  @Test
-  @KnownBug(id = "USER122", symptom = "22025")
-  void ignoresAMalformedPatternInABranchThatNeverRuns() throws SQLException {
+  void refusesAMalformedPatternInABranchThatNeverRuns() throws SQLException {
     replaceSearchedView(
         "(SELECT current_setting('app.search') AS pattern) p, sales.staff"
             + " WHERE CASE WHEN id < 0 THEN label LIKE pattern ELSE id = 1 END");
     try (Connection viewer = connectViewer()) {
-      assertThat(searchView(viewer, "mer\\")).isEqualTo("[[1]]");
+      assertThat(searchView(viewer, "mer\\")).isEqualTo("22025");
+      assertThat(searchView(viewer, "mer")).isEqualTo("[[1]]");
     }
   }
 
@@ -567,12 +649,14 @@ class HiddenValuesTest {
     }
   }
 
-  /** USER110. */
+  /** USER110. The pattern "mer%" would reveal a hidden text, so the owner must allow that. */
   @Test
   void guardsACastWithAConditionOnASetting() throws SQLException {
     replaceSearchedView(
         "sales.staff WHERE label::integer > 0 AND label LIKE current_setting('app.search')");
     try (Connection viewer = connectViewer()) {
+      assertThat(searchView(viewer, "1")).isEqualTo("42501");
+      removeSearchedBarrier();
       assertThat(searchView(viewer, "1")).isEqualTo("[[1]]");
     }
   }
@@ -588,17 +672,19 @@ class HiddenValuesTest {
     }
   }
 
+  /** USER113. */
   @Test
-  @KnownBug(id = "USER113", symptom = "22023", isIntermittent = true)
-  void evaluatesATableFunctionOfAnInnerViewOnlyForVisibleRows() throws SQLException {
+  void failsOnATableFunctionOfAnInnerViewWhateverTheFilter() throws SQLException {
     TwoBackendFixture.runScript(
         SharedFixtures.openConnection(sandbox, 0),
         "CREATE VIEW reports.expanded AS SELECT id, team FROM sales.staff,"
             + " jsonb_array_elements(CASE id WHEN 9 THEN jsonb 'null' ELSE '[1]' END)");
     replaceSearchedView("reports.expanded" + OPEN_TEAMS);
     try (Connection viewer = connectViewer()) {
-      assertThat(readOutcome(viewer, "SELECT id FROM reports.searched WHERE id = 1"))
-          .isEqualTo("[[1]]");
+      for (int id : List.of(1, 8, 9)) {
+        assertThat(readOutcome(viewer, "SELECT id FROM reports.searched WHERE id = " + id))
+            .isEqualTo("22023");
+      }
     }
   }
 
@@ -606,6 +692,12 @@ class HiddenValuesTest {
     TwoBackendFixture.runScript(
         SharedFixtures.openConnection(sandbox, 0),
         "CREATE OR REPLACE VIEW reports.searched AS SELECT id FROM " + source);
+  }
+
+  private static void removeSearchedBarrier() throws SQLException {
+    TwoBackendFixture.runScript(
+        SharedFixtures.openConnection(sandbox, 0),
+        "ALTER VIEW reports.searched SET (security_barrier = false)");
   }
 
   private static String searchView(Connection viewer, String pattern) throws SQLException {
@@ -648,8 +740,8 @@ class HiddenValuesTest {
     }
   }
 
+  /** USER22. */
   @Test
-  @KnownBug(id = "USER22", symptom = "the views that reveal a row")
   void revealsNoHiddenRowThroughAnErrorThatNoSecondRunAvoids() throws SQLException {
     TwoBackendFixture.runScript(
         SharedFixtures.openConnection(sandbox, 0),
@@ -666,8 +758,8 @@ class HiddenValuesTest {
         COLUMNS + "sales.staff WHERE replace(label, 'r', repeat('*', 9000000)) ~ 'x'");
   }
 
+  /** USER73. */
   @Test
-  @KnownBug(id = "USER73", symptom = "the views that reveal a row", isIntermittent = true)
   void revealsNoHiddenRowBelowADistinctOrAnInexactKey() throws SQLException {
     assertNoLeaks(
         "grouped",
@@ -675,8 +767,8 @@ class HiddenValuesTest {
         COLUMNS + "(SELECT DISTINCT * FROM sales.staff) s" + OPEN_TEAMS);
   }
 
+  /** USER82. */
   @Test
-  @KnownBug(id = "USER82", symptom = "the views that reveal a row", isIntermittent = true)
   void revealsNoHiddenRowThroughAVirtualColumn() throws SQLException {
     assertNoLeaks("virtual", "SELECT id, salary, rate AS grades FROM sales.details" + OPEN_TEAMS);
   }

@@ -189,7 +189,10 @@ public final class Attempt {
           throw rejection;
         }
         retries.add(new Retry(rejection.getBackend(), "rejection"));
-        restrictions = restrictions.withRejection(rejection.getBackend(), plan, context.timeZone());
+        restrictions =
+            subject.query().filteringBackends().contains(rejection.getBackend())
+                ? restrictions.withPushdownLevel(rejection.getBackend(), PushdownLevel.SCANS)
+                : restrictions.withRejection(rejection.getBackend(), plan, context.timeZone());
         replan();
       } catch (SqlException error) {
         // A partial aggregate can overflow on rows that a later join would have removed.

@@ -8,6 +8,8 @@ or became `jsonb` as the sample moved, and Neo4j's first 1,000 nodes hid a prope
 
 ## A function of a grow-only set
 
+Superseded by [committed-columns](committed-columns.md).
+
 | Option | Verdict |
 |---|---|
 | Scan every table | Exact until the next write, but its cost grows with tables that no one reads |

@@ -1,4 +1,4 @@
-# DOC100: an existing subdocument gets 42703 once after a replacement (open)
+# DOC100: an existing subdocument gets 42703 once after a replacement
 
 **Found by** independent testing of replaced MongoDB collections, in one run.
 
@@ -9,3 +9,5 @@
 **Not fixed.** Inheriting such columns [failed other queries](DOC91-inherited-column-does-not-fit.md), and was deleted. No further fix was attempted.
 
 **Test.** `InferredQueriesTest.findsASubdocumentAfterAnUndiscoveredReplacement` is expected to fail.
+
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. The discovery after a search repeats it under the identity that it has listed. Test: `InferredQueriesTest.findsASubdocumentAfterAnUndiscoveredReplacement`.

@@ -1,4 +1,4 @@
-# DOC102: a replacement's new field takes the column name of a subdocument (open)
+# DOC102: a replacement's new field takes the column name of a subdocument
 
 **Found by** independent testing of replaced MongoDB collections, in one run.
 
@@ -9,3 +9,5 @@
 **Not fixed.** Inheriting such columns [failed other queries](DOC91-inherited-column-does-not-fit.md), and was deleted. No further fix was attempted.
 
 **Test.** `InferredQueriesTest.keepsTheColumnNameOfASubdocumentInAReplacement` is expected to fail.
+
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. A subdocument gets its name together with its first child. Test: `InferredQueriesTest.keepsTheColumnNameOfASubdocumentInAReplacement`.

@@ -1,4 +1,4 @@
-# DOC92: after a reload, a view or a column grant reads another field (partly open)
+# DOC92: after a reload, a view or a column grant reads another field
 
 **Found by** independent testing of the MongoDB fixes.
 
@@ -13,3 +13,5 @@ reload cannot be distinguished from a migration of `user_id` to `user.id`. Reser
 and returning it later would change the field of a served column.
 
 **Tests.** `InferredQueriesTest.keepsColumnNamesAcrossAnEmptyReplacement`; `keepsTheColumnNameOfAFieldThatAReloadInsertsLast` is expected to fail.
+
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. A name stays bound to its path for as long as the catalog has the collection's name, so the field that arrives first in a reload gets a suffix. Test: `InferredQueriesTest.keepsTheColumnNameOfAFieldThatAReloadInsertsLast`.

@@ -1,4 +1,4 @@
-# DOC95: a field that a replacement moves gets a suffix (partly open)
+# DOC95: a field that a replacement moves gets a suffix
 
 **Found by** a test written for DOC92.
 
@@ -11,3 +11,5 @@
 **Open.** A discovery that lists the collection before the replacement and samples it afterwards has the same effect. No fix was built; it would have to verify the UUID after sampling.
 
 **Tests.** `InferredFieldsTest.inheritsOnlyTheSuffixOfADiscoveredColumn`; `InferredQueriesTest.keepsTheColumnNameOfAFieldThatAReplacementNests` is expected to fail intermittently.
+
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. A moved field is always a new column, whatever the timing; the former name gets 42703 with its path until `shunter.rename_column` binds it. Test: `InferredQueriesTest.givesAMovedFieldItsFormerNameOnlyOnRequest`.

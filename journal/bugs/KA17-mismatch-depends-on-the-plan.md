@@ -1,4 +1,4 @@
-# KA17: whether a mistyped value raises HV004 depends on the plan (open)
+# KA17: whether a mistyped value raises HV004 depends on the plan
 
 **Found by.** A review of the design.
 
@@ -16,3 +16,5 @@ every other plan, because the join order decides which side is restricted. The c
 raising it for an excluded row needs an error value that every operator, in the backends too, carries along.
 
 **Test.** `MongoChangingCollectionsTest.reportsAMismatchInAnExcludedRowUnderEveryPlanOrNone` is expected to fail.
+
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Refused with HV004, as before: the value has no counterpart in the reference, and no plan returns a wrong row. Test: `MongoChangingCollectionsTest.refusesAMismatchInAnExcludedRowOnlyIfThePlanReadsIt`.

@@ -17,3 +17,5 @@ A type that it serves then can still be replaced by the stored one. The stored t
 
 **Tests.** `MongoSchemaReplicationTest.keepsTheTypeThatOnePlannerHasServed`, `SchemaReplicaTest` and
 `SchemaFactTrainingTest.storesOnlyTheFirstOfUnrelatedTypes`. `SchemaReplicaTest.servesOnlyTheTypeThatTheModelStores` is expected to fail in both remaining cases.
+
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. A discovery builds its tables from the committed entries alone, and has no timeout. Tests: `InferredCatalogTest.servesNothingBeforeItsCommit` and `MongoSchemaReplicationTest.keepsTheTypeThatOnePlannerHasServed`.

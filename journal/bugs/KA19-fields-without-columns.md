@@ -13,3 +13,5 @@ and fail on the time. Open: VECTOR, which only Enterprise Edition stores, and wh
 
 **Test.** `MongoChangingCollectionsTest.servesFieldsWithADotOrADollarSign` and `searchesAFieldWithADotAndItsFractions`,
 `Neo4jInferenceTest.servesAZonedTimeAsAJsonString`. `infersAColumnForAVector` is an expected failure.
+
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Refused. A VECTOR property is listed as `double precision[]`, and reading a value raises 0A000. No stored vector was tested, since only Enterprise Edition stores one. Test: `Neo4jInferenceTest.listsAVectorColumnAndRefusesItsValues`.

@@ -9,21 +9,15 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * What connectors have seen of the structure of schemaless backends, as texts that only they
- * interpret. A set loses only the facts of tables that no longer exist, so a schema that is derived
- * from it never loses a column. Immutable.
+ * What releases up to 38670cd3 stored about backends, as texts that only connectors interpret. The
+ * model keeps them for their migration to the catalog, and only planners of those releases add any.
+ * Immutable.
  */
 public record SchemaFacts(SortedMap<String, SortedSet<String>> factsByBackend) {
   public static final SchemaFacts NONE = new SchemaFacts(Collections.emptySortedMap());
 
   /** The number of one backend's facts beyond which no more are added. */
   public static final int MAXIMUM_FACT_COUNT = 1 << 17;
-
-  /** The first format in which a delta may hold removals. Older members would store them. */
-  public static final int REMOVAL_FORMAT = 4;
-
-  /** The first format in which a member forgets its facts that the model contradicts. */
-  public static final int REJECTION_FORMAT = 4;
 
   /** Starts a removal, and no fact. */
   private static final String REMOVAL_MARK = "\0";
@@ -38,6 +32,16 @@ public record SchemaFacts(SortedMap<String, SortedSet<String>> factsByBackend) {
 
   public static SchemaFacts create(String backend, Collection<String> facts) {
     return new SchemaFacts(new TreeMap<>(Map.of(backend, new TreeSet<>(facts))));
+  }
+
+  /** As {@link #merge} of all {@code parts}, without a copy of the union for each. */
+  public static SchemaFacts unite(Collection<SchemaFacts> parts) {
+    SortedMap<String, SortedSet<String>> union = new TreeMap<>();
+    for (SchemaFacts part : parts) {
+      part.factsByBackend.forEach(
+          (backend, facts) -> union.computeIfAbsent(backend, _ -> new TreeSet<>()).addAll(facts));
+    }
+    return NONE.merge(new SchemaFacts(union));
   }
 
   /** Returns a backend's facts. {@link #merge} keeps the instance while they are unchanged. */

@@ -13,6 +13,7 @@ import dev.shunter.server.account.AccountRegistry;
 import dev.shunter.server.activity.ClusterQueries;
 import dev.shunter.server.activity.NodeQueries;
 import dev.shunter.server.backend.BackendRegistry;
+import dev.shunter.server.backend.ClusterState;
 import dev.shunter.server.backend.LeaseExchange;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.ConfigurationLoader;
@@ -189,10 +190,12 @@ public final class PlannerNode implements AutoCloseable {
                 root.security().usersFile() == null ? options : options.restrictToOwnUser(),
                 new ModelAdapter()));
     CatalogStore catalogStore = new CatalogStore(cluster.getDefinitionStore());
+    ClusterState clusterState =
+        new ClusterState(
+            cluster::isReady,
+            backend -> cluster.getCurrentModel().model().schemaFacts().getFacts(backend));
     BackendRegistry backends =
-        own(
-            new BackendRegistry(
-                new SystemConnector(), new ModelSchemaFactStore(cluster), catalogStore));
+        own(new BackendRegistry(new SystemConnector(), clusterState, catalogStore));
     QueryExecutor executor = new QueryExecutor(createExecutorOptions(root));
     own(new LeaseExchange(root.node().name(), cluster, backends, executor.getClientLoad()));
     backends.setDistributor(

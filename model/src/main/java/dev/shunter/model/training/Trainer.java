@@ -1,6 +1,5 @@
 package dev.shunter.model.training;
 
-import dev.shunter.core.connector.InferredTypes;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelDelta;
@@ -9,10 +8,6 @@ import dev.shunter.model.SchemaFacts;
 import dev.shunter.model.TableStatistics;
 import dev.shunter.model.WorkSample;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** Folds one round of observations into a model. A pure function of its arguments. */
 public final class Trainer {
@@ -33,7 +28,8 @@ public final class Trainer {
         observations.stream().filter(observation -> !observation.isDiagnostic()).toList();
     ModelDelta delta =
         ModelDelta.create(
-            collectFacts(model.schemaFacts(), trainable, formatVersion), formatVersion);
+            SchemaFacts.unite(trainable.stream().map(Observation::schemaFacts).toList()),
+            formatVersion);
     CardinalityTrainer cardinalities = new CardinalityTrainer(model, delta.factors(), time);
     for (Observation observation : trainable) {
       long costMillis =
@@ -54,25 +50,6 @@ public final class Trainer {
     new HistoryTrainer(model, delta.histories(), time)
         .addSamples(trainable.stream().flatMap(each -> each.plans().stream()).toList());
     return delta;
-  }
-
-  /** Of unrelated types of one field, only the first one that was observed is stored. */
-  private static SchemaFacts collectFacts(
-      SchemaFacts stored, List<Observation> observations, int formatVersion) {
-    SortedMap<String, SortedSet<String>> union = new TreeMap<>();
-    for (Observation observation : observations) {
-      for (var entry : observation.schemaFacts().factsByBackend().entrySet()) {
-        SortedSet<String> accepted = union.computeIfAbsent(entry.getKey(), _ -> new TreeSet<>());
-        for (String fact : entry.getValue()) {
-          if (formatVersion < SchemaFacts.REJECTION_FORMAT
-              || !(InferredTypes.isContradicted(fact, stored.getFacts(entry.getKey()))
-                  || InferredTypes.isContradicted(fact, accepted))) {
-            accepted.add(fact);
-          }
-        }
-      }
-    }
-    return SchemaFacts.NONE.merge(new SchemaFacts(union));
   }
 
   private static void addProbe(Model model, ModelDelta delta, TableStatistics probe, long time) {

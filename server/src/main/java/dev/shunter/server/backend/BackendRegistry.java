@@ -54,7 +54,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private static final int CANCELLATION_POLL_MILLIS = 20;
   private static final int SYSTEM_CONNECTION_LIMIT = 4096;
 
-  private final SchemaFactStore factStore;
+  private final ClusterState cluster;
   private final CatalogStore catalogStore;
   private final Backend systemBackend;
   private final Discovery systemTables;
@@ -73,9 +73,9 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private volatile BiConsumer<QueryTemplate, CatalogSnapshot> ownerGrantCheck = (_, _) -> {};
 
   public BackendRegistry(
-      Connector systemConnector, SchemaFactStore factStore, CatalogStore catalogStore) {
+      Connector systemConnector, ClusterState cluster, CatalogStore catalogStore) {
     this.catalogStore = catalogStore;
-    this.factStore = factStore;
+    this.cluster = cluster;
     systemBackend = new Backend(SYSTEM_BACKEND, systemConnector);
     systemBackend.setConnectionLimit(SYSTEM_CONNECTION_LIMIT);
     systemTables = new Discovery(systemConnector.discoverTables());
@@ -175,6 +175,10 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     return catalog;
   }
 
+  public InferredNameCommands createNameCommands() {
+    return new InferredNameCommands(this, catalogStore);
+  }
+
   public List<BackendStatus> listStatuses() {
     return backends.values().stream().map(ManagedBackend::getStatus).toList();
   }
@@ -254,10 +258,16 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     }
   }
 
-  /** Waits until the catalog has the columns that the cluster inferred before this node started. */
+  /** Waits briefly for the first discoveries that began only once the cluster was ready. */
   public void loadInferredSchemas() {
-    refreshTables(
-        backends.keySet().stream().filter(name -> !factStore.getFacts(name).isEmpty()).toList());
+    if (cluster.readiness().getAsBoolean()) {
+      waitForRuns(
+          backends.values().stream()
+              .map(managed -> managed.discovery)
+              .filter(TableDiscovery::infersSchema)
+              .map(TableDiscovery::getFirstRun),
+          FIRST_DISCOVERY_TIMEOUT);
+    }
   }
 
   @Override
@@ -308,7 +318,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
       }
     }
     ManagedBackend candidate =
-        new ManagedBackend(name, configuration, factStore, catalogStore, this::publishTables);
+        new ManagedBackend(name, configuration, cluster, catalogStore, this::publishTables);
     if (distributor != null
         && candidate.backend.getConnector() instanceof SplittingConnector connector) {
       connector.setDistributor(distributor);

@@ -3,6 +3,7 @@ package dev.shunter.server.backend;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FactRecordingConnector;
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.Backend;
@@ -26,13 +27,13 @@ final class ManagedBackend implements AutoCloseable {
   ManagedBackend(
       String name,
       BackendConfiguration configuration,
-      SchemaFactStore factStore,
+      ClusterState cluster,
       CatalogStore catalogStore,
       Consumer<ManagedBackend> onTablesChanged) {
     this.configuration = configuration;
     backend = new Backend(name, configuration.createConnector(name));
     if (backend.getConnector() instanceof FactRecordingConnector connector) {
-      connector.setFacts(new BackendFacts(name, factStore));
+      connector.setFacts(new BackendFacts(name, catalogStore, cluster));
     }
     if (backend.getConnector() instanceof PrimaryTrackingConnector connector) {
       connector.setPrimaryStore(new CatalogPrimaryStore(catalogStore, name));
@@ -41,12 +42,19 @@ final class ManagedBackend implements AutoCloseable {
     backend.getCopies().setByteLimit(configuration.commonKeys().tableCopyMemory().byteCount());
     // Every member may use one connection before it has a lease.
     backend.setConnectionLimit(1);
+    InferredTableWatcher watcher =
+        backend.getConnector().findInferredSchema() instanceof InferredSchema schema
+            ? new InferredTableWatcher(
+                schema.getCatalog(),
+                new CatalogTableStore(catalogStore, name, cluster.releasedFacts()),
+                cluster.readiness())
+            : null;
     discovery =
         new TableDiscovery(
             backend,
             configuration.commonKeys().createFilter(),
             this::getRefreshInterval,
-            factStore,
+            watcher,
             () -> onTablesChanged.accept(this));
     health = new HealthMonitor(backend, discovery::requestRun);
   }

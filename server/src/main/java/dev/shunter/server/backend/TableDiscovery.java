@@ -39,7 +39,7 @@ final class TableDiscovery implements AutoCloseable {
   private final RelationFilter filter;
   private final Supplier<Duration> refreshInterval;
   private final Runnable onChange;
-  private final @Nullable SchemaReplica schemaReplica;
+  private final @Nullable InferredTableWatcher watcher;
   private final RelationSearch relationSearch;
 
   /** Names that a search found, and that no run has checked since. */
@@ -62,15 +62,14 @@ final class TableDiscovery implements AutoCloseable {
       Backend backend,
       RelationFilter filter,
       Supplier<Duration> refreshInterval,
-      SchemaFactStore factStore,
+      @Nullable InferredTableWatcher watcher,
       Runnable onChange) {
     this.backend = backend;
     this.filter = filter;
     this.refreshInterval = refreshInterval;
     this.onChange = onChange;
     relationSearch = new RelationSearch(backend.getConnector()::searchRelations);
-    InferredSchema schema = backend.getConnector().findInferredSchema();
-    schemaReplica = schema == null ? null : new SchemaReplica(backend.getName(), schema, factStore);
+    this.watcher = watcher;
     thread = Thread.ofVirtual().name("discovery-" + backend.getName()).start(this::runLoop);
   }
 
@@ -152,7 +151,7 @@ final class TableDiscovery implements AutoCloseable {
   }
 
   boolean infersSchema() {
-    return schemaReplica != null;
+    return watcher != null;
   }
 
   /** A search may scan the table until the deadline, so only one runs at a time. */
@@ -172,6 +171,9 @@ final class TableDiscovery implements AutoCloseable {
 
   private void runLoop() {
     try {
+      if (watcher != null) {
+        watcher.waitUntilReady();
+      }
       while (!isClosed) {
         requests.drainPermits();
         CompletableFuture<@Nullable Void> run = nextRun;
@@ -192,13 +194,15 @@ final class TableDiscovery implements AutoCloseable {
     }
   }
 
-  /** New schema facts from another planner count as a request. */
+  /** A commit of inferred columns by another planner counts as a request. */
   private void waitForRequest(Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    long pollNanos = (schemaReplica == null ? timeout : POLL_INTERVAL).toNanos();
+    long pollNanos = (watcher == null ? timeout : POLL_INTERVAL).toNanos();
     while (!requests.tryAcquire(pollNanos, TimeUnit.NANOSECONDS)) {
       if (System.nanoTime() - deadlineNanos >= 0
-          || (schemaReplica != null && schemaReplica.needsDiscovery())) {
+          || (watcher != null
+              && result instanceof Discovery served
+              && watcher.needsDiscovery(served.tables()))) {
         return;
       }
     }
@@ -207,8 +211,8 @@ final class TableDiscovery implements AutoCloseable {
   private Discovery readRelations() {
     long startNanos = System.nanoTime();
     try {
-      if (schemaReplica != null) {
-        schemaReplica.loadFacts();
+      if (watcher != null) {
+        watcher.recordDiscoveryStart();
       }
       return backend.getConnector().discoverRelations(filter).selectRelations(filter);
     } finally {
@@ -219,10 +223,7 @@ final class TableDiscovery implements AutoCloseable {
   private void discoverTables() throws InterruptedException {
     try {
       Set<RelationName> checkedNames = Set.copyOf(reportedNames);
-      Discovery newResult;
-      do {
-        newResult = readRelations();
-      } while (schemaReplica != null && !schemaReplica.storeFacts());
+      Discovery newResult = readRelations();
       failureReason = null;
       if (!newResult.equals(result)) {
         logChanges(newResult);

@@ -13,10 +13,12 @@ import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.inference.InferredColumns;
 import dev.shunter.executor.Backend;
 import dev.shunter.server.backend.BackendRegistry;
 import dev.shunter.sql.QueryTemplate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,30 +29,37 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * Verifies a template's {@link SchemaAssumption}s about one backend, for each execution.
- * Thread-safe.
+ * Verifies for each execution that a template has the committed columns of one backend, and that
+ * its {@link SchemaAssumption}s hold. Thread-safe.
  */
 public final class InferredColumnCheck {
   private static final LoadingCache<QueryTemplate, List<InferredColumnCheck>> CHECKS_BY_TEMPLATE =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .weakKeys()
-          .build(
-              template ->
-                  SchemaAssumption.listAssumptions(template).stream()
-                      .collect(Collectors.groupingBy(one -> one.table().backend()))
-                      .values()
-                      .stream()
-                      .map(InferredColumnCheck::new)
-                      .toList());
+          .build(InferredColumnCheck::createChecks);
 
+  private final List<Table> inferredTables;
   private final List<SchemaAssumption> assumptions;
   private final SharedCheck newRowSample = new SharedCheck();
   private final FractionSearch fractionSearch;
 
-  private InferredColumnCheck(List<SchemaAssumption> assumptions) {
-    this.assumptions = assumptions;
+  private InferredColumnCheck(List<Table> inferredTables, List<SchemaAssumption> allAssumptions) {
+    this.inferredTables = inferredTables;
+    assumptions =
+        allAssumptions.stream().filter(one -> inferredTables.contains(one.table())).toList();
     fractionSearch = new FractionSearch(assumptions);
+  }
+
+  private static List<InferredColumnCheck> createChecks(QueryTemplate template) {
+    List<SchemaAssumption> allAssumptions = SchemaAssumption.listAssumptions(template);
+    return template.getTables().stream()
+        .filter(InferredSchema::isInferred)
+        .collect(Collectors.groupingBy(Table::backend))
+        .values()
+        .stream()
+        .map(tables -> new InferredColumnCheck(tables, allAssumptions))
+        .toList();
   }
 
   public static List<InferredColumnCheck> listChecks(QueryTemplate template) {
@@ -63,7 +72,7 @@ public final class InferredColumnCheck {
   }
 
   public String getBackendName() {
-    return assumptions.getFirst().table().backend();
+    return inferredTables.getFirst().backend();
   }
 
   /** Tests whether one fraction in a table would change an operator of the query. */
@@ -71,11 +80,11 @@ public final class InferredColumnCheck {
     return !fractionSearch.isEmpty();
   }
 
-  /** Tests whether the facts, which a query's reads can extend, imply other columns. */
+  /** Tests whether a commit, or what a query has read, calls for other columns. */
   public boolean isOutdated(BackendRegistry backends) {
     return backends.getBackend(getBackendName()).getConnector().findInferredSchema()
             instanceof InferredSchema schema
-        && !listOutdatedTables(schema.getColumnSearch()).isEmpty();
+        && !listOutdatedTables(schema).isEmpty();
   }
 
   /**
@@ -95,7 +104,8 @@ public final class InferredColumnCheck {
     Backend backend = backends.getBackend(getBackendName());
     Connector connector = backend.getConnector();
     if (!backend.isAvailable()
-        || !(connector.findInferredSchema() instanceof InferredSchema schema)) {
+        || !(connector.findInferredSchema() instanceof InferredSchema schema)
+        || (assumptions.isEmpty() && listOutdatedTables(schema).isEmpty())) {
       return Optional.empty();
     }
     ColumnSearch search = schema.getColumnSearch();
@@ -113,7 +123,7 @@ public final class InferredColumnCheck {
               snapshot = fractionSearch.searchCurrentState(search, connector::pinSnapshot, reading);
             }
           }
-          refreshIfOutdated(backends, search);
+          refreshIfOutdated(backends, schema);
           return snapshot;
         };
     var _ =
@@ -159,17 +169,30 @@ public final class InferredColumnCheck {
     }
   }
 
-  private void refreshIfOutdated(BackendRegistry backends, ColumnSearch search) {
-    List<Table> tables = listOutdatedTables(search);
-    if (!tables.isEmpty()) {
+  private void refreshIfOutdated(BackendRegistry backends, InferredSchema schema) {
+    if (!listOutdatedTables(schema).isEmpty()) {
       backends.refreshTables(List.of(getBackendName()));
-      if (tables.stream().anyMatch(backends.listTables()::contains)) {
+      if (listOutdatedTables(schema).stream().anyMatch(backends.listTables()::contains)) {
         throw new SnapshotChangedException(getBackendName());
       }
     }
+    assumptions.forEach(assumption -> assumption.rejectUncommittedFractions(schema.getCatalog()));
   }
 
-  private List<Table> listOutdatedTables(ColumnSearch search) {
-    return assumptions.stream().map(SchemaAssumption::table).filter(search::isOutdated).toList();
+  /** A new column concerns only a query with an assumption about its table. */
+  private List<Table> listOutdatedTables(InferredSchema schema) {
+    List<Table> tables = new ArrayList<>(0);
+    for (Table table : inferredTables) {
+      if (InferredSchema.findColumns(table) instanceof InferredColumns served
+          && schema.getCatalog().isRedefined(served)) {
+        tables.add(table);
+      }
+    }
+    for (SchemaAssumption assumption : assumptions) {
+      if (schema.isOutdated(assumption.table())) {
+        tables.add(assumption.table());
+      }
+    }
+    return tables;
   }
 }

@@ -3,6 +3,11 @@ package dev.shunter.server.inference;
 import com.google.common.collect.Sets;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.inference.InferredCatalog;
+import dev.shunter.core.inference.InferredColumns;
+import dev.shunter.core.inference.InferredColumns.InferredColumn;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.sql.QueryTemplate;
@@ -39,10 +44,30 @@ record SchemaAssumption(Table table, boolean dependsOnNewRows, Set<Integer> divi
         .toList();
   }
 
+  /** Throws 55000 if a divided column holds a fraction, and its wider type cannot be committed. */
+  void rejectUncommittedFractions(InferredCatalog catalog) {
+    if (!(InferredSchema.findColumns(table) instanceof InferredColumns served
+        && catalog.findRefusalReason(served.key()) instanceof String reason)) {
+      return;
+    }
+    Map<String, String> types = catalog.getProposedTypes(served.key());
+    for (int index : dividedColumnIndexes) {
+      for (InferredColumn column : served.columns()) {
+        if (column.name().equals(table.columns().get(index).name())
+            && !column.typeName().equals(types.getOrDefault(column.path(), column.typeName()))) {
+          throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "cannot divide column \"%s\" of table \"%s\", which needs another type: %s"
+                  .formatted(column.name(), table, reason));
+        }
+      }
+    }
+  }
+
   private static boolean needsNewRowSample(Scan scan) {
     return scan.table().handle() instanceof InferredSchema.Handle handle
         && handle.schemaKey() != null
-        && (Set.copyOf(scan.columnIndexes()).size() == scan.table().columns().size()
+        && (InferredSchema.readsAllFields(scan)
             || scan.columnIndexes().stream().anyMatch(handle::isUntyped));
   }
 }

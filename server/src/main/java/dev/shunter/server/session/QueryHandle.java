@@ -185,7 +185,7 @@ final class QueryHandle {
     Map<String, PinnedSnapshot> pinnedSnapshots =
         checkInferredColumns(true, Map.of(), cancellation);
     // A writer can add a field during every run, so new fields repeat the query at most once.
-    boolean checksNewFields = !PlanProperties.isVolatile(query.getTemplate().getPlan());
+    boolean checksNewFields = true;
     while (true) {
       Map<String, PinnedSnapshot> snapshots = pinnedSnapshots;
       QueryResult result =
@@ -221,15 +221,16 @@ final class QueryHandle {
     try {
       checkInferredColumns(true, result.snapshotIds(), cancellation);
       isWidened = query.getTemplate().getFingerprint() != template.getFingerprint();
-      return isWidened;
-    } catch (ResultTypeChangedException exception) {
-      // The rows are right for the columns that the client has, unless a division has changed.
-      if (InferredColumnCheck.listChecks(template).stream()
-          .anyMatch(InferredColumnCheck::hasIntegerDivision)) {
-        throw exception;
+      if (isWidened
+          && PlanProperties.isVolatile(template.getPlan())
+          && InferredColumnCheck.listChecks(template).stream()
+              .noneMatch(InferredColumnCheck::hasIntegerDivision)) {
+        throw new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "inferred columns changed during a query that calls a volatile function")
+            .withHint("Run the query again.");
       }
-      isWidened = false;
-      return false;
+      return isWidened;
     } finally {
       if (isWidened) {
         result.rows().close();

@@ -116,6 +116,7 @@ public final class SystemFunctions {
   }
 
   private static void defineCommands(FunctionDefinitions volatiles) {
+    InferredNameFunctions.defineAll(volatiles);
     define(
         volatiles,
         "set_config(text, text, bool) text",
@@ -164,7 +165,7 @@ public final class SystemFunctions {
   }
 
   /** Refuses a user who is no administrator, and writes the statement to the audit log. */
-  private static void beginAdministration(SessionContext session, String functionName) {
+  static void beginAdministration(SessionContext session, String functionName) {
     if (!session.getUser().isAdministrator()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for function " + functionName);

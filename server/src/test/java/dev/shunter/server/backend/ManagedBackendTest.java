@@ -12,31 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The background tasks of one backend. */
 class ManagedBackendTest {
-  private static final class EmptyFactStore implements SchemaFactStore {
-    @Override
-    public boolean isCurrent() {
-      return true;
-    }
-
-    @Override
-    public SortedSet<String> getFacts(String backend) {
-      return Collections.emptySortedSet();
-    }
-
-    @Override
-    public void offerFacts(String backend, List<String> facts) {}
-
-    @Override
-    public void offerRemovals(String backend, List<String> facts) {}
-  }
-
   private final MemoryBackend engine = new MemoryBackend();
   @TempDir Path directory;
 
@@ -77,7 +58,7 @@ class ManagedBackendTest {
     return new ManagedBackend(
         "sales",
         new ConfigurationLoader(file, List.of(engine)).loadConfiguration().backends().get("sales"),
-        new EmptyFactStore(),
+        new ClusterState(() -> true, _ -> Collections.emptySortedSet()),
         new CatalogStore(new InMemoryDefinitionStore()),
         _ -> {});
   }

@@ -11,6 +11,8 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.inference.InferredColumns;
+import dev.shunter.core.inference.SchemaKey;
 import dev.shunter.core.type.Type;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.system.SystemFunctions;
@@ -40,7 +42,8 @@ final class InferredColumnCheckTest {
           Stream.of("a", "b", "c").map(name -> new TableColumn(name, Type.BIGINT, true)).toList(),
           List.of(),
           List.of(),
-          (InferredSchema.Handle) () -> "key");
+          (InferredSchema.Handle)
+              () -> new InferredColumns(new SchemaKey("t", ""), List.of(), Map.of()));
 
   private static class TimedOutSearch implements InferredSchema.ColumnSearch {
     @Override
@@ -51,11 +54,6 @@ final class InferredColumnCheckTest {
 
     @Override
     public boolean searchFractions(Table table, Set<Integer> columnIndexes, Duration timeout) {
-      return false;
-    }
-
-    @Override
-    public boolean isOutdated(Table table) {
       return false;
     }
   }

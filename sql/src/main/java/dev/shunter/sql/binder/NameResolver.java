@@ -57,6 +57,7 @@ final class NameResolver {
       if (!matches.isEmpty()) {
         return useField(level, matches.getFirst(), offset);
       }
+      new DormantNames(context, scope).rejectName(level, variable, name, offset);
       if (variable != null) {
         throw createUndefinedColumn(variable.name() + "." + name, name, offset);
       }
@@ -77,6 +78,8 @@ final class NameResolver {
     Located located = qualifier.isEmpty() ? null : locateVariable(qualifier, offset);
     Scope level = located == null ? scope : located.level();
     List<Field> fields = located == null ? scope.source().fields() : located.variable().fields();
+    new DormantNames(context, scope)
+        .recordExpansion(level, located == null ? null : located.variable());
     return fields.stream()
         .map(field -> new NamedValue(field.name(), useField(level, field, offset)))
         .toList();

@@ -1,5 +1,6 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
@@ -21,11 +22,17 @@ final class QueryBlock {
   private final Map<String, WindowDefinition> namedWindows;
   private final Map<Column, Pending> pendingParts = new LinkedHashMap<>();
   private final Set<Column> columnsUsedAfterGrouping = new LinkedHashSet<>();
+  private final Set<Table> expandedTables = new LinkedHashSet<>(0);
   private Clause clause = Clause.WHERE;
   private boolean isMatchingLiterals;
 
   QueryBlock(Map<String, WindowDefinition> namedWindows) {
     this.namedWindows = namedWindows;
+  }
+
+  /** In a root scope, returns the inferred tables that a {@code *} below it has expanded. */
+  Set<Table> getExpandedTables() {
+    return expandedTables;
   }
 
   Clause getClause() {

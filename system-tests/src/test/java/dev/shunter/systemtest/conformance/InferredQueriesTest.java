@@ -15,7 +15,6 @@ import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -545,8 +544,8 @@ final class InferredQueriesTest {
     assertThat(readValue("learned", "SELECT user_id FROM store." + name)).isEqualTo("nested");
   }
 
+  /** DOC92. */
   @Test
-  @KnownBug(id = "DOC92", symptom = "nested")
   void keepsTheColumnNameOfAFieldThatAReloadInsertsLast() throws Exception {
     String name = createCollection("{user_id: 'flat'}");
     getCollection(name).drop();
@@ -560,20 +559,78 @@ final class InferredQueriesTest {
     assertThat(readValue("learned", "SELECT max(user_id) FROM store." + name)).isEqualTo("flat");
   }
 
-  /** Fails if the replacement overlaps a discovery. */
+  /** DOC95. */
   @Test
-  @KnownBug(id = "DOC95", symptom = "column \"user_id\" does not exist", isIntermittent = true)
-  void keepsTheColumnNameOfAFieldThatAReplacementNests() throws Exception {
+  void givesAMovedFieldItsFormerNameOnlyOnRequest() throws Exception {
     String name = createCollection("{user_id: 'moved'}");
+    String query = "SELECT user_id FROM store." + name;
+    String rename = "SELECT shunter.rename_column('store." + name + "', '%s', '%s')";
 
     replaceCollection(name, "{$project: {'user.id': '$user_id'}}");
 
-    assertThat(readValue("learned", "SELECT user_id FROM store." + name)).isEqualTo("moved");
+    assertFailure(query, "42703", "its field \"user_id\" was not found");
+    assertFailure(rename.formatted("user_id", "other"), "42703", "\"user_id\"");
+    assertFailure(rename.formatted("user_id_", "_id"), "42701", "\"_id\"");
+    assertFailure(rename.formatted("user_id_", "n".repeat(64)), "42602", "63 bytes");
+    readValue("learned", rename.formatted("user_id_", "user_id"));
+    assertThat(readValue("learned", query)).isEqualTo("moved");
+
+    replaceCollection(name, "{$set: {user_id: 'flat'}}");
+    assertThat(readValue("learned", "SELECT user_id || user_id__ FROM store." + name))
+        .isEqualTo("movedflat");
+    assertFailure("SELECT user_id_ FROM store." + name, "42703", "it was renamed");
   }
 
-  /** Fails unless a discovery follows the second replacement. */
   @Test
-  @KnownBug(id = "DOC100", symptom = "column \"address\" does not exist", isIntermittent = true)
+  void reusesADormantNameThatAnAdministratorHasRemoved() throws Exception {
+    String name = createCollection("{user_id: 'flat'}");
+    replaceCollection(name, "{$unset: 'user_id'}");
+
+    readValue("learned", "SELECT shunter.remove_dormant_names('store')");
+
+    replaceCollection(name, "{$set: {'user.id': 'nested'}}");
+    assertThat(readValue("learned", "SELECT user_id FROM store." + name)).isEqualTo("nested");
+    assertFailure("SELECT shunter.remove_dormant_names('other')", "42704", "\"other\"");
+    assertFailure("SELECT shunter.rename_column('pg_class', 'oid', 'id')", "42809", "pg_class");
+  }
+
+  private void assertFailure(String query, String expectedState, String expectedText) {
+    assertThat(catchThrowable(() -> readValue("learned", query)))
+        .hasMessageContaining(expectedText)
+        .hasFieldOrPropertyWithValue("SQLState", expectedState);
+  }
+
+  /** DOC101. No query has named the inner subdocument. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT address FROM store.%s",
+        "SELECT address FROM (SELECT * FROM store.%s) derived",
+        "SELECT address FROM (store.%s CROSS JOIN (SELECT 1 AS n) one) joined",
+        "WITH common AS MATERIALIZED (TABLE store.%s) SELECT address FROM common"
+      })
+  void bindsADormantNameWithinItsSubquery(String template) throws Exception {
+    String inner = createCollection("{address: {city: 'Rome'}}");
+    String query = "SELECT (%s)->>'city' FROM (SELECT '{}'::jsonb AS address) outer_row";
+
+    assertThat(readValue("learned", query.formatted(template.formatted(inner)))).isEqualTo("Rome");
+  }
+
+  /** DOC101. */
+  @Test
+  void keepsTheNameOfARemovedFieldInScopeUnlessASelectListHidesIt() throws Exception {
+    String inner = createCollection("{city: 'Rome'}");
+    String query = "SELECT (SELECT city FROM %s) FROM (SELECT 'Oslo' AS city) outer_row";
+
+    replaceCollection(inner, "{$unset: 'city'}");
+
+    assertFailure(query.formatted("store." + inner), "42703", "was not found");
+    assertThat(readValue("learned", query.formatted("(SELECT _id FROM store." + inner + ") ids")))
+        .isEqualTo("Oslo");
+  }
+
+  /** DOC100. */
+  @Test
   void findsASubdocumentAfterAnUndiscoveredReplacement() throws Exception {
     String name = createCollection("{address: {city: 'Oslo'}}");
 
@@ -582,8 +639,8 @@ final class InferredQueriesTest {
     assertThat(readValue("learned", "SELECT count(address) FROM store." + name)).isEqualTo("1");
   }
 
+  /** DOC101. */
   @Test
-  @KnownBug(id = "DOC101", symptom = "the count after the replacement", isIntermittent = true)
   void bindsASubdocumentOfAReplacementWithinItsSubquery() throws Exception {
     String outer = createCollection("{address: {city: 'Oslo'}}");
     String inner = createCollection("{address: {city: 'Rome'}}");
@@ -600,8 +657,8 @@ final class InferredQueriesTest {
         .isEqualTo("0");
   }
 
+  /** DOC102. */
   @Test
-  @KnownBug(id = "DOC102", symptom = "the value after the replacement", isIntermittent = true)
   void keepsTheColumnNameOfASubdocumentInAReplacement() throws Exception {
     String name = createCollection("{user: {address: {city: 'Oslo'}}}");
     String query = "SELECT user_address::text FROM store." + name;
@@ -669,11 +726,11 @@ final class InferredQueriesTest {
   }
 
   /**
-   * KA15. The client has the columns before the query meets the field, which changes no value. No
-   * sample reaches its document, since one that is repeated reads only the newest 100,000.
+   * KA15. The client has the columns before the query meets the field. No sample reaches its
+   * document, since one that is repeated reads only the newest 100,000.
    */
   @Test
-  void answersADescribedQueryThatMeetsARareField() throws Exception {
+  void refusesADescribedQueryThatMeetsARareField() throws Exception {
     String name = createPrices(102_000);
     getCollection(name).updateOne(Filters.eq(1500), Updates.set("rare", "x"));
 
@@ -684,11 +741,19 @@ final class InferredQueriesTest {
       connection.setAutoCommit(false);
       statement.unwrap(PGStatement.class).setPrepareThreshold(-1);
       assertThat(statement.getMetaData().getColumnCount()).isEqualTo(3);
+      assertThat(catchThrowable(statement::executeQuery))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000");
+      connection.rollback();
       try (ResultSet rows = statement.executeQuery()) {
         assertThat(rows.next()).isTrue();
-        assertThat(rows.getInt("_id")).isEqualTo(1500);
+        assertThat(rows.getString("rare")).isEqualTo("x");
       }
     }
+
+    getCollection(name).updateOne(Filters.eq(1500), Updates.set("other", "y"));
+    String volatileQuery = "SELECT *, random() FROM store." + name + " WHERE _id = 1500";
+    assertFailure(volatileQuery, "0A000", "volatile");
+    assertThat(readValue("learned", volatileQuery)).isEqualTo("1500");
   }
 
   /** STR2. A shape for each of the 6 million paths would exceed the planner's heap. */

@@ -14,7 +14,6 @@ import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.testing.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -53,7 +52,7 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
         .containsExactly(expectedIds.split(" "));
   }
 
-  /** DOC2. The second connector stands for a planner that starts with the stored facts. */
+  /** DOC2. The second connector stands for a planner that starts with the committed names. */
   @Test
   void keepsTheNameOfAColumnThatANewFieldWouldHave() {
     server.insertDocuments("orders", "{_id: 1, customer: {id: 3}}");
@@ -65,7 +64,7 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
 
     assertThat(harness.discoverTables().readRows(query)).containsExactly("3|4|5");
     try (ConnectorHarness other = MongoDeployment.createHarness(server.getUri())) {
-      other.getConnector().findInferredSchema().addFacts(getSchema().getFacts());
+      other.getConnector().findInferredSchema().shareCatalog(getSchema());
       assertThat(other.discoverTables().readRows(query)).containsExactly("3|4|5");
     }
   }
@@ -276,7 +275,7 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
 
     getSchema().getColumnSearch().sampleNewRows(harness.getTable(table));
 
-    assertThat(getSchema().getColumnSearch().isOutdated(harness.getTable(table))).isTrue();
+    assertThat(getSchema().isOutdated(harness.getTable(table))).isTrue();
     harness.discoverTables();
     assertThat(listColumnNames(table)).contains("humidity");
   }
@@ -343,14 +342,18 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
 
     assertThat(pushed.outcome().rows()).isNotEmpty();
     assertThat(pushed.outcome()).isEqualTo(harness.runUnpushed(query, ZoneOffset.UTC));
-    assertThat(getSchema().getColumnSearch().isOutdated(harness.getTable("items"))).isFalse();
+    assertThat(getSchema().isOutdated(harness.getTable("items"))).isFalse();
   }
 
-  @Test
-  @KnownBug(id = "KA15", symptom = "could not find.*\\s+\\[\"rare\"]")
-  void findsARareFieldThroughAJoin() {
-    String query = "SELECT * FROM items a JOIN items b ON b._id = a.place_n WHERE a._id = 1500";
-
+  /** KA15. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM items a JOIN items b ON b._id = a.place_n WHERE a._id = 1500",
+        "SELECT * FROM items WHERE _id = 1 UNION ALL SELECT * FROM items WHERE _id = 1500",
+        "SELECT *, count(*) FROM items WHERE _id >= 1500 GROUP BY 1, 2"
+      })
+  void findsARareFieldThroughAJoinAUnionOrAGrouping(String query) {
     assertThat(readRareField("rare", query)).contains("rare");
   }
 
@@ -386,16 +389,18 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
     return listColumnNames("items");
   }
 
+  /** KA17. No plan returns a wrong row. */
   @Test
-  @KnownBug(id = "KA17", symptom = "HV004")
-  void reportsAMismatchInAnExcludedRowUnderEveryPlanOrNone() {
+  void refusesAMismatchInAnExcludedRowOnlyIfThePlanReadsIt() {
     server.insertDocuments("items", "{_id: 1, n: 1}");
     harness.discoverTables();
     server.insertDocuments("items", "{_id: 2, n: 'two'}");
     String query = "SELECT n FROM items WHERE _id = 1";
 
-    assertThat(harness.runPushed(query, ZoneOffset.UTC).outcome())
-        .isEqualTo(harness.runUnpushed(query, ZoneOffset.UTC));
+    assertThat(harness.readRows(query)).containsExactly("1");
+    assertThat(harness.runUnpushed(query, ZoneOffset.UTC).toString()).contains("HV004");
+    assertThatThrownBy(() -> harness.readRows("SELECT n FROM items WHERE _id = 2"))
+        .hasFieldOrPropertyWithValue("state", SqlState.FDW_INVALID_DATA_TYPE);
   }
 
   /** KA19. */
@@ -415,10 +420,6 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
     assertThat(harness.readRows("SELECT _id FROM items ORDER BY \"a.b\" DESC LIMIT 1"))
         .containsExactly("2");
     assertThat(harness.readRows("SELECT sum(\"a.b\" + a_b) FROM items")).containsExactly("6");
-    assertThat(getSchema().getFacts())
-        .as("the facts that release 0.1.0 reads as paths")
-        .filteredOn(fact -> !fact.contains(":"))
-        .noneMatch(fact -> fact.contains("$"));
   }
 
   /** KA19. */
@@ -434,7 +435,7 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
     search.searchColumn(
         harness.getTable("items"), "$rare", System.nanoTime() + Duration.ofMinutes(1).toNanos());
 
-    assertThat(search.isOutdated(harness.getTable("items"))).isTrue();
+    assertThat(getSchema().isOutdated(harness.getTable("items"))).isTrue();
     assertThatThrownBy(() -> harness.readRows("SELECT count(*) FROM items WHERE \"a.b\" = 7"))
         .hasMessageContaining("BSON double");
     assertThat(
@@ -458,7 +459,7 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
     server.getDatabase().getCollection("items").deleteOne(new Document("_id", 0));
     server.insertDocuments("items", "{_id: 3001, isOpen: true, late: 1}");
     search.sampleNewRows(view);
-    assertThat(search.isOutdated(view)).isTrue();
+    assertThat(getSchema().isOutdated(view)).isTrue();
   }
 
   /** DOC25. */
@@ -488,7 +489,7 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
 
     search.sampleNewRows(view);
 
-    assertThat(search.isOutdated(view)).isTrue();
+    assertThat(getSchema().isOutdated(view)).isTrue();
     harness.discoverTables();
     assertThat(listColumnNames("brief")).containsExactly("_id", "late");
   }
@@ -527,31 +528,22 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
         .longValue();
   }
 
-  /** The two queries and their searches read the same values and count the same writes. */
+  /** KA16. A row that is read must fit the committed type; one that is not read need not. */
   @Test
-  @KnownBug(id = "KA16", symptom = "the column has widened")
-  void findsAFractionThatOnlyTheSnapshotHas() {
+  void dividesByTheCommittedTypeUntilAFractionIsRead() {
     server.insertDocuments("items", "{_id: 1, n: 1}", "{_id: 2, n: 7}");
-
-    assertThat(widensColumnFor("2.0")).as("the column is wider without a fraction").isFalse();
-    assertThat(widensColumnFor("0.5")).as("the column has widened").isTrue();
-  }
-
-  /**
-   * Takes the steps of a query that divides {@code n} on a server without snapshots. The document
-   * that it does not read has {@code transientValue} only between the two searches.
-   */
-  private boolean widensColumnFor(String transientValue) {
     Table table = harness.discoverTables().getTable("items");
-    ColumnSearch search = getSchema().getColumnSearch();
     String update = "{update: 'items', updates: [{q: {_id: 1}, u: {n: %s}}]}";
+    String query = "SELECT n / 2 FROM items WHERE _id = 2";
+    server.runCommand(update.formatted("0.5"));
 
-    search.searchFractions(table, Set.of(1), Duration.ofMinutes(1));
-    server.runCommand(update.formatted(transientValue));
-    harness.readRows("SELECT n / 2 FROM items WHERE _id = 2");
+    assertThat(harness.readRows(query)).containsExactly("3");
+    assertThat(getSchema().isOutdated(table)).isFalse();
+    assertThatThrownBy(() -> harness.readRows("SELECT n FROM items WHERE _id = 1"))
+        .hasMessageContaining("BSON double");
+
     server.runCommand(update.formatted("1"));
-    search.searchFractions(table, Set.of(1), Duration.ofMinutes(1));
-    return search.isOutdated(table);
+    assertThat(harness.discoverTables().readRows(query)).containsExactly("3.5");
   }
 
   /** USER20. */

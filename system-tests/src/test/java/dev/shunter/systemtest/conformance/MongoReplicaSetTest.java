@@ -227,7 +227,8 @@ final class MongoReplicaSetTest {
 
       search.sampleNewRows(harness.getTable("items"));
 
-      assertThat(search.isOutdated(harness.getTable("items"))).isTrue();
+      assertThat(harness.getConnector().findInferredSchema().isOutdated(harness.getTable("items")))
+          .isTrue();
     }
   }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
-import com.mongodb.client.MongoDatabase;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.systemtest.support.SharedFixtures;
@@ -76,7 +75,6 @@ final class MongoSchemaReplicationTest {
       items.updateOne(new Document(), Document.parse("{$set: {user_id: 'flat'}}"));
       String query = "SELECT user_id || '/' || user_id_ FROM store.items";
       assertThat(queryText(sandbox, 0, query)).isEqualTo("nested/flat");
-      // A view is stored durably, and with it the preceding facts.
       try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
         connection.createStatement().execute("CREATE VIEW public.user_ids AS " + query);
       }
@@ -110,49 +108,28 @@ final class MongoSchemaReplicationTest {
         waitUntilServed(() -> queryText(sandbox, 0, query.formatted(field)));
         items.replaceOne(new Document("_id", 1), new Document(field, "one"));
 
-        waitUntil(
-            "the other planner has the type",
-            Duration.ofSeconds(60),
-            () -> queryText(sandbox, 1, query.formatted(field)).equals("bigint"));
+        assertThat(queryText(sandbox, 1, query.formatted(field))).isEqualTo("bigint");
         assertThat(queryText(sandbox, 0, query.formatted(field))).isEqualTo("bigint");
       }
     }
   }
 
-  /** CORE15. The dropped collections have 144,000 facts, and the cluster stores 131,072. */
   @Test
-  void sharesColumnsAfterManyCollectionsWereReplaced() throws Exception {
-    Document wideDocument = new Document("_id", 0);
-    IntStream.range(1, 1600).forEach(index -> wideDocument.append("f" + index, index));
+  void servesAWideningAndARenameOnEveryPlannerAtOnce() throws Exception {
     try (Sandbox sandbox = startSandbox();
         MongoClient client = ((MongoDbServer) sandbox.getServers().getLast()).openClient()) {
-      MongoDatabase database = client.getDatabase("store");
-      for (int round = 0; round < 6; round++) {
-        database.drop();
-        for (int index = 0; index < 5; index++) {
-          database.getCollection("wide" + round + index).insertOne(wideDocument);
-        }
-        String query = "SELECT f1 FROM store.wide" + round + "4";
-        waitUntilServed(() -> queryText(sandbox, 0, query));
-      }
-      MongoCollection<Document> items = database.getCollection("items");
-      items.insertMany(
-          IntStream.range(0, 2000)
-              .mapToObj(id -> new Document("_id", id).append("price", 7))
-              .toList());
-      for (int plannerIndex = 0; plannerIndex < 2; plannerIndex++) {
-        int index = plannerIndex;
-        waitUntilServed(() -> queryText(sandbox, index, "SELECT max(price) FROM store.items"));
-      }
-      items.replaceOne(
-          new Document("_id", 1000), Document.parse("{price: 7.5, ship_to: {city: 'Ulm'}}"));
-      waitUntilServed(() -> queryText(sandbox, 0, "SELECT ship_to_city, price FROM store.items"));
-      items.deleteOne(new Document("_id", 1000));
+      MongoCollection<Document> items = client.getDatabase("store").getCollection("items");
+      items.insertOne(Document.parse("{_id: 1, price: 7}"));
+      String query = "SELECT pg_typeof(max(price))::text FROM store.items WHERE _id < 0";
+      waitUntilServed(() -> queryText(sandbox, 0, query));
+      waitUntilServed(() -> queryText(sandbox, 1, query));
+      items.insertOne(Document.parse("{_id: 2, price: 7.5, n: 1}"));
 
-      waitUntil(
-          "the other planner has the columns",
-          Duration.ofSeconds(120),
-          () -> queryText(sandbox, 1, COLUMNS_QUERY).equals(EXPECTED_COLUMNS));
+      assertThat(queryText(sandbox, 0, "SELECT max(price) FROM store.items")).isEqualTo("7.5");
+      assertThat(queryText(sandbox, 1, query)).isEqualTo("double precision");
+
+      queryText(sandbox, 0, "SELECT shunter.rename_column('store.items', 'price', 'cost')");
+      assertThatThrownBy(() -> queryText(sandbox, 1, query)).hasMessageContaining("was renamed");
     }
   }
 

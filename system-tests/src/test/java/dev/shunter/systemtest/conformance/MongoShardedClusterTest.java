@@ -117,7 +117,8 @@ final class MongoShardedClusterTest {
                   table, Set.of(index), TIMEOUT, session.findSnapshotId()))
           .isTrue();
 
-      assertThat(search.isOutdated(table)).isEqualTo(hasFraction);
+      assertThat(harness.getConnector().findInferredSchema().isOutdated(table))
+          .isEqualTo(hasFraction);
     }
   }
 

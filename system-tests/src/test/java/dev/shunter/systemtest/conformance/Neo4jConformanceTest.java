@@ -210,7 +210,10 @@ final class Neo4jConformanceTest extends ConnectorConformance {
   @Test
   void comparesElementIdsAsText() {
     String id =
-        runCypher("CREATE (node:single) RETURN elementId(node)").getFirst().get(0).asString();
+        runCypher("CREATE (node:single {unread: 1}) RETURN elementId(node)")
+            .getFirst()
+            .get(0)
+            .asString();
     harness.discoverTables();
     String query = "SELECT count(*) FROM single WHERE element_id ";
     assertPushed(query + "IN ('%1$s', '%1$s', 'x')".formatted(id), "1");

@@ -1,22 +1,29 @@
 package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
+import dev.shunter.connector.neo4j.cypher.CypherStatement.Output;
+import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.connector.neo4j.schema.PropertySampler;
+import dev.shunter.connector.neo4j.schema.Source;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.InferredSchema.ColumnSearch;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.inference.SchemaKey;
 import dev.shunter.core.type.Type;
 import dev.shunter.sandbox.process.PortAllocator;
-import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The tables and columns of a graph that changes after its discovery. */
 final class Neo4jInferenceTest extends Neo4jFixture {
@@ -32,7 +39,7 @@ final class Neo4jInferenceTest extends Neo4jFixture {
     assertThat(harness.readRows("SELECT amount FROM transfer_")).containsExactly("100");
     assertThat(harness.readRows("SELECT count(element_id), max(element_id_) FROM account"))
         .containsExactly("3|x");
-    assertThat(getSearch().isOutdated(harness.getTable("account"))).isFalse();
+    assertThat(getSchema().isOutdated(harness.getTable("account"))).isFalse();
   }
 
   /** USER20. */
@@ -123,7 +130,7 @@ final class Neo4jInferenceTest extends Neo4jFixture {
 
     getSearch().sampleNewRows(harness.getTable("reading"));
 
-    assertThat(getSearch().isOutdated(harness.getTable("reading"))).isTrue();
+    assertThat(getSchema().isOutdated(harness.getTable("reading"))).isTrue();
   }
 
   /** STR11. */
@@ -142,28 +149,30 @@ final class Neo4jInferenceTest extends Neo4jFixture {
 
   /** DOC19 = CORE14. The server replicates the schema that it gets before the first discovery. */
   @Test
-  void addsFactsToTheSameSchemaAfterAFailover() {
+  void commitsToTheSameCatalogAfterAFailover() {
     runCypher("CREATE (:claim {damage: 1})");
     Map<String, Object> configuration = copyConfiguration();
     configuration.put(
         "failover_hosts",
         List.of(Map.of("host", configuration.get("host"), "port", configuration.get("port"))));
+    configuration.put("allow_stale_reads", true);
     configuration.put("port", PortAllocator.allocateRange(1));
     try (ConnectorHarness failover = new ConnectorHarness("store", configuration)) {
       InferredSchema replicatedSchema = failover.getConnector().findInferredSchema();
 
       failover.discoverTables();
 
-      assertThat(replicatedSchema.getFacts()).anyMatch(fact -> fact.contains("damage"));
+      assertThat(replicatedSchema.getCatalog().listTables())
+          .anyMatch(name -> name.contains("claim"));
     }
   }
 
   /**
-   * Community Edition computes a vector but cannot store it, so the test hands it to the sampler.
+   * KA19. Community Edition computes a vector but cannot store it, so the test hands it to the
+   * sampler.
    */
   @Test
-  @KnownBug(id = "KA19", symptom = "the facts of the property")
-  void infersAColumnForAVector() throws Exception {
+  void listsAVectorColumnAndRefusesItsValues() throws Exception {
     Endpoint endpoint = new Endpoint("127.0.0.1", (Integer) copyConfiguration().get("port"), null);
     List<Object> values = new ArrayList<>();
     try (BoltConnection connection = new BoltConnection(endpoint, null, Map.of("scheme", "none"))) {
@@ -174,14 +183,50 @@ final class Neo4jInferenceTest extends Neo4jFixture {
           60_000);
     }
     PropertySampler sampler = new PropertySampler((_, _, _) -> List.of());
+    SchemaKey key = new SchemaKey("item", "");
 
-    sampler.addValues("item", Map.of("embedding", values));
+    sampler.addValues(key, Map.of("embedding", values));
 
-    assertThat(values).hasSize(1);
-    assertThat(sampler.getSchema().getFacts()).as("the facts of the property").isNotEmpty();
+    assertThat(sampler.getSchema().getCatalog().getProposedTypes(key))
+        .isEqualTo(Map.of("property:embedding", "double precision[]"));
+    var column = new StoredColumn("item.embedding", Source.ENTITY, "embedding", null, false, key);
+    Output output = new Output(Type.createArray(Type.DOUBLE), column, 0, null);
+    assertThatThrownBy(() -> output.decodeValue(values.getFirst(), "store"))
+        .hasFieldOrPropertyWithValue("state", SqlState.FEATURE_NOT_SUPPORTED)
+        .hasMessageContainingAll("item.embedding", "VECTOR");
+  }
+
+  /** KA15. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          scanned | SELECT * FROM %1$s
+          sorted  | SELECT *, id + 1 FROM %1$s WHERE id >= 1500 ORDER BY id LIMIT 1
+          joined  | SELECT * FROM %1$s a JOIN %1$s b ON b.id = a.id + 1 WHERE a.id = 1499
+          padded  | SELECT b.* FROM %1$s a LEFT JOIN %1$s b ON b.element_id = a.element_id AND b.id > 1 WHERE a.id = 1500
+          united  | SELECT * FROM %1$s WHERE id = 1 UNION ALL SELECT * FROM %1$s WHERE id = 1500
+          grouped | SELECT *, count(*) FROM %1$s GROUP BY 1, 2
+          """)
+  void findsAPropertyThatOneOldElementHasGained(String label, String template) {
+    runCypher("UNWIND range(1, 3000) AS id CREATE (:%s {id: id})".formatted(label));
+    harness.discoverTables();
+    runCypher("MATCH (node:%s {id: 1500}) SET node.rare = 'x'".formatted(label));
+    assertThat(getSchema().isOutdated(harness.getTable(label))).isFalse();
+
+    harness.readRows(template.formatted(label));
+
+    assertThat(getSchema().isOutdated(harness.getTable(label))).isTrue();
+    assertThat(harness.discoverTables().readRows("SELECT max(rare) FROM " + label))
+        .containsExactly("x");
+  }
+
+  private InferredSchema getSchema() {
+    return harness.getConnector().findInferredSchema();
   }
 
   private ColumnSearch getSearch() {
-    return harness.getConnector().findInferredSchema().getColumnSearch();
+    return getSchema().getColumnSearch();
   }
 }

@@ -383,10 +383,12 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
-  /** Takes the steps of a query that divides {@code weight}, with a search before and after it. */
+  /**
+   * KA16. Takes the steps of a query that divides {@code weight}, with a search before and after
+   * it.
+   */
   @Test
-  @KnownBug(id = "KA16", symptom = "the column has widened")
-  void findsAFractionThatOnlyTheSnapshotHas() {
+  void dividesByTheCommittedTypeBesideATransientFraction() {
     runCypher("CREATE (:parcel {id: 1, weight: 1}), (:parcel {id: 2, weight: 7})");
     Table table = harness.discoverTables().getTable("parcel");
     Set<Integer> columnIndexes =
@@ -395,11 +397,11 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
 
     assertThat(search.searchFractions(table, columnIndexes, Duration.ofMinutes(1))).isTrue();
     runCypher("MATCH (p:parcel {id: 1}) SET p.weight = 0.5");
-    assertThat(harness.readRows("SELECT weight / 2 FROM parcel WHERE id = 2")).hasSize(1);
+    assertThat(harness.readRows("SELECT weight / 2 FROM parcel WHERE id = 2")).containsExactly("3");
     runCypher("MATCH (p:parcel {id: 1}) SET p.weight = 1");
     assertThat(search.searchFractions(table, columnIndexes, Duration.ofMinutes(1))).isTrue();
 
-    assertThat(search.isOutdated(table)).as("the column has widened").isTrue();
+    assertThat(harness.getConnector().findInferredSchema().isOutdated(table)).isFalse();
   }
 
   /** KC3. The fifth request follows two parts and the immediate repeats, so it holds the queue. */

@@ -8,6 +8,7 @@ import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.CollectionIndexes;
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
+import dev.shunter.connector.mongodb.schema.DocumentPaths;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.InferredFields;
 import dev.shunter.connector.mongodb.schema.TableDeclaration;
@@ -15,8 +16,10 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
-import dev.shunter.core.connector.InferredNames;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.inference.InferredCatalog;
+import dev.shunter.core.inference.InferredColumns;
+import dev.shunter.core.inference.SchemaKey;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Type;
 import java.time.Duration;
@@ -26,7 +29,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -47,7 +49,10 @@ final class MongoCatalog {
   private final Map<String, TableDeclaration> declarations;
   private final CollectionSampler sampler;
   private final Runnable healthCheck;
+  private final InferredCatalog inferredCatalog;
   private final SchemaKeys schemaKeys;
+  private final Set<String> droppedEntryNames;
+  private final Map<String, SchemaKey> sampledKeysByTable = new TreeMap<>();
   private final long startNanos = System.nanoTime();
   private final Map<String, BsonDocument> descriptions = new TreeMap<>();
   private final List<Table> tables = new ArrayList<>();
@@ -69,19 +74,13 @@ final class MongoCatalog {
     BsonDocument hello = runCommand("{hello: 1}");
     isSharded = hello.containsKey("msg");
     supportsSnapshots = isSharded || hello.containsKey("setName");
-    schemaKeys = new SchemaKeys(sampler.getSchema(), database.getName(), descriptions);
-    // A collection whose facts arrive after the listing may be missing from it.
-    Set<String> removalCandidates = sampler.getSchema().listRemovalCandidates();
+    inferredCatalog = sampler.getSchema().getCatalog();
+    schemaKeys = new SchemaKeys(inferredCatalog, database.getName(), descriptions);
+    // A collection whose entry is committed after the listing may be missing from it.
+    Set<String> entryNames = inferredCatalog.listTables();
     CollectionDescriptions.listCollections(database, new BsonDocument())
         .forEach(one -> descriptions.put(one.getString("name").getValue(), one));
-    if (!removalCandidates.isEmpty()) {
-      schemaKeys.removeObsoleteFacts(
-          removalCandidates, Maps.toMap(descriptions.keySet(), this::assignSchemaKey));
-    }
-  }
-
-  private String assignSchemaKey(String collectionName) {
-    return schemaKeys.assignKey(collectionName, findSources(collectionName));
+    droppedEntryNames = schemaKeys.selectDroppedEntries(entryNames);
   }
 
   Discovery discoverRelations(RelationFilter filter) {
@@ -95,32 +94,50 @@ final class MongoCatalog {
     collectionNames.keySet().removeIf(name -> !filter.isIncluded(backend, name));
     truncateNames(collectionNames);
     collectionNames.forEach(
-        (tableName, collectionName) -> {
-          try {
-            addRelation(tableName, collectionName);
-          } catch (MongoCommandException exception) {
-            if (MongoErrors.isUnreachable(exception)) {
-              throw exception;
-            }
-            addUnservedRelation(tableName, "it cannot be read: " + MongoErrors.describe(exception));
-          } catch (MongoOperationTimeoutException | MongoExecutionTimeoutException _) {
-            healthCheck.run();
-            addUnservedRelation(tableName, "reading its size or its indexes timed out");
+        (name, collectionName) -> readRelation(name, () -> addRelation(name, collectionName)));
+    inferredCatalog.commitProposals(
+        sampledKeysByTable.values(), DocumentPaths.SYNTAX, droppedEntryNames);
+    collectionNames.forEach(
+        (name, collectionName) -> {
+          if (sampledKeysByTable.get(name) instanceof SchemaKey key) {
+            readRelation(name, () -> addInferredTable(name, collectionName, key));
           }
         });
     return new Discovery(tables, unservedRelations);
   }
 
+  /** Runs {@code read}, and reports table {@code name} as unserved if only that table fails. */
+  private void readRelation(String name, Runnable read) {
+    try {
+      read.run();
+    } catch (MongoCommandException exception) {
+      if (MongoErrors.isUnreachable(exception)) {
+        throw exception;
+      }
+      addUnservedRelation(name, "it cannot be read: " + MongoErrors.describe(exception));
+    } catch (MongoOperationTimeoutException | MongoExecutionTimeoutException _) {
+      healthCheck.run();
+      addUnservedRelation(name, "reading its size or its indexes timed out");
+    }
+  }
+
   /** Gives each undeclared collection whose name exceeds 63 bytes a name that SQL can spell. */
   private void truncateNames(Map<String, String> collectionNames) {
-    SequencedMap<String, String> longNames = new TreeMap<>(collectionNames);
-    longNames
-        .keySet()
-        .removeIf(name -> declarations.containsKey(name) || Texts.truncateName(name).equals(name));
-    collectionNames.keySet().removeAll(longNames.keySet());
-    new InferredNames(sampler.getSchema(), database.getName())
-        .assignNames(longNames, collectionNames.keySet())
-        .forEach((collectionName, tableName) -> collectionNames.put(tableName, collectionName));
+    List<String> longNames =
+        collectionNames.keySet().stream()
+            .filter(name -> !declarations.containsKey(name) && schemaKeys.needsTableName(name))
+            .toList();
+    longNames.forEach(collectionNames::remove);
+    Map<String, String> tableNames =
+        schemaKeys.commitTableNames(longNames, collectionNames.keySet());
+    for (String longName : longNames) {
+      if (tableNames.get(longName) instanceof String tableName) {
+        collectionNames.put(tableName, longName);
+      } else if (inferredCatalog.findRefusalReason(schemaKeys.createDatabaseKey(longNames))
+          instanceof String reason) {
+        addUnservedRelation(Texts.truncateName(longName), reason);
+      }
+    }
   }
 
   private void addRelation(String name, String collectionName) {
@@ -136,7 +153,7 @@ final class MongoCatalog {
     } else if (declaration != null) {
       addTable(name, description, null, declaration.createFields(name), declaration.primaryKey());
     } else {
-      String schemaKey = assignSchemaKey(collectionName);
+      SchemaKey schemaKey = schemaKeys.resolveKey(collectionName, findSources(collectionName));
       boolean readsNewDocuments = System.nanoTime() - startNanos < NEW_DOCUMENTS_TIMEOUT_NANOS;
       boolean isSampled =
           isView(description)
@@ -147,14 +164,23 @@ final class MongoCatalog {
                   isReversible(collectionName),
                   readsNewDocuments)
               : sampler.sampleCollection(collectionName, schemaKey, readsNewDocuments);
-      InferredFields fields = new InferredFields(sampler.getSchema(), schemaKey);
-      if (isSampled || !fields.isEmpty()) {
-        addTable(
-            name, description, fields, fields.listFields(name, isView(description)), List.of());
+      if (isSampled || !inferredCatalog.getProposedTypes(schemaKey).isEmpty()) {
+        sampledKeysByTable.put(name, schemaKey);
       } else {
         addUnservedRelation(name, "sampling it timed out; declare its columns under \"tables\"");
       }
     }
+  }
+
+  private void addInferredTable(String name, String collectionName, SchemaKey key) {
+    if (inferredCatalog.findUnservedReason(key) instanceof String reason) {
+      addUnservedRelation(name, reason);
+      return;
+    }
+    BsonDocument description = Objects.requireNonNull(descriptions.get(collectionName));
+    InferredColumns columns = inferredCatalog.getColumns(key);
+    List<Field> fields = InferredFields.createFields(columns, name, isView(description));
+    addTable(name, description, columns, fields, List.of());
   }
 
   private void addUnservedRelation(String name, String reason) {
@@ -164,7 +190,7 @@ final class MongoCatalog {
   private void addTable(
       String name,
       BsonDocument description,
-      @Nullable InferredFields inferred,
+      @Nullable InferredColumns inferred,
       List<Field> fields,
       List<String> declaredKey) {
     String collectionName = description.getString("name").getValue();
@@ -199,7 +225,7 @@ final class MongoCatalog {
     CollectionHandle handle =
         new CollectionHandle(
             collectionName,
-            inferred == null ? null : inferred.getSchemaKey(),
+            inferred,
             findStoredNames(collectionName),
             isSharded ? findTransactionalNames(collectionName) : Set.of(),
             Map.copyOf(

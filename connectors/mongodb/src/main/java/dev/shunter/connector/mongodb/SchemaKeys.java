@@ -2,77 +2,103 @@ package dev.shunter.connector.mongodb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.shunter.connector.mongodb.schema.InferredFields;
-import dev.shunter.connector.mongodb.schema.SchemaKeyHistory;
-import dev.shunter.core.connector.InferredNames;
-import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.connector.mongodb.schema.ReleasedCollections;
+import dev.shunter.core.inference.InferredCatalog;
+import dev.shunter.core.inference.ReleasedFacts;
+import dev.shunter.core.inference.SchemaKey;
+import dev.shunter.core.text.Texts;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.bson.BsonDocument;
 
 /**
- * The keys of collections among the facts of {@code schema}. A collection that is created again, or
- * a view that is redefined, gets a new key.
+ * The keys of collections in {@code catalog}. A collection that is created again, or a view that is
+ * redefined, gets a new identity.
  *
  * @param descriptions the result of listCollections, by name
  */
-record SchemaKeys(InferredSchema schema, String database, Map<String, BsonDocument> descriptions) {
-  private static final String ALIASES_KEY = "aliases";
-
-  /**
-   * The description of a time series has no UUID, and changes with its options. Stored facts may
-   * have a key from that description, so the UUID of its buckets is an alias of the first such key.
-   */
-  String assignKey(String name, Map<String, BsonDocument> sources) {
-    String describedKey = hashSources(name, sources, source -> source);
-    String stableKey =
+record SchemaKeys(
+    InferredCatalog catalog, String database, Map<String, BsonDocument> descriptions) {
+  /** Returns the key of collection {@code name}, after migrating an earlier release's columns. */
+  SchemaKey resolveKey(String name, Map<String, BsonDocument> sources) {
+    // The description of a time series has no UUID, and changes with its options.
+    String identity =
         hashSources(
             name,
             sources,
             source ->
                 descriptions.getOrDefault(
                     "system.buckets." + source.getString("name").getValue(), source));
-    if (stableKey.equals(describedKey)) {
-      return stableKey;
-    }
-    Map<String, Set<String>> aliases = schema.getAttributes(ALIASES_KEY);
-    if (aliases.get(stableKey) instanceof Set<String> keys) {
-      return Collections.min(keys);
-    }
-    boolean isRecreated = aliases.values().stream().anyMatch(keys -> keys.contains(describedKey));
-    String key = isRecreated ? stableKey : describedKey;
-    schema.addAttribute(ALIASES_KEY, stableKey, key);
+    SchemaKey key = new SchemaKey(formatEntryName(name), identity);
+    catalog.migrateTable(
+        key.table(),
+        facts ->
+            new ReleasedCollections(facts)
+                .migrateCollection(
+                    name, findReleasedScope(facts, name, sources, identity), identity));
     return key;
   }
 
   /**
-   * Removes the facts of those {@code candidates} that belong to no current collection, nor to one
-   * from which a current collection has yet to inherit.
+   * Commits a table name for each of {@code collectionNames}, and returns them by collection.
+   *
+   * @param reservedNames the names of all other tables
    */
-  void removeObsoleteFacts(Set<String> candidates, Map<String, String> currentKeysByName) {
-    Set<String> obsoleteKeys = new HashSet<>(candidates);
-    obsoleteKeys.removeAll(Set.of(ALIASES_KEY, InferredNames.formatFactKey(database)));
-    currentKeysByName.forEach(
-        (name, currentKey) -> {
-          SchemaKeyHistory history = new SchemaKeyHistory(schema, name);
-          String latestKey = Objects.requireNonNullElse(history.findLatestKey(), currentKey);
-          for (String key : List.of(currentKey, latestKey)) {
-            obsoleteKeys.removeAll(
-                Set.of(
-                    key,
-                    InferredNames.formatFactKey(key),
-                    InferredFields.formatLiteralKey(key),
-                    InferredFields.formatInheritedKey(key),
-                    history.formatFactKey(key)));
-          }
+  Map<String, String> commitTableNames(List<String> collectionNames, Set<String> reservedNames) {
+    SchemaKey key = createDatabaseKey(collectionNames);
+    catalog.migrateTable(
+        key.table(),
+        facts -> {
+          SequencedMap<String, String> preferredNames = new TreeMap<>();
+          collectionNames.forEach(name -> preferredNames.put(name, name));
+          preferredNames.keySet().retainAll(facts.getNameRanks(database).keySet());
+          return facts.migrateTableNames(database, key.identity(), preferredNames, reservedNames);
         });
-    obsoleteKeys.forEach(schema::removeTable);
+    return catalog.commitTableNames(key, collectionNames, name -> name, reservedNames);
+  }
+
+  /** Each set of names is an identity, so that the name of a dropped collection is dormant. */
+  SchemaKey createDatabaseKey(List<String> collectionNames) {
+    byte[] names = String.join("$", collectionNames).getBytes(UTF_8);
+    return new SchemaKey(database, UUID.nameUUIDFromBytes(names).toString());
+  }
+
+  /** Tests whether {@code name} exceeds 63 bytes, or is bound to a collection with such a name. */
+  boolean needsTableName(String name) {
+    return !Texts.truncateName(name).equals(name)
+        || catalog.getTable(database).pathsByName().containsKey(name);
+  }
+
+  /** Returns those of {@code entryNames} that belong to no current collection. */
+  Set<String> selectDroppedEntries(Set<String> entryNames) {
+    Set<String> droppedNames = new HashSet<>(entryNames);
+    droppedNames.remove(database);
+    descriptions.keySet().forEach(name -> droppedNames.remove(formatEntryName(name)));
+    return droppedNames;
+  }
+
+  private String formatEntryName(String collectionName) {
+    return database + "." + collectionName;
+  }
+
+  /** The facts of a time series have the scope of its first description. */
+  private String findReleasedScope(
+      ReleasedFacts facts, String name, Map<String, BsonDocument> sources, String identity) {
+    Map<String, Set<String>> aliases = facts.getAttributes("aliases");
+    if (aliases.get(identity) instanceof Set<String> scopes) {
+      return Collections.min(scopes);
+    }
+    String describedScope = hashSources(name, sources, source -> source);
+    boolean isRecreated =
+        aliases.values().stream().anyMatch(scopes -> scopes.contains(describedScope));
+    return isRecreated ? identity : describedScope;
   }
 
   private String hashSources(

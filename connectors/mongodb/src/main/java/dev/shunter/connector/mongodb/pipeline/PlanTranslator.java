@@ -5,6 +5,7 @@ import static dev.shunter.connector.mongodb.pipeline.UnsupportedException.requir
 
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
@@ -74,6 +75,10 @@ public final class PlanTranslator {
   }
 
   private Pipeline translate(PlanNode node) {
+    if (node instanceof Join || node instanceof Union || node instanceof Aggregate) {
+      // These return no whole documents, in which a field without a column could be noticed.
+      require(!InferredSchema.containsScanOfAllFields(node));
+    }
     return switch (node) {
       case Scan scan -> {
         CollectionHandle collection =

@@ -2,6 +2,7 @@ package dev.shunter.connector.mongodb.schema;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.inference.InferredColumns;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The physical description of a table.
  *
- * @param schemaKey identifies the collection in the inferred schema; null if columns are declared
+ * @param inferredColumns null if the columns are declared
  * @param sourceNames the collections whose writes change its documents
  * @param transactionalSourceNames on a sharded cluster, those of them that a transaction can write
  * @param identities those of the collection, or of the view and all that it reads
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CollectionHandle(
     String name,
-    @Nullable String schemaKey,
+    @Nullable InferredColumns inferredColumns,
     Set<String> sourceNames,
     Set<String> transactionalSourceNames,
     Map<String, BsonValue> identities,

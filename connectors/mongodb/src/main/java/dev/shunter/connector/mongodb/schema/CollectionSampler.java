@@ -4,6 +4,7 @@ import static dev.shunter.connector.mongodb.schema.NewDocumentSampler.NEWEST_FIR
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Sets;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.client.FindIterable;
@@ -17,16 +18,17 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.core.type.Type;
+import dev.shunter.core.inference.SchemaKey;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonTimestamp;
@@ -37,10 +39,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads documents of undeclared collections, and adds what they show to the inferred schema. */
+/** Reads documents of undeclared collections, and proposes their columns. */
 public final class CollectionSampler implements InferredSchema.ColumnSearch {
   private static final Logger LOGGER = LoggerFactory.getLogger(CollectionSampler.class);
-  private static final int MAXIMUM_CANDIDATE_PATH_COUNT = 64;
   private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SHORT_SEARCH_TIMEOUT = Duration.ofMillis(100);
   private static final Duration SLOW_SAMPLE_DURATION = Duration.ofSeconds(1);
@@ -52,15 +53,19 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   private final int sampleSize;
   private final Function<MongoException, SqlException> errorTranslator;
   private final InferredSchema schema = new InferredSchema(this);
-  private final Cache<String, Long> documentCounts =
+  private final Cache<SchemaKey, Long> documentCounts =
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
-  private final Cache<String, SharedCheck> sharedSamples =
+  private final Cache<SchemaKey, SharedCheck> sharedSamples =
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
   /** Whether each slow view's sample completed. Such a view would delay every discovery. */
-  private final Cache<String, Boolean> slowViews =
+  private final Cache<SchemaKey, Boolean> slowViews =
       Caffeine.newBuilder().expireAfterWrite(SLOW_VIEW_INTERVAL).build();
+
+  /** The column names that searches have found since each collection's last sample. */
+  private final Cache<String, Set<String>> foundColumnNames =
+      Caffeine.newBuilder().expireAfterWrite(Duration.ofHours(1)).build();
 
   /** The first and last {@code sampleSize} documents decide the type of a new column. */
   public CollectionSampler(
@@ -86,7 +91,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
    */
   public boolean sampleView(
       String name,
-      String schemaKey,
+      SchemaKey schemaKey,
       @Nullable String timeField,
       boolean isReversible,
       boolean readsNewDocuments) {
@@ -94,7 +99,8 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       return wasComplete;
     }
     long startNanos = System.nanoTime();
-    InferredFields fields = new InferredFields(schema, schemaKey);
+    boolean isNewIdentity = schema.getCatalog().isNewIdentity(schemaKey);
+    InferredFields fields = new InferredFields(schema.getCatalog(), schemaKey);
     Shape sample = startSample(fields);
     boolean isComplete = readSample(findDocuments(name, SAMPLE_TIMEOUT).limit(sampleSize), sample);
     if (System.nanoTime() - startNanos > SLOW_SAMPLE_DURATION.toNanos()) {
@@ -103,14 +109,15 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       sampleNewViewDocuments(name, schemaKey, timeField, isReversible, sample);
     }
     fields.addSample(sample);
-    inheritFormerFields(name, fields, readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT);
+    searchKnownFields(
+        name, fields, isNewIdentity, readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT);
     return isComplete;
   }
 
   /** A document on which the view fails ends this read, and only fails queries that reach it. */
   private void sampleNewViewDocuments(
       String name,
-      String schemaKey,
+      SchemaKey schemaKey,
       @Nullable String timeField,
       boolean isReversible,
       Shape sample) {
@@ -138,21 +145,23 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
    * flattened subdocument is not compared: it holds any value, and only a search adds it.
    */
   public boolean hasEqualFields(CollectionHandle handle) {
-    List<Field> actual = inferFieldsAnew(handle);
-    List<Field> expected = new ArrayList<>(handle.fields());
-    expected.removeIf(
-        field ->
-            field.type().equals(Type.JSONB)
-                && field.encoding() == Field.Encoding.NATIVE
-                && !actual.contains(field)
-                && actual.stream().anyMatch(child -> child.path().startsWith(field.path() + '.')));
-    return actual.equals(expected);
+    Map<String, String> actual = inferTypesAnew(handle);
+    Set<String> flattenedPaths = new HashSet<>();
+    actual.keySet().forEach(path -> flattenedPaths.addAll(DocumentPaths.SYNTAX.listParents(path)));
+    flattenedPaths.removeAll(actual.keySet());
+    return Objects.requireNonNull(handle.inferredColumns()).columns().stream()
+        .filter(
+            column ->
+                !(column.typeName().equals("jsonb") && flattenedPaths.contains(column.path())))
+        .map(column -> Map.entry(column.path(), column.typeName()))
+        .toList()
+        .equals(List.copyOf(actual.entrySet()));
   }
 
-  /** Infers paths and types from the current documents alone, and keeps the column names. */
-  private List<Field> inferFieldsAnew(CollectionHandle handle) {
+  /** Infers the type of each path from the current documents alone. */
+  private Map<String, String> inferTypesAnew(CollectionHandle handle) {
     CollectionSampler sampler = new CollectionSampler(reader, sampleSize, errorTranslator);
-    String schemaKey = Objects.requireNonNull(handle.schemaKey());
+    SchemaKey schemaKey = Objects.requireNonNull(handle.schemaKey());
     try {
       if (handle.isView()) {
         sampler.sampleView(
@@ -163,17 +172,16 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     } catch (MongoException exception) {
       throw errorTranslator.apply(exception);
     }
-    InferredFields fields = sampler.getFields(handle);
-    fields.inheritNames(getFields(handle));
-    return fields.listFields(handle.fields().getFirst().table(), handle.isView());
+    return sampler.schema.getCatalog().getProposedTypes(schemaKey);
   }
 
   /**
    * If {@code readsNewDocuments}, also reads those that were added since the last such call.
    * Returns false if the collection did not return its first documents within the timeout.
    */
-  public boolean sampleCollection(String name, String schemaKey, boolean readsNewDocuments) {
-    InferredFields fields = new InferredFields(schema, schemaKey);
+  public boolean sampleCollection(String name, SchemaKey schemaKey, boolean readsNewDocuments) {
+    boolean isNewIdentity = schema.getCatalog().isNewIdentity(schemaKey);
+    InferredFields fields = new InferredFields(schema.getCatalog(), schemaKey);
     Shape sample = startSample(fields);
     int tailSize = sampleSize / 2;
     boolean isComplete =
@@ -191,7 +199,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       searchFirstValues(name, fields, SHORT_SEARCH_TIMEOUT);
     }
     Duration searchTimeout = readsNewDocuments ? SAMPLE_TIMEOUT : SHORT_SEARCH_TIMEOUT;
-    inheritFormerFields(name, fields, searchTimeout);
+    searchKnownFields(name, fields, isNewIdentity, searchTimeout);
     if (newCount > tailSize) {
       searchFractions(name, fields, fields.listIntegerPaths(), newCount, searchTimeout, null);
     }
@@ -199,35 +207,36 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   }
 
   /**
-   * Once per replacement, keeps the replaced table's column names, and searches for its fields that
-   * {@code fields} lacks.
+   * Searches a replacement for the fields of its predecessors that {@code fields} lacks. A query's
+   * search proposes its column for the identity that was served, so it is repeated too.
    */
-  private void inheritFormerFields(String name, InferredFields fields, Duration timeout) {
-    SchemaKeyHistory history = new SchemaKeyHistory(schema, name);
-    String formerKey = history.findLatestKey();
-    if (fields.getSchemaKey().equals(formerKey)) {
+  private void searchKnownFields(
+      String name, InferredFields fields, boolean isNewIdentity, Duration timeout) {
+    if (foundColumnNames.asMap().remove(name) instanceof Set<String> columnNames) {
+      long deadlineNanos = System.nanoTime() + SAMPLE_TIMEOUT.toNanos();
+      columnNames.forEach(columnName -> searchName(name, fields, columnName, deadlineNanos));
+    }
+    if (!isNewIdentity) {
       return;
     }
-    if (formerKey != null) {
-      InferredFields formerFields = new InferredFields(schema, formerKey);
-      if (!history.containsKey(fields.getSchemaKey())) {
-        fields.inheritNames(formerFields);
-      }
-      long deadlineNanos = System.nanoTime() + timeout.toNanos();
-      List<String> paths = new ArrayList<>(formerFields.getPaths());
-      paths.removeAll(fields.getPaths());
-      while (!paths.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
-        Shape sample = searchPaths(name, fields, paths, deadlineNanos);
-        fields.addSample(sample);
-        if (!paths.removeAll(sample.listPaths().keySet())) {
-          break;
-        }
+    List<String> paths =
+        schema.getCatalog().getTable(fields.getSchemaKey().table()).versions().stream()
+            .flatMap(version -> version.typesByPath().keySet().stream())
+            .distinct()
+            .collect(Collectors.toCollection(ArrayList::new));
+    fields.addSubdocuments(paths);
+    paths.removeAll(fields.getPaths());
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!paths.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
+      Shape sample = searchPaths(name, fields, paths, deadlineNanos);
+      fields.addSample(sample);
+      if (!paths.removeAll(sample.listPaths().keySet())) {
+        break;
       }
     }
-    history.recordLatestKey(fields.getSchemaKey());
   }
 
-  /** Without facts, which the server may have cleared, all documents count as new. */
+  /** Without types, which an administrator may have removed, all documents count as new. */
   private Shape startSample(InferredFields fields) {
     if (fields.isEmpty()) {
       documentCounts.invalidate(fields.getSchemaKey());
@@ -286,7 +295,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   }
 
   private void sampleNewDocuments(CollectionHandle handle) {
-    String schemaKey = Objects.requireNonNull(handle.schemaKey());
+    SchemaKey schemaKey = Objects.requireNonNull(handle.schemaKey());
     InferredFields fields = getFields(handle);
     Shape sample = fields.createSample(List.of());
     try {
@@ -315,9 +324,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     }
   }
 
-  /**
-   * Adds the facts of {@code value}, which a query read from {@code field} of an inferred table.
-   */
+  /** Proposes a type for {@code value}, which a query read from the inferred {@code field}. */
   public void addMismatch(CollectionHandle handle, Field field, BsonValue value) {
     InferredFields fields = getFields(handle);
     if (field.encoding() == Field.Encoding.UNTYPED) {
@@ -347,21 +354,12 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     }
   }
 
-  @Override
-  public boolean isOutdated(Table table) {
-    CollectionHandle handle = getHandle(table);
-    InferredFields fields = getFields(handle);
-    // The count comes first, because listFields would assign names to the new paths.
-    return fields.getColumnCount() != handle.fields().size()
-        || !fields.listFields(table.name(), handle.isView()).equals(handle.fields());
-  }
-
   private static CollectionHandle getHandle(Table table) {
     return (CollectionHandle) Objects.requireNonNull(table.handle());
   }
 
   private InferredFields getFields(CollectionHandle handle) {
-    return new InferredFields(schema, Objects.requireNonNull(handle.schemaKey()));
+    return new InferredFields(schema.getCatalog(), Objects.requireNonNull(handle.schemaKey()));
   }
 
   @Override
@@ -465,15 +463,23 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   @Override
   public void searchColumn(Table table, String columnName, long deadlineNanos) {
     CollectionHandle handle = getHandle(table);
-    if (handle.schemaKey() == null) {
-      return;
+    if (handle.schemaKey() != null
+        && searchName(handle.name(), getFields(handle), columnName, deadlineNanos)) {
+      foundColumnNames
+          .asMap()
+          .merge(
+              handle.name(),
+              Set.of(columnName),
+              (known, added) -> Sets.union(known, added).immutableCopy());
     }
-    InferredFields fields = getFields(handle);
-    List<String> paths = fields.listMissingPaths(columnName, listCandidatePaths(columnName));
-    if (!paths.isEmpty()) {
-      Shape sample = searchPaths(handle.name(), fields, paths, deadlineNanos);
-      getFields(handle).addNamedColumn(sample, paths);
-    }
+  }
+
+  /** Returns whether the search has proposed a column for {@code columnName}. */
+  private boolean searchName(
+      String name, InferredFields fields, String columnName, long deadlineNanos) {
+    List<String> paths = fields.listMissingPaths(columnName);
+    return !paths.isEmpty()
+        && fields.addNamedColumn(searchPaths(name, fields, paths, deadlineNanos), paths);
   }
 
   /** Returns a sample of the documents that have one of {@code paths}. */
@@ -493,25 +499,6 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       LOGGER.warn("Cannot search {} for a field: {}", name, exception.getMessage());
     }
     return sample;
-  }
-
-  /** Returns the paths that flatten to {@code columnName}: any underscore may stand for a dot. */
-  private static List<String> listCandidatePaths(String columnName) {
-    if (!Shape.isAddressable(columnName)) {
-      return List.of(Shape.formatTopLevelPath(columnName));
-    }
-    List<String> paths = new ArrayList<>(List.of(columnName));
-    for (int index = columnName.indexOf('_');
-        index >= 0 && paths.size() < MAXIMUM_CANDIDATE_PATH_COUNT;
-        index = columnName.indexOf('_', index + 1)) {
-      for (String path : List.copyOf(paths)) {
-        if (path.split("\\.", -1).length < Shape.MAXIMUM_DEPTH) {
-          paths.add(path.substring(0, index) + '.' + path.substring(index + 1));
-        }
-      }
-    }
-    paths.removeIf(path -> !Arrays.stream(path.split("\\.", -1)).allMatch(Shape::isAddressable));
-    return paths;
   }
 
   /** A cursor returns nothing until its batch is full, so a rare match needs a limit of 1. */

@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb.schema;
 
+import dev.shunter.core.inference.InferredTypes;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.util.EnumSet;
@@ -51,7 +52,7 @@ public record Field(
   /** Tests whether {@code value} gives this field its first type. */
   public boolean isTypedBy(BsonValue value) {
     return encoding == Encoding.UNTYPED
-        && !Shape.describeValue(value).inferTypeName().equals(Shape.UNKNOWN_TYPE);
+        && !Shape.describeValue(value).inferTypeName().equals(InferredTypes.UNKNOWN);
   }
 
   public Field withNulls() {

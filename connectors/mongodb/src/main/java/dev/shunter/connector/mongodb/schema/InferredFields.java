@@ -1,72 +1,68 @@
 package dev.shunter.connector.mongodb.schema;
 
 import dev.shunter.connector.mongodb.schema.TableDeclaration.ColumnDeclaration;
-import dev.shunter.core.connector.InferredNames;
-import dev.shunter.core.connector.InferredSchema;
-import dev.shunter.core.connector.InferredTypes;
+import dev.shunter.core.inference.InferredCatalog;
+import dev.shunter.core.inference.InferredColumns;
+import dev.shunter.core.inference.InferredColumns.InferredColumn;
+import dev.shunter.core.inference.InferredTypes;
+import dev.shunter.core.inference.SchemaKey;
 import dev.shunter.core.type.Type;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.bson.BsonValue;
 
 /**
- * The columns of one undeclared collection, as a function of its facts. A path's attributes are its
- * position, its first type, and the wider types that later values needed. A value of any other type
- * adds no fact, so it raises an error instead of changing the column. Not thread-safe.
+ * Proposes the columns of one undeclared collection: a path's first type, and the wider types that
+ * later values need. A value of any other type proposes nothing, so it raises an error instead of
+ * changing the column. Not thread-safe.
  */
 public final class InferredFields {
   private static final String ID_PATH = "_id";
-  private static final String POSITION_PREFIX = "#";
-  private static final String NAME_PREFIX = "=";
-  private static final String NULLABLE = "null";
 
-  private final InferredSchema schema;
-  private final String schemaKey;
-  private final SortedMap<String, Set<String>> attributesByPath;
+  private final InferredCatalog catalog;
+  private final SchemaKey schemaKey;
+  private final SortedMap<String, String> typesByPath;
 
-  /** The column names of a replaced collection, by path. */
-  private final Map<String, String> inheritedNames = new HashMap<>();
-
-  /** {@code schemaKey} identifies the collection among the facts of {@code schema}. */
-  public InferredFields(InferredSchema schema, String schemaKey) {
-    this.schema = schema;
+  InferredFields(InferredCatalog catalog, SchemaKey schemaKey) {
+    this.catalog = catalog;
     this.schemaKey = schemaKey;
-    attributesByPath = schema.getAttributes(schemaKey);
-    attributesByPath.putAll(schema.getAttributes(formatLiteralKey(schemaKey)));
-    schema
-        .getAttributes(formatInheritedKey(schemaKey))
-        .forEach(
-            (path, names) ->
-                inheritedNames.put(path, Collections.min(names).substring(NAME_PREFIX.length())));
+    typesByPath = new TreeMap<>(catalog.getProposedTypes(schemaKey));
+    typesByPath.replaceAll((_, typeName) -> InferredTypes.removeNullableSuffix(typeName));
   }
 
-  /** Inherited names have their own key, because an older planner would read them as types. */
-  public static String formatInheritedKey(String schemaKey) {
-    return "inherited:" + schemaKey;
+  /** Returns the fields of {@code inferred}; without columns, an untyped id. */
+  public static List<Field> createFields(InferredColumns inferred, String table, boolean isView) {
+    List<InferredColumn> columns =
+        inferred.columns().isEmpty()
+            ? List.of(new InferredColumn(ID_PATH, ID_PATH, InferredTypes.UNKNOWN))
+            : inferred.columns();
+    return columns.stream()
+        .limit(Shape.MAXIMUM_COLUMN_COUNT)
+        .map(column -> createField(column, table, isView))
+        .toList();
   }
 
-  /** Fields with literal names have their own key, because an older planner would query them. */
-  public static String formatLiteralKey(String schemaKey) {
-    return "literal:" + schemaKey;
+  /** Only a collection guarantees an id. */
+  private static Field createField(InferredColumn column, String table, boolean isView) {
+    String type = InferredTypes.removeNullableSuffix(column.typeName());
+    boolean isId = column.path().equals(ID_PATH) && !isView && !type.equals("jsonb");
+    boolean isNullable = !isId || !type.equals(column.typeName());
+    return type.equals(InferredTypes.UNKNOWN)
+        ? new Field(table, column.name(), column.path(), Type.JSONB, Field.Encoding.UNTYPED, true)
+        : new ColumnDeclaration(column.name(), type, ID_PATH, isNullable)
+            .createField(table, false)
+            .withPath(column.path());
   }
 
   /** Widens the column at {@code path}, if a wider type holds {@code value}. */
-  public void addValue(String path, BsonValue value) {
+  void addValue(String path, BsonValue value) {
     if (value.isNull()) {
-      addAttribute(path, NULLABLE);
+      catalog.proposeType(schemaKey, path, getTypeName(path) + InferredTypes.NULLABLE_SUFFIX);
     }
     widenColumn(path, Shape.describeValue(value));
   }
@@ -74,31 +70,31 @@ public final class InferredFields {
   /** Returns an empty sample that records the paths of all columns, and {@code otherPaths}. */
   Shape createSample(List<String> otherPaths) {
     List<String> paths = new ArrayList<>(otherPaths);
-    paths.addAll(attributesByPath.keySet());
+    paths.addAll(typesByPath.keySet());
     return new Shape(paths);
   }
 
-  public String getSchemaKey() {
+  SchemaKey getSchemaKey() {
     return schemaKey;
   }
 
-  public boolean isEmpty() {
-    return attributesByPath.isEmpty();
+  boolean isEmpty() {
+    return typesByPath.isEmpty();
   }
 
   /** Returns the paths of the columns that are jsonb only because no value of them was seen. */
   Set<String> findUntypedPaths() {
     return getPaths().stream()
-        .filter(path -> getTypeName(path).equals(Shape.UNKNOWN_TYPE))
+        .filter(path -> getTypeName(path).equals(InferredTypes.UNKNOWN))
         .collect(Collectors.toUnmodifiableSet());
   }
 
   Set<String> getPaths() {
-    return isEmpty() ? Set.of(ID_PATH) : attributesByPath.keySet();
+    return isEmpty() ? Set.of(ID_PATH) : typesByPath.keySet();
   }
 
   List<String> listIntegerPaths() {
-    return attributesByPath.keySet().stream()
+    return typesByPath.keySet().stream()
         .filter(path -> getTypeName(path).startsWith("bigint"))
         .toList();
   }
@@ -109,7 +105,7 @@ public final class InferredFields {
         .forEach(
             (path, shape) -> {
               if (!isCovered(path)) {
-                addColumn(path, shape);
+                addColumn(path, shape.inferTypeName());
               }
             });
     documents.listPaths().forEach(this::widenColumn);
@@ -118,106 +114,43 @@ public final class InferredFields {
   /** Returns the paths for which {@link #addSample} would add a column. */
   List<String> listNewPaths(Shape documents) {
     return documents.listLeaves().keySet().stream()
-        .filter(path -> !attributesByPath.containsKey(path) && !isCovered(path))
-        .limit(Math.max(0, Shape.MAXIMUM_COLUMN_COUNT - attributesByPath.size()))
+        .filter(path -> !typesByPath.containsKey(path) && !isCovered(path))
+        .limit(Math.max(0, Shape.MAXIMUM_COLUMN_COUNT - typesByPath.size()))
         .toList();
   }
 
-  /**
-   * Returns the paths without a column that would get the column name {@code name}.
-   *
-   * @param candidatePaths the paths that flatten to {@code name}
-   */
-  List<String> listMissingPaths(String name, List<String> candidatePaths) {
+  /** Returns the path of the dormant name {@code name}, or else the paths that could get it. */
+  List<String> listMissingPaths(String name) {
+    Map<String, String> pathsByName = catalog.getTable(schemaKey.table()).pathsByName();
     List<String> paths =
-        Stream.concat(candidatePaths.stream(), inheritedNames.keySet().stream())
-            .filter(path -> getPreferredName(path).equals(name))
-            .distinct()
-            .toList();
-    return paths.stream().anyMatch(attributesByPath::containsKey) ? List.of() : paths;
-  }
-
-  /** Adds the first of {@code paths}, even if another column holds its parent or its children. */
-  void addNamedColumn(Shape documents, List<String> paths) {
-    documents.listPaths().entrySet().stream()
-        .filter(entry -> paths.contains(entry.getKey()))
-        .findFirst()
-        .ifPresent(entry -> addColumn(entry.getKey(), entry.getValue()));
+        pathsByName.get(name) instanceof String boundPath
+            ? List.of(boundPath)
+            : DocumentPaths.listCandidatePaths(name).stream()
+                .filter(path -> !pathsByName.containsValue(path))
+                .toList();
+    return paths.contains("") || paths.stream().anyMatch(typesByPath::containsKey)
+        ? List.of()
+        : paths;
   }
 
   /**
-   * Keeps those column names of the replaced table that a new assignment could change. A name with
-   * a suffix is kept even while its field is absent. An empty {@code former} keeps all names.
+   * Adds the first of {@code paths}, even if another column holds its parent or its children.
+   * Returns false if {@code documents} has none of them.
    */
-  void inheritNames(InferredFields former) {
-    Map<String, String> names = new HashMap<>(former.inheritedNames);
-    List<Field> formerFields = former.listDiscoveredFields();
-    if (formerFields.stream().anyMatch(field -> !field.path().equals(ID_PATH))) {
-      names.entrySet().removeIf(entry -> entry.getValue().equals(formatName(entry.getKey())));
-    }
-    for (Field field : formerFields) {
-      if (!field.name().equals(field.path()) || field.name().endsWith("_")) {
-        names.put(field.path(), field.name());
-      }
-    }
-    names.forEach(
-        (path, name) ->
-            schema.addAttribute(formatInheritedKey(schemaKey), path, NAME_PREFIX + name));
-    inheritedNames.putAll(names);
+  boolean addNamedColumn(Shape documents, List<String> paths) {
+    var match =
+        documents.listPaths().entrySet().stream()
+            .filter(entry -> paths.contains(entry.getKey()))
+            .findFirst();
+    match.ifPresent(entry -> addColumn(entry.getKey(), entry.getValue().inferTypeName()));
+    return match.isPresent();
   }
 
-  /** Omits the paths that no discovery has named: a query may have read them in a replacement. */
-  private List<Field> listDiscoveredFields() {
-    Set<String> paths = new TreeSet<>(getPaths());
-    paths.retainAll(new InferredNames(schema, schemaKey).listKeys());
-    return createFields(paths, "", false);
-  }
-
-  /** Returns the columns in order of first occurrence. Only a collection guarantees an id. */
-  public List<Field> listFields(String table, boolean isView) {
-    return createFields(getPaths(), table, isView);
-  }
-
-  int getColumnCount() {
-    return Math.min(getPaths().size(), Shape.MAXIMUM_COLUMN_COUNT);
-  }
-
-  private List<Field> createFields(Set<String> selectedPaths, String table, boolean isView) {
-    List<String> paths = new ArrayList<>(selectedPaths);
-    paths.sort(Comparator.comparingInt(this::getPosition));
-    paths = paths.subList(0, Math.min(paths.size(), Shape.MAXIMUM_COLUMN_COUNT));
-    // Of fields that appear together, one with an inherited name has precedence, then a top-level
-    // one.
-    SequencedMap<String, String> preferredNames = new LinkedHashMap<>();
+  /** Adds a jsonb column for each of {@code paths} that is a flattened subdocument. */
+  void addSubdocuments(List<String> paths) {
     paths.stream()
-        .sorted(
-            Comparator.comparing((String path) -> !inheritedNames.containsKey(path))
-                .thenComparing(path -> path.contains(".")))
-        .forEachOrdered(path -> preferredNames.put(path, getPreferredName(path)));
-    Map<String, String> names =
-        new InferredNames(schema, schemaKey).assignNames(preferredNames, Set.of());
-    List<Field> fields = new ArrayList<>();
-    for (String path : paths) {
-      String name = Objects.requireNonNull(names.get(path));
-      String type = getTypeName(path);
-      boolean isId = path.equals(ID_PATH) && !isView && !type.equals("jsonb");
-      boolean isNullable = !isId || getAttributes(path).contains(NULLABLE);
-      fields.add(
-          getTypeName(path).equals(Shape.UNKNOWN_TYPE)
-              ? new Field(table, name, path, Type.JSONB, Field.Encoding.UNTYPED, true)
-              : new ColumnDeclaration(name, type, ID_PATH, isNullable)
-                  .createField(table, false)
-                  .withPath(path));
-    }
-    return List.copyOf(fields);
-  }
-
-  private String getPreferredName(String path) {
-    return inheritedNames.getOrDefault(path, formatName(path));
-  }
-
-  private static String formatName(String path) {
-    return Field.isLiteral(path) ? Field.decodeLiteralName(path) : path.replace('.', '_');
+        .filter(path -> !listDescendants(path).isEmpty())
+        .forEach(path -> addColumn(path, "jsonb"));
   }
 
   /**
@@ -226,13 +159,12 @@ public final class InferredFields {
    */
   private boolean isCovered(String path) {
     if (Field.isLiteral(path)) {
-      return attributesByPath.keySet().stream().filter(Field::isLiteral).count()
+      return typesByPath.keySet().stream().filter(Field::isLiteral).count()
           >= Shape.MAXIMUM_FLATTENED_FIELD_COUNT;
     }
-    for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
-      if (!getTypeName(path.substring(0, end)).equals(Shape.UNKNOWN_TYPE)) {
-        return true;
-      }
+    if (DocumentPaths.SYNTAX.listParents(path).stream()
+        .anyMatch(parent -> !getTypeName(parent).equals(InferredTypes.UNKNOWN))) {
+      return true;
     }
     int parentEnd = path.lastIndexOf('.');
     long siblingCount =
@@ -245,54 +177,33 @@ public final class InferredFields {
   }
 
   private Set<String> listDescendants(String path) {
-    return attributesByPath.subMap(path + '.', path + (char) ('.' + 1)).keySet();
+    return typesByPath.subMap(path + '.', path + (char) ('.' + 1)).keySet();
   }
 
-  private void addColumn(String path, Shape shape) {
-    if (!attributesByPath.containsKey(path)
-        && attributesByPath.size() < Shape.MAXIMUM_COLUMN_COUNT) {
-      addAttribute(path, POSITION_PREFIX + attributesByPath.size());
-      widenColumn(path, shape);
+  private void addColumn(String path, String typeName) {
+    if (!typesByPath.containsKey(path) && typesByPath.size() < Shape.MAXIMUM_COLUMN_COUNT) {
+      proposeType(path, typeName);
     }
   }
 
   void widenColumn(String path, Shape shape) {
-    if (!attributesByPath.containsKey(path)) {
-      return;
+    String typeName = typesByPath.get(path);
+    if (InferredTypes.UNKNOWN.equals(typeName)) {
+      proposeType(path, shape.inferTypeName());
+    } else if (typeName != null) {
+      shape.listWiderTypeNames().stream()
+          .filter(wider -> typeName.equals(InferredTypes.findNarrowerName(wider)))
+          .findFirst()
+          .ifPresent(wider -> proposeType(path, wider));
     }
-    String typeName = getTypeName(path);
-    if (typeName.equals(Shape.UNKNOWN_TYPE) && !typeName.equals(shape.inferTypeName())) {
-      addAttribute(path, shape.inferTypeName());
-    }
-    shape.listWiderTypeNames().stream()
-        .filter(wider -> typeName.equals(InferredTypes.findNarrowerName(wider)))
-        .findFirst()
-        .ifPresent(wider -> addAttribute(path, wider));
   }
 
-  /** Several types remain only in facts that were stored in a model format below 4. */
   private String getTypeName(String path) {
-    Set<String> names = new HashSet<>(getAttributes(path));
-    names.removeIf(name -> name.startsWith(POSITION_PREFIX) || name.equals(NULLABLE));
-    getAttributes(path).forEach(name -> names.remove(InferredTypes.findNarrowerName(name)));
-    return names.size() > 1 ? "jsonb" : names.stream().findFirst().orElse(Shape.UNKNOWN_TYPE);
+    return typesByPath.getOrDefault(path, InferredTypes.UNKNOWN);
   }
 
-  private int getPosition(String path) {
-    return getAttributes(path).stream()
-        .filter(attribute -> attribute.startsWith(POSITION_PREFIX))
-        .mapToInt(attribute -> Integer.parseInt(attribute.substring(POSITION_PREFIX.length())))
-        .min()
-        .orElse(Integer.MAX_VALUE);
-  }
-
-  private Set<String> getAttributes(String path) {
-    return attributesByPath.getOrDefault(path, Set.of());
-  }
-
-  private void addAttribute(String path, String attribute) {
-    schema.addAttribute(
-        Field.isLiteral(path) ? formatLiteralKey(schemaKey) : schemaKey, path, attribute);
-    attributesByPath.computeIfAbsent(path, _ -> new TreeSet<>()).add(attribute);
+  private void proposeType(String path, String typeName) {
+    catalog.proposeType(schemaKey, path, typeName);
+    typesByPath.put(path, typeName);
   }
 }

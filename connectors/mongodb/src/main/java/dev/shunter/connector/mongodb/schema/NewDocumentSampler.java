@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.mongodb.client.FindIterable;
 import dev.shunter.connector.mongodb.schema.DocumentReader.Outcome;
+import dev.shunter.core.inference.SchemaKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,14 +31,14 @@ final class NewDocumentSampler {
   private static final int MAXIMUM_COUNT = 100_000;
 
   private final DocumentReader reader;
-  private final Cache<String, Set<Integer>> newestHashesByKey =
+  private final Cache<SchemaKey, Set<Integer>> newestHashesByKey =
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
   NewDocumentSampler(DocumentReader reader) {
     this.reader = reader;
   }
 
-  void forgetPosition(String schemaKey) {
+  void forgetPosition(SchemaKey schemaKey) {
     newestHashesByKey.invalidate(schemaKey);
   }
 
@@ -48,7 +49,11 @@ final class NewDocumentSampler {
    * @param timeField that of a time series, whose storage order is not the order of insertion
    */
   boolean readNewDocuments(
-      String name, String schemaKey, @Nullable String timeField, long minimumCount, Shape sample) {
+      String name,
+      SchemaKey schemaKey,
+      @Nullable String timeField,
+      long minimumCount,
+      Shape sample) {
     Set<Integer> knownHashes =
         Objects.requireNonNullElse(newestHashesByKey.getIfPresent(schemaKey), Set.of());
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();

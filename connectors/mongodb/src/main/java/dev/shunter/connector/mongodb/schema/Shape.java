@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb.schema;
 
+import dev.shunter.core.inference.InferredTypes;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The types and nested fields that sampled values have at one path. */
 final class Shape {
-  /** The type name of a path at which only nulls or empty arrays were seen. */
-  static final String UNKNOWN_TYPE = "unknown";
-
   static final int MAXIMUM_DEPTH = 4;
 
   /** A subdocument with more distinct field names is a map, and becomes one jsonb column. */
@@ -115,7 +113,7 @@ final class Shape {
   /** Returns the name of the type that holds all values, as a declaration would spell it. */
   String inferTypeName() {
     if (types.isEmpty()) {
-      return UNKNOWN_TYPE;
+      return InferredTypes.UNKNOWN;
     } else if (isOnly(BsonType.INT32, BsonType.INT64)) {
       return "bigint";
     } else if (isOnly(BsonType.INT32, BsonType.INT64, BsonType.DOUBLE)) {
@@ -128,7 +126,7 @@ final class Shape {
       String name = elements.inferTypeName();
       return name.endsWith("[]")
           ? "jsonb"
-          : name.equals("jsonb") || name.equals(UNKNOWN_TYPE) ? name : name + "[]";
+          : name.equals("jsonb") || name.equals(InferredTypes.UNKNOWN) ? name : name + "[]";
     }
     return switch (types.iterator().next()) {
       case STRING -> "text";

@@ -16,6 +16,7 @@ import com.mongodb.client.model.Collation;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Projections;
 import dev.shunter.connector.mongodb.schema.DocumentReader.Outcome;
+import dev.shunter.core.inference.SchemaKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +43,7 @@ final class ViewSourceSampler {
   private record SourceEnd(long documentCount, @Nullable Integer newestHash) {}
 
   private final DocumentReader reader;
-  private final Cache<String, Map<String, SourceEnd>> sampledEndsByKey =
+  private final Cache<SchemaKey, Map<String, SourceEnd>> sampledEndsByKey =
       Caffeine.newBuilder().expireAfterAccess(Duration.ofDays(1)).build();
 
   ViewSourceSampler(DocumentReader reader) {
@@ -51,7 +52,7 @@ final class ViewSourceSampler {
 
   /** Runs {@code viewScan} instead if the sources do not tell which documents are new. */
   void sampleNewDocuments(CollectionHandle view, Shape sample, Runnable viewScan) {
-    String schemaKey = requireNonNull(view.schemaKey());
+    SchemaKey schemaKey = requireNonNull(view.schemaKey());
     Map<String, SourceEnd> previousEnds = sampledEndsByKey.getIfPresent(schemaKey);
     Map<String, SourceEnd> ends = readSourceEnds(view);
     if (ends.isEmpty()

@@ -10,9 +10,11 @@ import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.connector.neo4j.schema.Source;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
+import dev.shunter.connector.neo4j.schema.UnknownProperties;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
@@ -29,6 +31,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,11 @@ public final class CypherGenerator {
   private static final long MAXIMUM_LIMIT = 1_000_000_000;
 
   private final StatementContext context;
+
+  /**
+   * The tables that {@link InferredSchema#readsAllFields} holds for, by their element's variable.
+   */
+  private final Map<String, GraphTable> completeTables = new HashMap<>();
 
   /** Whether the next scan gets the predicate that selects one part of its rows. */
   private boolean needsPartPredicate;
@@ -100,25 +108,51 @@ public final class CypherGenerator {
       boolean prefersRowList,
       boolean isPartitioned) {
     StatementContext context = new StatementContext(arguments);
-    Block block = new CypherGenerator(context, isPartitioned).translateNode(fragment);
+    CypherGenerator generator = new CypherGenerator(context, isPartitioned);
+    Block block = generator.translateNode(fragment);
     List<Term> terms = fragment.columns().stream().map(block::getTerm).toList();
     List<Output> outputs = new ArrayList<>();
     boolean isRowList = prefersRowList && block.getOrderClause().isEmpty();
-    for (Term term : terms) {
-      Origin origin = term.origin();
-      outputs.add(new Output(term.type(), origin == null ? null : origin.column(), term.scale()));
-    }
+    StringJoiner unknownProperties = new StringJoiner(", ", " + [", "]").setEmptyValue("");
+    terms.forEach(term -> outputs.add(generator.createOutput(term, unknownProperties)));
+    requireSupport(
+        generator.completeTables.isEmpty() || preservesRows(fragment),
+        "an operator that hides the properties of a table of which all columns are read");
     String clauses = block.formatClauses();
     // EXPLAIN shows the names, and a large scan is a fifth faster with them.
     String row =
-        arguments == null || isPartitioned
-            ? RowExpression.formatLiteral(terms)
-            : RowExpression.formatParameterized(terms, context);
+        (arguments == null || isPartitioned
+                ? RowExpression.formatLiteral(terms)
+                : RowExpression.formatParameterized(terms, context))
+            + unknownProperties;
     return context.createStatement(
         clauses + "\nRETURN " + row + " AS row" + block.getOrderClause(),
         isRowList ? clauses + RowList.formatReturn(row) : null,
         outputs,
         isRowWise(fragment));
+  }
+
+  /** The first id of each element of {@link #completeTables} extends {@code unknownProperties}. */
+  private Output createOutput(Term term, StringJoiner unknownProperties) {
+    if (!(term.origin() instanceof Origin origin)) {
+      return new Output(term.type(), null, term.scale(), null);
+    }
+    GraphTable table = term.isElementId() ? completeTables.remove(origin.variable()) : null;
+    if (table != null) {
+      List<@Nullable Object> properties = new ArrayList<>();
+      table.columns().forEach(column -> properties.add(column.property()));
+      unknownProperties.add(
+          UnknownProperties.formatExpression(origin.variable(), context.addKeyList(properties)));
+    }
+    return new Output(term.type(), origin.column(), term.scale(), table);
+  }
+
+  /** Tests whether {@code node} has no join, union or grouping. */
+  private static boolean preservesRows(PlanNode node) {
+    List<PlanNode> children = Plans.getChildren(node);
+    return !(node instanceof PlanNode.Aggregate)
+        && children.size() <= 1
+        && children.stream().allMatch(CypherGenerator::preservesRows);
   }
 
   private static boolean isRowWise(PlanNode node) {
@@ -160,6 +194,9 @@ public final class CypherGenerator {
     block.addPattern(
         declaration.formatPattern(variables.get(0), variables.get(1), variables.get(2)));
     context.addTable(declaration);
+    if (InferredSchema.readsAllFields(scan)) {
+      completeTables.put(variables.getFirst(), table);
+    }
     if (needsPartPredicate) {
       needsPartPredicate = false;
       // Neo4j applies a predicate on the start node before it reads that node's relationships.

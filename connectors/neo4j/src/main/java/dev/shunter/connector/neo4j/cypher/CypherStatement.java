@@ -1,11 +1,15 @@
 package dev.shunter.connector.neo4j.cypher;
 
 import dev.shunter.connector.neo4j.schema.GraphIndex;
+import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.connector.neo4j.schema.GraphValues;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
 import dev.shunter.connector.neo4j.schema.UniqueKey;
+import dev.shunter.connector.neo4j.schema.UnknownProperties;
 import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.math.BigDecimal;
@@ -110,8 +114,14 @@ public record CypherStatement(
    *
    * @param storedColumn the column that is returned as stored, or null for a computed value
    * @param scale a computed numeric value arrives as an integer, multiplied by 10 to this power
+   * @param completeTable if not null, the row has a further value after those of all outputs: the
+   *     {@link UnknownProperties} of this table's element, whose id this output is
    */
-  public record Output(Type type, @Nullable StoredColumn storedColumn, int scale) {
+  public record Output(
+      Type type,
+      @Nullable StoredColumn storedColumn,
+      int scale,
+      @Nullable GraphTable completeTable) {
     /** Returns the boxed value. A stored value that does not fit its column raises HV004. */
     public @Nullable Object decodeValue(@Nullable Object value, String backendName) {
       if (value == null && (storedColumn == null || !storedColumn.isKey())) {
@@ -129,6 +139,13 @@ public record CypherStatement(
       if (storedColumn == null) {
         throw new PushdownRejectedException(
             backendName, "a computed value is outside the range of type " + type);
+      }
+      if (value instanceof Map<?, ?> placeholder) {
+        throw new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "column %s holds a value of Neo4j's type %s, which Bolt 5 does not transfer"
+                    .formatted(storedColumn.qualifiedName(), placeholder.get("originalType")))
+            .withHint("Select the other columns, or declare the table's columns without it.");
       }
       throw new MismatchException(storedColumn, type);
     }

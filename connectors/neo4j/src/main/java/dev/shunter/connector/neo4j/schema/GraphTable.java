@@ -2,6 +2,8 @@ package dev.shunter.connector.neo4j.schema;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.inference.InferredColumns;
+import dev.shunter.core.inference.SchemaKey;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -10,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The handle of a table: its pattern, and how each column is stored.
  *
- * @param schemaKey identifies the table in the inferred schema; null if its columns are declared
+ * @param inferredColumns null if the columns are declared
  * @param uniqueKey the constraint on which the table's primary key depends
  */
 public record GraphTable(
     TableDeclaration declaration,
     List<StoredColumn> columns,
-    @Nullable String schemaKey,
+    @Nullable InferredColumns inferredColumns,
     @Nullable UniqueKey uniqueKey)
     implements Table.Indexable, Table.Stored, InferredSchema.Handle {
   /**
@@ -32,7 +34,7 @@ public record GraphTable(
       String property,
       @Nullable GraphIndex index,
       boolean isKey,
-      @Nullable String schemaKey) {
+      @Nullable SchemaKey schemaKey) {
     public boolean isElementId() {
       return property.equals(ColumnDeclaration.ELEMENT_ID);
     }

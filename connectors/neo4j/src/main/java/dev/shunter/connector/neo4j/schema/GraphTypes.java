@@ -98,12 +98,8 @@ public final class GraphTypes {
       }
     }
     WIDER_TYPES.forEach((integerType, floatType) -> widenIntegers(counts, integerType, floatType));
-    // An older planner ignores zoned times, and must choose the same type for a mixed property.
     return counts.keySet().stream()
-        .max(
-            Comparator.comparing((Type type) -> !type.containsKind(TypeKind.JSONB))
-                .thenComparing(counts::get)
-                .thenComparing(Type::toString))
+        .max(Comparator.comparing((Type type) -> counts.get(type)).thenComparing(Type::toString))
         .orElse(null);
   }
 
@@ -134,6 +130,8 @@ public final class GraphTypes {
       case Double _ -> Type.DOUBLE;
       case String _ -> Type.TEXT;
       case byte[] _ -> Type.BYTEA;
+      // No property is a map, but Bolt 5 sends one in place of a VECTOR.
+      case Map<?, ?> _ -> Type.createArray(Type.DOUBLE);
       case List<?> elements -> {
         Type elementType = inferType(elements.stream().map(SampledValue::createSingle).toList());
         yield elementType == null || elementType.kind() == TypeKind.ARRAY

@@ -5,29 +5,25 @@ import static java.util.Objects.requireNonNull;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.InferredSchema;
-import dev.shunter.core.connector.InferredTypes;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.inference.SchemaKey;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Infers the properties of tables without declared columns. A property's facts are its first type,
- * and the float type that later values needed instead of an integer one. A value of any other type
- * adds no fact, so it raises an error instead of changing the column. Thread-safe.
+ * Proposes the columns of tables without declared ones: a property's first type, and the float type
+ * that later values need instead of an integer one. A value of any other type proposes nothing, so
+ * it raises an error instead of changing the column. Thread-safe.
  */
 public final class PropertySampler implements InferredSchema.ColumnSearch {
   private static final Logger LOGGER = LoggerFactory.getLogger(PropertySampler.class);
@@ -52,15 +48,15 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
           + " RETURN name, max(value), count(*), valueType(value), toIntegerOrNull(value) = value";
 
   /** PostgreSQL's limit, less the element ids. */
-  private static final int MAXIMUM_PROPERTY_COUNT = 1597;
+  static final int MAXIMUM_PROPERTY_COUNT = 1597;
 
   private final GraphQueries queries;
   private final InferredSchema schema = new InferredSchema(this);
-  private final Map<String, Long> sampledCounts = new ConcurrentHashMap<>();
-  private final Map<String, Long> surveyedCounts = new ConcurrentHashMap<>();
+  private final Map<SchemaKey, Long> sampledCounts = new ConcurrentHashMap<>();
+  private final Map<SchemaKey, Long> surveyedCounts = new ConcurrentHashMap<>();
 
   /** The number of elements of each table up to which new ones have been read. */
-  private final Map<String, Long> coveredCounts = new ConcurrentHashMap<>();
+  private final Map<SchemaKey, Long> coveredCounts = new ConcurrentHashMap<>();
 
   public PropertySampler(GraphQueries queries) {
     this.queries = queries;
@@ -71,7 +67,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   }
 
   /** Widens the properties whose values, which a query has read, need a wider type. */
-  public void addValues(String schemaKey, Map<String, List<Object>> valuesByProperty) {
+  public void addValues(SchemaKey schemaKey, Map<String, List<Object>> valuesByProperty) {
     valuesByProperty.forEach(
         (property, values) ->
             addSample(
@@ -80,7 +76,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   }
 
   /** Adds new properties with their most frequent type, and widens known ones. */
-  private void addSample(String schemaKey, Map<String, List<SampledValue>> valuesByProperty) {
+  private void addSample(SchemaKey schemaKey, Map<String, List<SampledValue>> valuesByProperty) {
     Map<String, Type> types = getTypes(schemaKey);
     valuesByProperty.forEach(
         (property, values) -> {
@@ -92,37 +88,47 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
           if (type != null
               && !property.equals(ColumnDeclaration.ELEMENT_ID)
               && (knownType != null || types.size() < MAXIMUM_PROPERTY_COUNT)) {
-            schema.addAttribute(
-                type.containsKind(TypeKind.JSONB)
-                    ? InferredTypes.ZONED_TIME_PREFIX + schemaKey
-                    : schemaKey,
-                property,
-                type.toString());
+            schema
+                .getCatalog()
+                .proposeType(schemaKey, GraphPaths.PROPERTY_PREFIX + property, type.toString());
             types.put(property, type);
           }
         });
   }
 
-  /** Unrelated types compete only in facts that were stored in a model format below 4. */
-  SortedMap<String, Type> getTypes(String schemaKey) {
-    SortedMap<String, Type> types = new TreeMap<>();
-    Map<String, Set<String>> attributes =
-        schema.getAttributes(InferredTypes.ZONED_TIME_PREFIX + schemaKey);
-    attributes.putAll(schema.getAttributes(schemaKey));
-    attributes.forEach(
-        (property, typeNames) ->
-            typeNames.stream()
-                // "double precision" follows "bigint".
-                .max(Comparator.naturalOrder())
-                .ifPresent(name -> types.put(property, GraphTypes.parseType(name))));
+  /** Returns the committed and the proposed type of each property. */
+  private Map<String, Type> getTypes(SchemaKey schemaKey) {
+    Map<String, Type> types = new TreeMap<>();
+    schema
+        .getCatalog()
+        .getProposedTypes(schemaKey)
+        .forEach(
+            (path, typeName) -> {
+              if (GraphPaths.findProperty(path) instanceof String property) {
+                types.put(property, GraphTypes.parseType(typeName));
+              }
+            });
     return types;
+  }
+
+  /** Proposes the properties that a query has read; {@code readValues} decide if no sample does. */
+  void sampleProperties(GraphTable table, Map<String, List<SampledValue>> readValues) {
+    SchemaKey schemaKey = requireNonNull(table.schemaKey());
+    tryAddRows(
+        schemaKey,
+        "MATCH %s WHERE any(name IN $names WHERE entity[name] IS NOT NULL) WITH entity LIMIT %d%s"
+            .formatted(
+                table.declaration().formatPattern("entity", "", ""), SAMPLE_SIZE, SUMMARY_CLAUSES),
+        Map.of("names", List.copyOf(readValues.keySet())),
+        SHORT_TIMEOUT);
+    addSample(schemaKey, readValues);
   }
 
   /**
    * Reads the first elements, and if {@code maySurvey}, surveys a table that is new or has grown.
    */
-  void sampleTable(String schemaKey, TableDeclaration table, boolean maySurvey) {
-    if (schema.getAttributes(schemaKey).isEmpty()) {
+  void sampleTable(SchemaKey schemaKey, TableDeclaration table, boolean maySurvey) {
+    if (getTypes(schemaKey).isEmpty()) {
       surveyedCounts.remove(schemaKey);
     }
     String match = "MATCH " + table.formatPattern("entity", "", "");
@@ -158,7 +164,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   }
 
   /** A scan returns elements in the order of their ids, so most new ones come last. */
-  private void sampleLastElements(String schemaKey, TableDeclaration table, long count) {
+  private void sampleLastElements(SchemaKey schemaKey, TableDeclaration table, long count) {
     long coveredCount = coveredCounts.getOrDefault(schemaKey, count);
     if (count > Math.max(coveredCount, SAMPLE_SIZE)) {
       tryAddRows(
@@ -174,7 +180,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   @Override
   public void sampleNewRows(Table table) {
     GraphTable handle = getHandle(table);
-    String schemaKey = requireNonNull(handle.schemaKey());
+    SchemaKey schemaKey = requireNonNull(handle.schemaKey());
     long count = countElements(handle.declaration());
     long sampledCount = sampledCounts.getOrDefault(schemaKey, 0L);
     if ((count != sampledCount && Math.min(count, sampledCount) < SAMPLE_SIZE)
@@ -185,18 +191,6 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
     }
   }
 
-  @Override
-  public boolean isOutdated(Table table) {
-    GraphTable handle = getHandle(table);
-    Map<String, Type> servedTypes = new HashMap<>();
-    for (int index = 0; index < handle.columns().size(); index++) {
-      servedTypes.put(handle.columns().get(index).property(), table.columns().get(index).type());
-    }
-    return !servedTypes
-        .entrySet()
-        .containsAll(getTypes(requireNonNull(handle.schemaKey())).entrySet());
-  }
-
   private static GraphTable getHandle(Table table) {
     return (GraphTable) requireNonNull(table.handle());
   }
@@ -205,12 +199,12 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
     return Math.min(SURVEY_RANGE, queries.countElements(table));
   }
 
-  private boolean needsSurvey(String schemaKey, long elementCount) {
+  private boolean needsSurvey(SchemaKey schemaKey, long elementCount) {
     return elementCount > SAMPLE_SIZE
         && elementCount > SURVEY_GROWTH_FACTOR * surveyedCounts.getOrDefault(schemaKey, 0L);
   }
 
-  private List<String> listIntegerProperties(String schemaKey) {
+  private List<String> listIntegerProperties(SchemaKey schemaKey) {
     return getTypes(schemaKey).entrySet().stream()
         .filter(entry -> entry.getValue().equals(Type.BIGINT))
         .map(Map.Entry::getKey)
@@ -232,7 +226,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
    * {@code match}. Returns false after {@code timeout}.
    */
   private boolean searchFractions(
-      String schemaKey, String match, List<String> names, Duration timeout) {
+      SchemaKey schemaKey, String match, List<String> names, Duration timeout) {
     String query =
         match
             + " UNWIND [name IN $names WHERE entity[name] IS :: FLOAT NOT NULL OR entity[name] IS :: LIST<FLOAT> NOT NULL] AS name"
@@ -260,7 +254,13 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   @Override
   public void searchColumn(Table table, String columnName, long deadlineNanos) {
     GraphTable handle = getHandle(table);
-    if (handle.schemaKey() == null) {
+    if (!(handle.schemaKey() instanceof SchemaKey schemaKey)) {
+      return;
+    }
+    String boundPath =
+        schema.getCatalog().getTable(schemaKey.table()).pathsByName().get(columnName);
+    String property = boundPath == null ? columnName : GraphPaths.findProperty(boundPath);
+    if (property == null) {
       return;
     }
     String query =
@@ -269,27 +269,27 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
                 + ", 1 LIMIT ")
             .formatted(
                 handle.declaration().formatPattern("entity", "", ""),
-                CypherNames.quoteName(columnName));
-    Map<String, String> parameters = Map.of("name", columnName);
+                CypherNames.quoteName(property));
+    Map<String, String> parameters = Map.of("name", property);
     Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
     // The first match ends the search for a rare property; further ones decide its type.
     List<List<?>> rows = new ArrayList<>(tryQueryRows(query + 1, parameters, timeout));
     if (!rows.isEmpty()) {
       rows.addAll(
           tryQueryRows(query + SAMPLE_SIZE, parameters, SHORT_TIMEOUT).stream().skip(1).toList());
-      addRows(handle.schemaKey(), rows);
+      addRows(schemaKey, rows);
     }
   }
 
   /** Only the type of a text matters. STARTS WITH is null for any other type. */
-  private static String shortenValue(String value) {
+  static String shortenValue(String value) {
     return ("CASE WHEN %1$s STARTS WITH '' THEN '' WHEN NOT %1$s IS :: LIST<ANY> THEN %1$s"
             + " WHEN %1$s[0] STARTS WITH '' THEN [''] WHEN size(%1$s) <= %2$d THEN %1$s END")
         .formatted(value, MAXIMUM_LIST_SIZE);
   }
 
   private void tryAddRows(
-      String schemaKey, String query, Map<String, ?> parameters, Duration timeout) {
+      SchemaKey schemaKey, String query, Map<String, ?> parameters, Duration timeout) {
     addRows(schemaKey, tryQueryRows(query, parameters, timeout));
   }
 
@@ -306,7 +306,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   }
 
   /** Each row starts with a property's name, a value, and the number of values like it. */
-  private void addRows(String schemaKey, List<List<?>> rows) {
+  private void addRows(SchemaKey schemaKey, List<List<?>> rows) {
     Map<String, List<SampledValue>> values = new TreeMap<>();
     for (List<?> row : rows) {
       values

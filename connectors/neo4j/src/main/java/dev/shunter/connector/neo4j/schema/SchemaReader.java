@@ -1,6 +1,7 @@
 package dev.shunter.connector.neo4j.schema;
 
-import static java.util.Objects.requireNonNull;
+import static dev.shunter.connector.neo4j.schema.GraphPaths.LABEL_PREFIX;
+import static dev.shunter.connector.neo4j.schema.GraphPaths.TYPE_PREFIX;
 
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.core.catalog.Table;
@@ -8,11 +9,14 @@ import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
-import dev.shunter.core.connector.InferredNames;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.inference.InferredCatalog;
+import dev.shunter.core.inference.InferredColumns;
+import dev.shunter.core.inference.InferredColumns.InferredColumn;
+import dev.shunter.core.inference.SchemaKey;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Type;
 import java.nio.charset.StandardCharsets;
@@ -20,10 +24,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -56,9 +59,8 @@ public final class SchemaReader {
       RETURN name, false AS isLabel
       """;
 
-  private static final String LABEL_PREFIX = "label:";
-  private static final String TYPE_PREFIX = "type:";
-  private static final String PROPERTY_PREFIX = "property:";
+  /** The entry of the tables' names. That of each table is named by its pattern. */
+  private static final String TABLE_NAMES_ENTRY = "tables";
 
   /** The failures that the data of one table can cause. */
   private static final Set<SqlState> TABLE_FAILURE_STATES =
@@ -69,6 +71,8 @@ public final class SchemaReader {
   private final String backendName;
   private final GraphQueries queries;
   private final PropertySampler sampler;
+  private final InferredCatalog inferredCatalog;
+  private final List<UnservedRelation> unservedRelations = new ArrayList<>();
   private final Map<IndexKey, Boolean> uniquenessByIndex = new HashMap<>();
   private final List<UniqueKey> uniqueKeys;
   private final String databaseId;
@@ -78,6 +82,7 @@ public final class SchemaReader {
     this.backendName = backendName;
     this.queries = queries;
     this.sampler = sampler;
+    inferredCatalog = sampler.getSchema().getCatalog();
     uniqueKeys = queries.queryRows(UniqueKey.QUERY).stream().map(UniqueKey::parseRow).toList();
     databaseId = (String) queries.queryRows("CALL db.info() YIELD id").getFirst().getFirst();
     startNanos = System.nanoTime();
@@ -89,46 +94,29 @@ public final class SchemaReader {
           new IndexKey((Boolean) row.get(0), (String) row.get(1), (String) row.get(2)),
           (Boolean) row.get(3));
     }
-    Set<@Nullable String> mentionedLabels = collectLabels(declared);
-    Set<@Nullable String> mentionedTypes = collectTypes(declared);
-    InferredNames names = new InferredNames(sampler.getSchema(), databaseId);
-    SequencedMap<String, String> preferredNames = new LinkedHashMap<>();
-    for (String label : listNames("CALL db.labels()", names, LABEL_PREFIX, mentionedLabels)) {
-      preferredNames.put(LABEL_PREFIX + label, label);
-    }
-    for (String type :
-        listNames("CALL db.relationshipTypes()", names, TYPE_PREFIX, mentionedTypes)) {
-      preferredNames.put(TYPE_PREFIX + type, type);
-    }
     Map<String, TableDeclaration> declarations = new TreeMap<>(declared);
-    names
-        .assignNames(preferredNames, declared.keySet())
-        .forEach(
-            (key, tableName) -> {
-              String name = requireNonNull(preferredNames.get(key));
-              // A filter may name a table by its full name, which is truncated here.
-              if (tableName.startsWith(name) || filter.isIncluded(backendName, name)) {
-                declarations.put(
-                    tableName,
-                    key.startsWith(LABEL_PREFIX)
-                        ? TableDeclaration.createUndeclared(name, null)
-                        : TableDeclaration.createUndeclared(null, name));
-              }
-            });
+    declarations.putAll(nameUndeclaredTables(declared, filter));
     declarations.keySet().removeIf(name -> !filter.isIncluded(backendName, name));
-    List<Table> tables = new ArrayList<>();
-    List<UnservedRelation> unservedRelations = new ArrayList<>();
+    Map<String, SchemaKey> sampledKeys = new TreeMap<>();
     declarations.forEach(
         (name, declaration) -> {
-          try {
-            tables.add(createTable(name, declaration));
-          } catch (SqlException exception) {
-            if (!TABLE_FAILURE_STATES.contains(exception.getState())) {
-              throw exception;
+          if (declaration.columns().isEmpty()
+              && sampleTable(name, declaration) instanceof SchemaKey key) {
+            sampledKeys.put(name, key);
+          }
+        });
+    inferredCatalog.commitProposals(sampledKeys.values(), GraphPaths::formatName, Set.of());
+    List<Table> tables = new ArrayList<>();
+    declarations.forEach(
+        (name, declaration) -> {
+          if (!declaration.columns().isEmpty()) {
+            tables.add(createTable(name, declaration, null));
+          } else if (sampledKeys.get(name) instanceof SchemaKey key) {
+            if (inferredCatalog.findUnservedReason(key) instanceof String reason) {
+              unservedRelations.add(new UnservedRelation(backendName, name, reason));
+            } else {
+              tables.add(createTable(name, declaration, inferredCatalog.getColumns(key)));
             }
-            unservedRelations.add(
-                new UnservedRelation(
-                    backendName, name, "it cannot be read: " + exception.getMessage()));
           }
         });
     return new Discovery(tables, unservedRelations);
@@ -137,47 +125,74 @@ public final class SchemaReader {
   /** Returns the table names of the labels and types that {@code declared} omits. */
   public static Set<String> listUndeclaredTables(
       GraphQueries queries, Map<String, TableDeclaration> declared) {
-    Set<@Nullable String> labels = collectLabels(declared);
-    Set<@Nullable String> types = collectTypes(declared);
-    return queries.queryRows(NAME_QUERY, Map.of(), Connector.HEALTH_TIMEOUT).stream()
-        .filter(row -> !((Boolean) row.getLast() ? labels : types).contains(row.getFirst()))
-        .map(row -> Texts.truncateName((String) row.getFirst()))
+    return listUndeclaredPaths(queries, declared, Connector.HEALTH_TIMEOUT).stream()
+        .map(path -> Texts.truncateName(GraphPaths.formatName(path)))
         .collect(Collectors.toSet());
   }
 
-  private static Set<@Nullable String> collectLabels(Map<String, TableDeclaration> declared) {
-    Set<@Nullable String> labels = new HashSet<>();
-    for (TableDeclaration table : declared.values()) {
-      labels.add(table.label());
-      labels.add(table.excludedLabel());
-      labels.add(table.startLabel());
-      labels.add(table.endLabel());
-    }
-    return labels;
-  }
-
-  private static Set<@Nullable String> collectTypes(Map<String, TableDeclaration> declared) {
-    Set<@Nullable String> types = new HashSet<>();
-    declared.values().forEach(table -> types.add(table.relationship()));
-    return types;
-  }
-
-  /** {@code query} lists only the names in use, but a table outlasts its last element. */
-  private List<String> listNames(
-      String query, InferredNames names, String keyPrefix, Set<@Nullable String> excludedNames) {
-    return Stream.concat(
-            queries.queryRows(query).stream().map(row -> (String) row.getFirst()),
-            names.listKeys().stream()
-                .filter(key -> key.startsWith(keyPrefix))
-                .map(key -> key.substring(keyPrefix.length())))
-        .distinct()
-        .filter(name -> !excludedNames.contains(name))
+  /** Returns the labels and then the types that are in use, and that {@code declared} omits. */
+  private static List<String> listUndeclaredPaths(
+      GraphQueries queries, Map<String, TableDeclaration> declared, Duration timeout) {
+    Set<String> declaredPaths = collectDeclaredPaths(declared);
+    return queries.queryRows(NAME_QUERY, Map.of(), timeout).stream()
+        .map(row -> ((Boolean) row.getLast() ? LABEL_PREFIX : TYPE_PREFIX) + row.getFirst())
+        .filter(path -> !declaredPaths.contains(path))
         .sorted()
         .toList();
   }
 
-  private Table createTable(String name, TableDeclaration declaration) {
-    String schemaKey = declaration.columns().isEmpty() ? computeSchemaKey(declaration) : null;
+  private static Set<String> collectDeclaredPaths(Map<String, TableDeclaration> declared) {
+    Set<String> paths = new HashSet<>();
+    for (TableDeclaration table : declared.values()) {
+      Stream.of(table.label(), table.excludedLabel(), table.startLabel(), table.endLabel())
+          .filter(Objects::nonNull)
+          .forEach(label -> paths.add(LABEL_PREFIX + label));
+      if (table.relationship() != null) {
+        paths.add(TYPE_PREFIX + table.relationship());
+      }
+    }
+    return paths;
+  }
+
+  /** Returns a table for each other label and type that the database has ever used, by name. */
+  private Map<String, TableDeclaration> nameUndeclaredTables(
+      Map<String, TableDeclaration> declared, RelationFilter filter) {
+    SchemaKey key = new SchemaKey(TABLE_NAMES_ENTRY, databaseId);
+    Set<String> declaredPaths = collectDeclaredPaths(declared);
+    List<String> paths = listUndeclaredPaths(queries, declared, GraphQueries.DEFAULT_TIMEOUT);
+    inferredCatalog.migrateTable(
+        key.table(),
+        facts ->
+            new ReleasedGraph(facts)
+                .migrateTableNames(databaseId, paths, declaredPaths, declared.keySet()));
+    Map<String, String> tableNames =
+        inferredCatalog.commitTableNames(key, paths, GraphPaths::formatName, declared.keySet());
+    tableNames.keySet().removeAll(declaredPaths);
+    if (inferredCatalog.findRefusalReason(key) instanceof String reason) {
+      paths.stream()
+          .filter(path -> !tableNames.containsKey(path))
+          .map(path -> new UnservedRelation(backendName, GraphPaths.formatName(path), reason))
+          .forEach(unservedRelations::add);
+    }
+    Map<String, TableDeclaration> declarations = new HashMap<>();
+    tableNames.forEach(
+        (path, tableName) -> {
+          String name = GraphPaths.formatName(path);
+          // A filter may name a table by its full name, which is truncated here.
+          if (tableName.startsWith(name) || filter.isIncluded(backendName, name)) {
+            declarations.put(
+                tableName,
+                path.startsWith(LABEL_PREFIX)
+                    ? TableDeclaration.createUndeclared(name, null)
+                    : TableDeclaration.createUndeclared(null, name));
+          }
+        });
+    return declarations;
+  }
+
+  private Table createTable(
+      String name, TableDeclaration declaration, @Nullable InferredColumns inferred) {
+    SchemaKey schemaKey = inferred == null ? null : inferred.key();
     UniqueKey uniqueKey = findUniqueKey(declaration);
     boolean hasKey =
         uniqueKey != null || listKeyProperties(declaration).contains(ColumnDeclaration.ELEMENT_ID);
@@ -185,7 +200,7 @@ public final class SchemaReader {
     List<TableColumn> columns = new ArrayList<>();
     List<StoredColumn> storedColumns = new ArrayList<>();
     for (ColumnDeclaration column :
-        schemaKey != null ? sampleColumns(schemaKey, declaration) : declaration.columns()) {
+        inferred != null ? declareColumns(inferred) : declaration.columns()) {
       Type type = GraphTypes.parseType(column.type());
       StoredColumn stored =
           new StoredColumn(
@@ -216,13 +231,7 @@ public final class SchemaReader {
         List.copyOf(columns),
         primaryKey,
         accessPaths,
-        new GraphTable(declaration, List.copyOf(storedColumns), schemaKey, uniqueKey));
-  }
-
-  private String computeSchemaKey(TableDeclaration table) {
-    return UUID.nameUUIDFromBytes(
-            (databaseId + table.formatPattern("", "", "")).getBytes(StandardCharsets.UTF_8))
-        .toString();
+        new GraphTable(declaration, List.copyOf(storedColumns), inferred, uniqueKey));
   }
 
   /** Returns a constraint that makes the declared primary key unique. */
@@ -256,39 +265,45 @@ public final class SchemaReader {
     return isUnique == null ? null : new GraphIndex(key.isNode, name, key.property, isUnique, type);
   }
 
-  /** Returns the element ids, and then the sampled properties in alphabetical order. */
-  private List<ColumnDeclaration> sampleColumns(String schemaKey, TableDeclaration table) {
+  /** Proposes the columns of {@code table}, and returns its key, or null if it cannot be read. */
+  private @Nullable SchemaKey sampleTable(String name, TableDeclaration table) {
+    String pattern = table.formatPattern("", "", "");
+    UUID identity = UUID.nameUUIDFromBytes((databaseId + pattern).getBytes(StandardCharsets.UTF_8));
+    SchemaKey key = new SchemaKey(pattern, identity.toString());
+    inferredCatalog.migrateTable(
+        pattern, facts -> new ReleasedGraph(facts).migrateColumns(key.identity(), table));
     try {
-      sampler.sampleTable(schemaKey, table, System.nanoTime() - startNanos < SURVEY_TIMEOUT_NANOS);
+      sampler.sampleTable(key, table, System.nanoTime() - startNanos < SURVEY_TIMEOUT_NANOS);
     } catch (SnapshotChangedException _) {
       // A sampled element was deleted meanwhile; the known properties stay.
+    } catch (SqlException exception) {
+      if (!TABLE_FAILURE_STATES.contains(exception.getState())) {
+        throw exception;
+      }
+      unservedRelations.add(
+          new UnservedRelation(backendName, name, "it cannot be read: " + exception.getMessage()));
+      return null;
     }
-    Map<String, Type> types = sampler.getTypes(schemaKey);
-    List<Source> sources =
-        table.label() == null ? List.of(Source.values()) : List.of(Source.ENTITY);
-    SequencedMap<String, String> preferredNames = new LinkedHashMap<>();
-    types.keySet().forEach(property -> preferredNames.put(PROPERTY_PREFIX + property, property));
-    sources.forEach(source -> preferredNames.put(source.name(), getIdColumnName(source)));
-    Map<String, String> names =
-        new InferredNames(sampler.getSchema(), schemaKey).assignNames(preferredNames, Set.of());
-    List<ColumnDeclaration> columns = new ArrayList<>();
-    for (Source source : sources) {
-      String name = requireNonNull(names.get(source.name()));
-      columns.add(new ColumnDeclaration(name, "text", ColumnDeclaration.ELEMENT_ID, source));
-    }
-    types.forEach(
-        (property, type) -> {
-          String name = requireNonNull(names.get(PROPERTY_PREFIX + property));
-          columns.add(new ColumnDeclaration(name, type.toString(), property, null));
-        });
-    return columns;
+    GraphPaths.listIdSources(table)
+        .forEach(source -> inferredCatalog.proposeType(key, source.name(), "text"));
+    return key;
   }
 
-  private static String getIdColumnName(Source source) {
-    return switch (source) {
-      case ENTITY -> "element_id";
-      case START -> "start_element_id";
-      case END -> "end_element_id";
-    };
+  /** Returns the element ids, and then the properties in alphabetical order. */
+  private static List<ColumnDeclaration> declareColumns(InferredColumns inferred) {
+    List<ColumnDeclaration> columns = new ArrayList<>();
+    Map<String, ColumnDeclaration> propertyColumns = new TreeMap<>();
+    for (InferredColumn column : inferred.columns()) {
+      if (GraphPaths.findProperty(column.path()) instanceof String property) {
+        propertyColumns.put(
+            property, new ColumnDeclaration(column.name(), column.typeName(), property, null));
+      } else {
+        Source source = Source.valueOf(column.path());
+        columns.add(
+            new ColumnDeclaration(column.name(), "text", ColumnDeclaration.ELEMENT_ID, source));
+      }
+    }
+    columns.addAll(propertyColumns.values());
+    return columns;
   }
 }

@@ -85,7 +85,8 @@ public abstract class FailoverConnector implements Connector {
             : new InferredSchema(new FailoverSearch(this));
     if (inferredSchema instanceof InferredSchema schema) {
       hosts.forEach(
-          host -> Objects.requireNonNull(host.connector().findInferredSchema()).shareFacts(schema));
+          host ->
+              Objects.requireNonNull(host.connector().findInferredSchema()).shareCatalog(schema));
     }
   }
 

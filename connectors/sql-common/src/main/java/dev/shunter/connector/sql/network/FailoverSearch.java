@@ -32,11 +32,6 @@ record FailoverSearch(FailoverConnector backend) implements ColumnSearch {
     return runSearch(search -> search.searchFractions(table, columnIndexes, timeout));
   }
 
-  @Override
-  public boolean isOutdated(Table table) {
-    return runSearch(search -> search.isOutdated(table));
-  }
-
   private boolean runSearch(Predicate<ColumnSearch> action) {
     return backend.callCurrentHost(
         host -> action.test(Objects.requireNonNull(host.findInferredSchema()).getColumnSearch()));

@@ -1,0 +1,22 @@
+package dev.shunter.core.inference;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The committed columns of one table, in order of their first occurrence.
+ *
+ * @param dormantPaths by name, for each name that has no column; the path of a renamed column's
+ *     former name is empty
+ */
+public record InferredColumns(
+    SchemaKey key, List<InferredColumn> columns, Map<String, String> dormantPaths) {
+  /** The column {@code name} reads the field at {@code path}. */
+  public record InferredColumn(String name, String path, String typeName) {}
+
+  /** Each query hashes its tables' handles. */
+  @Override
+  public int hashCode() {
+    return key.hashCode();
+  }
+}

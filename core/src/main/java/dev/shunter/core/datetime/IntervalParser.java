@@ -132,7 +132,7 @@ public final class IntervalParser {
       addQuantity(sign, checkBelow(token.group("seconds"), 61), null, DateTimeUnit.SECOND);
       microseconds =
           Math.addExact(
-              microseconds, (sign.equals("-") ? -1 : 1) * DateTimeParser.parseFraction(fraction));
+              microseconds, (sign.equals("-") ? -1 : 1) * DateTimeNumbers.parseFraction(fraction));
     }
   }
 

@@ -20,12 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Time zone names, and conversions between instants and local timestamps. */
 public final class TimeZones {
+  private static final String POSIX_OFFSET =
+      "([+-]?)0*(1[0-5]\\d|16[0-7]|\\d?\\d)(?::0*([0-5]?\\d)(?::0*(60|[0-5]?\\d))?)?";
   private static final Pattern POSIX_SYNTAX =
-      Pattern.compile("(?:[a-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d{1,2}))?(?::(\\d{1,2}))?");
+      Pattern.compile("(?:<[^>]*>|[^\\d,+-]*)" + POSIX_OFFSET);
 
-  /** Local mean times, the DST modifier and POSIX daylight saving rules. */
+  /** The DST modifier and POSIX daylight saving rules. */
   private static final Pattern UNSUPPORTED_SYNTAX =
-      Pattern.compile("lmt|mmt|dst|[a-z]{3,}[+-]?[\\d:]+[a-z]{3,}.*");
+      Pattern.compile(
+          "dst|" + POSIX_SYNTAX + "(?:<[^>]*>|(?!:)[^\\d,+-]+)(?:" + POSIX_OFFSET + ")?(?:,.*)?");
 
   private static final Pattern HOURS_SYNTAX = Pattern.compile("[+-]?\\d{1,2}(?:\\.\\d+)?");
   private static final Map<String, String> IDS_BY_LOWER_CASE =

@@ -5,9 +5,12 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The time zone abbreviations that PostgreSQL accepts by default. */
+/**
+ * The time zone abbreviations of the session's zone, and those that PostgreSQL accepts by default.
+ */
 final class ZoneAbbreviations {
   private static final Map<String, ZoneId> DEFAULT_ZONES =
       parseEntries(
@@ -18,7 +21,7 @@ final class ZoneAbbreviations {
       -01=azot,egt,fnst Z=azost,egst,gmt,uct,ut,utc,wet,z,zulu +01=bst,cet,met,mez,wat,wetdst
       +02=bdst,cest,cetdst,eet,ist,mest,mesz,metdst,sast +03=eat,eest,eetdst,fet,idt +03:30=irt
       +04=msd,mut,ret,sct +04:30=aft +05=must,mvt,pkt,tft,tjt,uzt +05:45=npt
-      +06=almt,bdt,btt,kgst,pkst,uzst,xjt,yekst  +07=almst,cxt,ict,wast
+      +06=almt,bdt,btt,kgst,pkst,uzst,xjt,yekst +06:30=mmt +07=almst,cxt,ict,wast
       +08=awst,bnt,bort,cct,hkt,myt,pht,wadt +08:45=acwst +09=awsst,jayt,jst,kst,pwt,ulast,wdt
       +09:30=acst,cast +10=aest,chut,ddut,kdt,ligt,mpt,pgt,trut,yapt
       +10:30=acdt,acsst,cadt,lhst,sadt +11=aedt,aesst,pont,vut
@@ -35,17 +38,13 @@ final class ZoneAbbreviations {
       Pacific/Kiritimati=lint Pacific/Kosrae=kost Pacific/Niue=nut Pacific/Rarotonga=ckt
       """);
 
-  /** An abbreviation that the session's own zone uses has its meaning there. */
-  private static final Map<String, ZoneId> LOCAL_ZONES =
-      parseEntries(
+  private static final Set<String> DAYLIGHT_SAVING_NAMES =
+      Set.of(
           """
-      +05:30=ist@Asia/Kolkata,ist@Asia/Calcutta +01=ist@Europe/Dublin,ist@Eire
-      +08=cst@Asia/Shanghai,cst@Asia/Chongqing,cst@Asia/Chungking,cst@Asia/Harbin,cst@PRC
-      +08=cst@Asia/Macau,cst@Asia/Macao,cst@Asia/Taipei,cst@ROC,pst@Asia/Manila
-      +09=cdt@Asia/Shanghai,cdt@Asia/Chongqing,cdt@Asia/Chungking,cdt@Asia/Harbin,cdt@PRC
-      +09=cdt@Asia/Macau,cdt@Asia/Macao,cdt@Asia/Taipei,cdt@ROC,pdt@Asia/Manila
-      -05=cst@America/Havana,cst@Cuba -04=cdt@America/Havana,cdt@Cuba
-      """);
+          acdt acsst adt aedt aesst akdt almst awsst azost bdst brst bst cadt cdt cest cetdst
+          chadt clst edt eest eetdst egst fjst fnst idt kdt kgst mdt mest mesz metdst msd must
+          ndt nzdt pdt pkst pmdt pyst sadt ulast uyst uzst wadt wdt wetdst wgst yekst"""
+              .split("\\s"));
 
   /** Before this time Moscow had a summer time, which MSK does not denote. */
   private static final long MOSCOW_SUMMER_TIME_END =
@@ -59,15 +58,29 @@ final class ZoneAbbreviations {
    * Returns what {@code lowerCaseName} means around {@code timestamp}, or null if it is unknown.
    */
   static @Nullable ZoneId findZone(String lowerCaseName, ZoneId sessionZone, long timestamp) {
-    if (lowerCaseName.equals("msk") && timestamp < MOSCOW_SUMMER_TIME_END) {
-      return ZoneOffset.ofHours(3);
+    if (lowerCaseName.equals("msk")) {
+      if (timestamp < MOSCOW_SUMMER_TIME_END) {
+        return ZoneOffset.ofHours(3);
+      }
+      // With an abbreviation, a local time in the skipped hour takes the later offset.
+      if (timestamp / DateTimes.MICROSECONDS_PER_HOUR == MOSCOW_SKIPPED_HOUR) {
+        return ZoneOffset.ofHours(4);
+      }
+    } else if (ZoneDatabase.Archive.findZone(sessionZone.getId()) instanceof ZoneFile file
+        && file.findOffset(lowerCaseName, timestamp / DateTimes.MICROSECONDS_PER_SECOND)
+            instanceof ZoneOffset offset) {
+      return offset;
     }
-    // With an abbreviation, a local time in the skipped hour takes the later offset.
-    return lowerCaseName.equals("msk")
-            && timestamp / DateTimes.MICROSECONDS_PER_HOUR == MOSCOW_SKIPPED_HOUR
-        ? ZoneOffset.ofHours(4)
-        : LOCAL_ZONES.getOrDefault(
-            lowerCaseName + "@" + sessionZone.getId(), DEFAULT_ZONES.get(lowerCaseName));
+    return DEFAULT_ZONES.get(lowerCaseName);
+  }
+
+  /** Tests whether a known abbreviation has always meant one offset, without daylight saving. */
+  static boolean isFixedStandardTime(String lowerCaseName, ZoneId sessionZone) {
+    return ZoneDatabase.Archive.findZone(sessionZone.getId()) instanceof ZoneFile file
+            && file.findOffset(lowerCaseName, 0) != null
+        ? file.isFixedStandardTime(lowerCaseName)
+        : DEFAULT_ZONES.get(lowerCaseName) instanceof ZoneOffset
+            && !DAYLIGHT_SAVING_NAMES.contains(lowerCaseName);
   }
 
   private static Map<String, ZoneId> parseEntries(String text) {

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The offsets and abbreviations of one zone, from a TZif file of version 2 or later (RFC 9636). */
 final class ZoneFile {
@@ -41,6 +42,8 @@ final class ZoneFile {
   private final NavigableMap<Long, Period> periodsByStartSecond = new TreeMap<>();
   private final List<ZoneOffsetTransitionRule> yearlyRules = new ArrayList<>();
   private final Map<ZoneOffset, Period> yearlyPeriods = new HashMap<>();
+  private final Map<String, NavigableMap<Long, Period>> periodsByAbbreviation =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final ZoneRules rules;
 
   ZoneFile(byte[] bytes) {
@@ -53,6 +56,15 @@ final class ZoneFile {
       readYearlyRules(footer);
     }
     rules = createRules();
+    periodsByStartSecond.forEach(
+        (start, period) -> {
+          var periods =
+              periodsByAbbreviation.computeIfAbsent(
+                  period.abbreviation(), _ -> new TreeMap<>(Map.of(Long.MIN_VALUE, period)));
+          if (!periods.lastEntry().getValue().equals(period)) {
+            periods.put(start + period.offset().getTotalSeconds(), period);
+          }
+        });
   }
 
   ZoneRules getRules() {
@@ -65,6 +77,19 @@ final class ZoneFile {
 
   boolean isDaylightSaving(long epochSecond) {
     return getPeriod(epochSecond).isDaylightSaving();
+  }
+
+  /** Returns the latest meaning of {@code abbreviation} at a local time, or else its first one. */
+  @Nullable ZoneOffset findOffset(String abbreviation, long localSecond) {
+    var periods = periodsByAbbreviation.get(abbreviation);
+    return periods == null ? null : periods.floorEntry(localSecond).getValue().offset();
+  }
+
+  boolean isFixedStandardTime(String abbreviation) {
+    var periods = periodsByAbbreviation.get(abbreviation);
+    return periods != null
+        && periods.size() == 1
+        && !periods.firstEntry().getValue().isDaylightSaving();
   }
 
   private Period getPeriod(long epochSecond) {

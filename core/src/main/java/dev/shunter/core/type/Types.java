@@ -303,6 +303,9 @@ public final class Types {
    * @param construct names the construct in the 42804 error
    */
   public static Type findCommonType(List<Type> types, String construct) {
+    if (isTextOfSeveralCollations(types)) {
+      return Type.TEXT;
+    }
     Type common = Type.UNKNOWN;
     for (Type type : types) {
       if (type.kind() == TypeKind.UNKNOWN) {
@@ -349,6 +352,17 @@ public final class Types {
       return Type.TEXT;
     }
     return types.stream().allMatch(common::equals) ? common : common.withoutModifiers();
+  }
+
+  /** Tests for text of which only a part has, or has the same, nondeterministic collation. */
+  private static boolean isTextOfSeveralCollations(List<Type> types) {
+    if (types.stream().noneMatch(type -> type.kind() == TypeKind.OPAQUE)) {
+      return false;
+    }
+    List<Type> known =
+        types.stream().filter(type -> type.kind() != TypeKind.UNKNOWN).distinct().toList();
+    return known.size() > 1
+        && known.stream().allMatch(type -> type.toString().matches("text( COLLATE .*)?"));
   }
 
   private static boolean isRecordArray(Type type) {

@@ -69,8 +69,10 @@ public final class BindingContext {
   private final Map<Column, List<String>> aliasesByPlaceholder = new HashMap<>();
   private final Map<Column, RelationName> relationsByColumn = new HashMap<>();
   private final Set<Integer> oneRowRelationIds = new HashSet<>();
+  private final Set<Column> referencedColumns = new HashSet<>();
   private int queryBlockCount;
   private boolean hasSettingChange;
+  private boolean hasCollations;
 
   public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
     this.hasViewBarriers = hasViewBarriers;
@@ -155,6 +157,25 @@ public final class BindingContext {
 
   void recordTable(Table table) {
     tables.add(table);
+    hasCollations |=
+        table.handle() instanceof Table.Collated collated
+            && !collated.collationsByColumn().isEmpty();
+  }
+
+  void recordCollation() {
+    hasCollations = true;
+  }
+
+  /**
+   * Tests whether the part of the statement that is already bound has COLLATE or a collated column.
+   */
+  boolean hasCollations() {
+    return hasCollations;
+  }
+
+  /** Returns the columns of the fields that the statement has referred to so far. */
+  Set<Column> getReferencedColumns() {
+    return referencedColumns;
   }
 
   void recordView(View view) {
@@ -221,6 +242,7 @@ public final class BindingContext {
   Expression createReference(Field field) {
     useRecorders.getOrDefault(field.column(), () -> {}).run();
     recordTypeSources(field);
+    referencedColumns.add(field.column());
     return new Expression.ColumnReference(field.column());
   }
 

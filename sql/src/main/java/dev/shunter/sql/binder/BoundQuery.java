@@ -22,8 +22,16 @@ public record BoundQuery(PlanNode input, List<String> names, List<Expression> ou
 
   /** Returns a plan with a distinct column for each output; an untyped literal becomes text. */
   public PlanNode projectOutputs(BindingContext context) {
+    return projectOutputs(QueryOutput.COLUMN, context);
+  }
+
+  PlanNode projectOutputs(QueryOutput kind, BindingContext context) {
     return projectValues(
-        outputs.stream().map(new Coercer(context)::resolveUnknown).toList(), context);
+        outputs.stream()
+            .map(new Coercer(context)::resolveUnknown)
+            .map(value -> kind.markValue(value, context))
+            .toList(),
+        context);
   }
 
   /** Returns a plan with a distinct column of the given type for each output. */

@@ -21,6 +21,7 @@ import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.Predicates;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -60,31 +61,23 @@ final class CollatedLookup {
   }
 
   /**
-   * Returns the comparison itself unless the value comes from one stored column. Equal types do not
-   * suffice, since collations of different schemas can have one name.
+   * Returns the comparison itself unless the statement reads a column of the value's type. Such
+   * columns have one collation, so any that holds the value decides the result.
    */
   Expression createLookup() {
     Expression constant = comparison.arguments().getLast();
-    if (!(value instanceof ColumnReference(var column))
-        || ExpressionProperties.isVolatile(constant)) {
+    List<StoredColumn> origins = findOrigins();
+    if (origins.isEmpty() || ExpressionProperties.isVolatile(comparison)) {
       return comparison;
     }
-    List<StoredColumn> origins =
-        sources.size() == 1
-            ? sources
-            : sources.stream().filter(each -> isReadAs(each, column)).toList();
-    if (origins.size() != 1) {
-      return comparison;
-    }
-    StoredColumn source = origins.getFirst();
-    // For a value that the source does not hold, the comparison itself raises its error.
+    // For a value that no origin holds, the comparison itself raises its error.
     Expression result =
         new Case(
             List.of(
                 new IsNull(value),
-                searchValue(source, test -> test),
-                searchValue(source, Not::new),
-                searchValue(source, IsNull::new)),
+                searchValue(origins, test -> test),
+                searchValue(origins, Not::new),
+                searchValue(origins, IsNull::new)),
             List.of(UNKNOWN, Literal.TRUE, Literal.FALSE, UNKNOWN),
             comparison,
             Type.BOOLEAN);
@@ -101,8 +94,26 @@ final class CollatedLookup {
         result);
   }
 
+  /** Returns the stored column that the value is, or else all that it can be derived from. */
+  private List<StoredColumn> findOrigins() {
+    List<StoredColumn> exact =
+        value instanceof ColumnReference(var column) ? selectSources(Set.of(column)) : List.of();
+    return exact.isEmpty() ? selectSources(terms.context.getReferencedColumns()) : exact;
+  }
+
+  private List<StoredColumn> selectSources(Set<Column> columns) {
+    return sources.stream()
+        .filter(source -> columns.stream().anyMatch(column -> isReadAs(source, column)))
+        .toList();
+  }
+
   /** Tests whether the value is among the stored ones whose comparison passes {@code filter}. */
-  private Expression searchValue(StoredColumn source, UnaryOperator<Expression> filter) {
+  private Expression searchValue(List<StoredColumn> origins, UnaryOperator<Expression> filter) {
+    return Predicates.combineDisjuncts(
+        origins.stream().map(origin -> searchColumn(origin, filter)).toList());
+  }
+
+  private Expression searchColumn(StoredColumn source, UnaryOperator<Expression> filter) {
     Column column = factory.createColumn("value", value.type());
     Expression stored = new ColumnReference(column);
     Expression test =

@@ -12,6 +12,7 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.AsciiOnlyFunction;
 import dev.shunter.core.function.CollatedComparison;
 import dev.shunter.core.plan.AggregateCall;
+import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.plan.SortKey;
@@ -20,7 +21,8 @@ import dev.shunter.core.type.TypeCategory;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
-import java.util.Comparator;
+import dev.shunter.sql.binder.Collation.Strength;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -32,15 +34,13 @@ import java.util.regex.Pattern;
  * Derives the collation of each text value of a bound plan, as PostgreSQL does. Under "C", case
  * functions and pattern matches become ASCII-only. Under a backend's own collation, they and every
  * ordering are refused; equality is bytewise under any deterministic collation. Text under a
- * nondeterministic one can only be selected, converted and concatenated.
+ * nondeterministic one can only be selected, converted and concatenated. Conflicting collations get
+ * PostgreSQL's errors.
  */
 public final class CollationResolver {
-  static final String DEFAULT = "default";
-  static final Set<String> UNICODE_COLLATIONS = Set.of(DEFAULT, "pg_c_utf8", "C.utf8", "C.UTF-8");
-
-  /** These order bytewise too, but only ASCII letters have a case and a character class. */
-  static final Set<String> ASCII_COLLATIONS = Set.of("C", "POSIX", "ucs_basic");
-
+  private static final Pattern SEARCH_FUNCTION =
+      Pattern.compile(
+          "~~|strpos|position|replace|split_part|starts_with|string_to_(array|table)|array_(positions?|remove|replace)|@>|<@|&&");
   private static final Pattern CHARACTER_CLASS_FUNCTION =
       Pattern.compile("lower|upper|initcap|casefold|regexp_.*|~~\\*|!?~\\*?");
   private static final Pattern EQUALITY_FREE_FUNCTION =
@@ -57,53 +57,16 @@ public final class CollationResolver {
           "mode",
           "percentile_disc");
 
-  /**
-   * A record has the collation of its most restrictive field, which decides if it can be compared.
-   */
-  private record Collation(
-      String name, boolean isExplicit, boolean isNondeterministic, List<Collation> fields) {
-    static final Collation NONE = new Collation(DEFAULT, false);
-    static final Comparator<Collation> PRECEDENCE =
-        Comparator.comparing(Collation::isExplicit)
-            .thenComparing(Collation::isNondeterministic)
-            .thenComparing(Collation::isForeign)
-            .thenComparing(Collation::isAscii);
-
-    Collation(String name, boolean isExplicit) {
-      this(name, isExplicit, false, List.of());
-    }
-
-    static Collation createFromColumn(ColumnCollation column) {
-      return column.fields().isEmpty()
-          ? new Collation(column.name(), false, !column.isDeterministic(), List.of())
-          : createForRecord(column.fields().stream().map(Collation::createFromColumn).toList());
-    }
-
-    static Collation createForRecord(List<Collation> fields) {
-      Collation strictest = fields.stream().max(PRECEDENCE).orElse(NONE);
-      return new Collation(strictest.name, false, strictest.isNondeterministic, fields);
-    }
-
-    Collation toImplicit() {
-      return new Collation(name, false, isNondeterministic, fields);
-    }
-
-    boolean isAscii() {
-      return ASCII_COLLATIONS.contains(name);
-    }
-
-    boolean isForeign() {
-      return !isAscii() && !UNICODE_COLLATIONS.contains(name);
-    }
-  }
-
   private final Map<Column, Collation> collationsByColumn = new HashMap<>();
   private final Map<Expression, Collation> collationsByValue = new IdentityHashMap<>();
   private final Map<Integer, PlanNode> definitionsByRelation = new HashMap<>();
 
+  /** Whether a collation other than those of the types text and name has occurred. */
+  private boolean hasOwnCollations;
+
   private CollationResolver() {}
 
-  /** Returns {@code plan} without COLLATE clauses, or raises 0A000. */
+  /** Returns {@code plan} without {@link CollationMarker}s, or raises 0A000, 42P21 or 42P22. */
   public static PlanNode resolveCollations(PlanNode plan) {
     return new CollationResolver().resolveNode(plan);
   }
@@ -117,7 +80,7 @@ public final class CollationResolver {
     if (bound instanceof PlanNode.With with) {
       definitionsByRelation.put(with.relationId(), with.definition());
     } else if (bound instanceof PlanNode.Recursion recursion) {
-      definitionsByRelation.put(recursion.relationId(), recursion.initial());
+      definitionsByRelation.put(recursion.relationId(), recursion);
     }
     PlanNode node =
         PlanExpressions.mapOwn(
@@ -137,6 +100,7 @@ public final class CollationResolver {
                     .collationsByColumn()
                     .getOrDefault(
                         table.columns().get(indexes.get(index)).name(), ColumnCollation.DEFAULT);
+            hasOwnCollations |= !collation.equals(ColumnCollation.DEFAULT);
             collationsByColumn.put(columns.get(index), Collation.createFromColumn(collation));
           }
         }
@@ -144,27 +108,26 @@ public final class CollationResolver {
       case PlanNode.Project project ->
           project
               .assignments()
-              .forEach(each -> defineColumn(each.column(), List.of(each.expression())));
+              .forEach(
+                  each -> collationsByColumn.put(each.column(), getCollation(each.expression())));
       case PlanNode.Values(var columns, var rows) -> defineColumns(columns, rows);
-      case PlanNode.Union _, PlanNode.Recursion _ -> {
-        defineColumns(
-            node.columns(),
-            Plans.getChildren(node).stream()
-                .map(input -> Nodes.createReferences(input.columns()))
-                .toList());
-        if (node instanceof PlanNode.Recursion recursion && recursion.isDistinct()) {
-          checkEquality(node.columns());
+      case PlanNode.Union union -> resolveUnion(union, false);
+      case PlanNode.Recursion recursion -> resolveRecursion(recursion);
+      case PlanNode.Join join when join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI ->
+          Expressions.splitConjuncts(join.condition()).forEach(this::resolveRowMatch);
+      case PlanNode.Reference(var relationId, var columns, var indexes)
+          when definitionsByRelation.get(relationId) instanceof PlanNode definition -> {
+        for (int index = 0; index < columns.size(); index++) {
+          collationsByColumn.put(
+              columns.get(index), getDefinedCollation(definition, indexes.get(index)));
         }
       }
-      case PlanNode.Reference(var relationId, var columns, var indexes)
-          when definitionsByRelation.get(relationId) instanceof PlanNode definition ->
-          defineColumns(
-              columns,
-              List.of(
-                  Nodes.createReferences(
-                      indexes.stream().map(definition.columns()::get).toList())));
       case PlanNode.Sort sort -> checkSortKeys(sort.keys());
       case PlanNode.Aggregate aggregate -> {
+        if (aggregate.input() instanceof PlanNode.Union union
+            && aggregate.keys().equals(union.columns())) {
+          resolveUnion(union, true);
+        }
         checkEquality(aggregate.keys());
         for (AggregateCall call : aggregate.calls()) {
           if (call.isDistinct()) {
@@ -184,31 +147,101 @@ public final class CollationResolver {
     }
   }
 
+  private Collation getDefinedCollation(PlanNode definition, int index) {
+    return definition instanceof PlanNode.Recursion recursion
+        ? getCollation(recursion.initial().columns().get(index)).toColumnCollation()
+        : getCollation(definition.columns().get(index));
+  }
+
+  /** A chain of unions merges its operands in pairs, each of which is a query of its own. */
+  private void resolveUnion(PlanNode union, boolean isDistinct) {
+    List<List<Column>> inputs = Plans.getChildren(union).stream().map(PlanNode::columns).toList();
+    for (int index = 0; index < union.columns().size(); index++) {
+      List<Collation> operands = new ArrayList<>();
+      for (List<Column> input : inputs) {
+        operands.add(getCollation(input.get(index)));
+      }
+      Collation merged = operands.getFirst();
+      for (Collation operand : operands.subList(1, operands.size())) {
+        merged = merged.mergeWith(operand);
+        if (isDistinct) {
+          merged.requireDeterminate("UNION");
+        }
+        merged = merged.toColumnCollation();
+      }
+      // The union of grouping sets is no query, so a COLLATE clause of a key keeps its effect.
+      Collation explicit = merged.withStrength(Strength.EXPLICIT);
+      collationsByColumn.put(
+          union.columns().get(index), operands.contains(explicit) ? explicit : merged);
+    }
+  }
+
+  private void resolveRecursion(PlanNode.Recursion recursion) {
+    resolveUnion(recursion, recursion.isDistinct());
+    if (recursion.isDistinct()) {
+      checkEquality(recursion.columns());
+    }
+    for (int index = 0; hasOwnCollations && index < recursion.columns().size(); index++) {
+      Column column = recursion.columns().get(index);
+      String initialName = getCollation(recursion.initial().columns().get(index)).name();
+      if (!column.type().containsKind(TypeKind.RECORD)
+          && !initialName.equals(getCollation(column).name())) {
+        throw new SqlException(
+                SqlState.COLLATION_MISMATCH,
+                "column %d of a recursive query has collation \"%s\" in the non-recursive term but another overall"
+                    .formatted(index + 1, initialName))
+            .withHint("Use the COLLATE clause to set the collation of the non-recursive term.");
+      }
+    }
+  }
+
+  /** In a bound plan, only INTERSECT and EXCEPT are semi or anti joins with NOT_DISTINCT. */
+  private void resolveRowMatch(Expression match) {
+    if (match
+            instanceof
+            Expression.Comparison(var operator, Expression.ColumnReference(var output), _)
+        && operator == ComparisonOperator.NOT_DISTINCT) {
+      Collation collation = combineCollations(Expressions.getChildren(match));
+      collation.requireDeterminate("INTERSECT or EXCEPT");
+      collationsByColumn.put(output, collation);
+    }
+  }
+
   private void resolveGenerator(PlanNode.Generator generator) {
     String name = generator.function().getName();
     Collation collation = combineCollations(generator.arguments());
-    if ((collation.isNondeterministic && !isEqualityFree(name))
-        || (!UNICODE_COLLATIONS.contains(collation.name)
-            && CHARACTER_CLASS_FUNCTION.matcher(name).matches())) {
+    boolean usesCharacterClasses = CHARACTER_CLASS_FUNCTION.matcher(name).matches();
+    if (collation.isIndeterminate()
+        && (usesCharacterClasses || SEARCH_FUNCTION.matcher(name).matches())) {
+      throw CollationConflict.createError(SqlState.INDETERMINATE_COLLATION, name);
+    }
+    if ((collation.isNondeterministic() && !isEqualityFree(name))
+        || ((collation.isAscii() || collation.isForeign()) && usesCharacterClasses)) {
       throw createRefusal(name, collation);
     }
-    generator.outputs().forEach(output -> defineColumn(output, generator.arguments()));
+    for (Column output : generator.outputs()) {
+      collationsByColumn.put(output, deriveResultCollation(output.type(), generator.arguments()));
+    }
   }
 
   private Expression resolveExpression(Expression bound) {
     Expression value = Expressions.mapChildren(bound, this::resolveExpression);
-    Collation collation = combineCollations(Expressions.getChildren(bound));
-    if (value instanceof Call(CollateClause(var name), var operands, _)) {
-      collationsByValue.put(bound, new Collation(name, true));
-      return operands.getFirst();
+    List<Expression> operands = Expressions.getChildren(bound);
+    if (value instanceof Call(CollationMarker marker, var arguments, _)) {
+      hasOwnCollations = true;
+      collationsByValue.put(bound, marker.deriveCollation(getCollation(operands.getFirst())));
+      return arguments.getFirst();
     }
-    if (collation.isExplicit && !(bound instanceof Expression.Constructor)) {
-      checkExplicitCollations(Expressions.getChildren(bound), collation);
+    if (bound instanceof Expression.Constructor && bound.type().kind() == TypeKind.RECORD) {
+      collationsByValue.put(
+          bound, Collation.createForRecord(operands.stream().map(this::getCollation).toList()));
+      return value;
     }
-    if (collation.equals(Collation.NONE)) {
+    Collation collation = combineCollations(operands);
+    if (collation.equals(Collation.DEFAULT)) {
       // A name that is computed from text keeps the default collation instead of its type's.
       if (value.type().containsKind(TypeKind.NAME)
-          && Expressions.getChildren(bound).stream()
+          && operands.stream()
               .anyMatch(
                   child -> isCollatable(child.type()) && !(child instanceof Expression.Literal))) {
         collationsByValue.put(bound, collation);
@@ -217,27 +250,33 @@ public final class CollationResolver {
     }
     collationsByValue.put(
         bound,
-        switch (bound) {
-          case Expression.Constructor(var fields, var type) when type.kind() == TypeKind.RECORD ->
-              Collation.createForRecord(
-                  fields.stream().map(field -> getCollation(field).toImplicit()).toList());
-          case Call(var function, var arguments, _)
-              when function.getName().equals("record_field")
-                  && !collation.fields.isEmpty()
-                  && arguments.getLast() instanceof Expression.Literal(Long fieldNumber, _) ->
-              collation.fields.get(fieldNumber.intValue() - 1);
-          default -> deriveCollation(value.type(), Expressions.getChildren(bound));
-        });
-    if (collation.isNondeterministic && comparesText(value)) {
-      throw createRefusal(
-          value instanceof Call call ? call.function().getName() : "comparison", collation);
+        bound instanceof Call(var function, var arguments, _)
+                && function.getName().equals("record_field")
+                && !collation.fields().isEmpty()
+                && arguments.getLast() instanceof Expression.Literal(Long fieldNumber, _)
+            ? collation.fields().get(fieldNumber.intValue() - 1)
+            : deriveResultCollation(value.type(), operands));
+    return applyCollation(value, collation);
+  }
+
+  /** Returns the form of {@code value} for operands of {@code collation}, or raises 0A000. */
+  private static Expression applyCollation(Expression value, Collation collation) {
+    String operation =
+        value instanceof Call call
+            ? call.function().getName()
+            : isOrdering(value) ? "comparison" : CollationConflict.EQUALITY;
+    if (collation.isIndeterminate()) {
+      return needsCollation(value) ? new CollationConflict(operation).guardValue(value) : value;
+    }
+    if (collation.isNondeterministic() && comparesText(value)) {
+      throw createRefusal(operation, collation);
     }
     if (isOrdering(value)) {
       checkOrdering(collation);
     }
     if (value instanceof Call call && usesCharacterClasses(call)) {
       if (collation.isForeign()) {
-        throw createRefusal(call.function().getName(), collation);
+        throw createRefusal(operation, collation);
       } else if (collation.isAscii()) {
         return new Call(new AsciiOnlyFunction(call.function()), call.arguments(), call.type());
       }
@@ -245,16 +284,16 @@ public final class CollationResolver {
     return value;
   }
 
-  private void checkExplicitCollations(List<Expression> operands, Collation chosen) {
-    for (Expression operand : operands) {
-      Collation collation = getCollation(operand);
-      if (collation.isExplicit && !collation.name.equals(chosen.name)) {
-        throw new SqlException(
-            SqlState.COLLATION_MISMATCH,
-            "collation mismatch between explicit collations \"%s\" and \"%s\""
-                .formatted(chosen.name, collation.name));
-      }
+  /** The equality of citext uses the default collation. */
+  private static boolean needsCollation(Expression value) {
+    if (value instanceof Call call) {
+      return isOrdering(call)
+          || usesCharacterClasses(call)
+          || SEARCH_FUNCTION.matcher(call.function().getName()).matches();
     }
+    return isOrdering(value)
+        || (comparesText(value)
+            && !Expressions.getChildren(value).getFirst().type().containsKind(TypeKind.CITEXT));
   }
 
   private static boolean comparesText(Expression value) {
@@ -296,55 +335,80 @@ public final class CollationResolver {
   private void defineColumns(List<Column> columns, List<List<Expression>> rows) {
     for (int index = 0; index < columns.size(); index++) {
       int columnIndex = index;
-      defineColumn(columns.get(index), rows.stream().map(row -> row.get(columnIndex)).toList());
+      collationsByColumn.put(
+          columns.get(index),
+          combineCollations(rows.stream().map(row -> row.get(columnIndex)).toList())
+              .toColumnCollation());
     }
   }
 
   private void defineResult(Column output, String functionName, List<Column> arguments) {
     List<Expression> values = Nodes.createReferences(arguments);
     if (ORDERING_FUNCTIONS.contains(functionName)) {
-      checkOrdering(combineCollations(values));
+      Collation collation = combineCollations(values);
+      if (collation.isIndeterminate()) {
+        throw CollationConflict.createError(SqlState.INDETERMINATE_COLLATION, functionName);
+      }
+      checkOrdering(collation);
     }
-    defineColumn(output, values);
-  }
-
-  private void defineColumn(Column column, List<Expression> sources) {
-    collationsByColumn.put(column, deriveCollation(column.type(), sources).toImplicit());
+    collationsByColumn.put(output, deriveResultCollation(output.type(), values));
   }
 
   /** Text takes its collation from text, and a record's fields take theirs from records. */
-  private Collation deriveCollation(Type resultType, List<Expression> sources) {
-    if (!isCollatable(resultType) && !resultType.containsKind(TypeKind.OPAQUE)) {
-      return Collation.NONE;
+  private Collation deriveResultCollation(Type resultType, List<Expression> operands) {
+    if (!hasCollation(resultType)) {
+      return Collation.DEFAULT;
     }
     boolean isRecord = resultType.containsKind(TypeKind.RECORD);
-    return combineCollations(
-        sources.stream()
-            .filter(source -> source.type().containsKind(TypeKind.RECORD) == isRecord)
-            .toList());
+    Collation collation =
+        combineCollations(
+            operands.stream()
+                .filter(operand -> operand.type().containsKind(TypeKind.RECORD) == isRecord)
+                .toList());
+    return collation.strength() == Strength.NONE ? Collation.DEFAULT : collation;
+  }
+
+  private static boolean hasCollation(Type type) {
+    return isCollatable(type) || type.containsKind(TypeKind.OPAQUE);
   }
 
   private Collation combineCollations(List<Expression> values) {
-    return values.stream().map(this::getCollation).max(Collation.PRECEDENCE).orElse(Collation.NONE);
+    return values.stream()
+        .filter(value -> hasCollation(value.type()))
+        .map(this::getCollation)
+        .reduce(Collation::mergeWith)
+        .orElse(Collation.DEFAULT);
   }
 
   private Collation getCollation(Expression value) {
-    Collation ofType =
-        value.type().containsKind(TypeKind.NAME) ? new Collation("C", false) : Collation.NONE;
     return value instanceof Expression.ColumnReference(var column)
-        ? collationsByColumn.getOrDefault(column, ofType)
-        : collationsByValue.getOrDefault(value, ofType);
+        ? getCollation(column)
+        : collationsByValue.getOrDefault(value, getTypeCollation(value.type()));
+  }
+
+  private Collation getCollation(Column column) {
+    return collationsByColumn.getOrDefault(column, getTypeCollation(column.type()));
+  }
+
+  private static Collation getTypeCollation(Type type) {
+    return type.containsKind(TypeKind.NAME) ? Collation.C : Collation.DEFAULT;
   }
 
   private void checkSortKeys(List<SortKey> keys) {
-    keys.forEach(
-        key -> checkOrdering(collationsByColumn.getOrDefault(key.column(), Collation.NONE)));
+    for (SortKey key : keys) {
+      Collation collation = getCollation(key.column());
+      collation.requireDeterminate("ordering");
+      checkOrdering(collation);
+    }
   }
 
   private void checkEquality(List<Column> keys) {
-    Collation collation = combineCollations(Nodes.createReferences(keys));
-    if (collation.isNondeterministic) {
-      throw createRefusal("grouping", collation);
+    for (Column key : keys) {
+      Collation collation = getCollation(key);
+      collation.requireDeterminate("grouping");
+      if (collation.isNondeterministic()) {
+        throw createRefusal("grouping", collation);
+      }
     }
   }
 
@@ -358,6 +422,6 @@ public final class CollationResolver {
     return new SqlException(
         SqlState.FEATURE_NOT_SUPPORTED,
         "%s is not supported under collation \"%s\"; add COLLATE \"default\" to use code point order and Unicode case"
-            .formatted(operation, collation.name));
+            .formatted(operation, collation.name()));
   }
 }

@@ -82,7 +82,17 @@ final class FunctionTableBinder {
       columns.add(ordinality);
       names.add(ordinality.name());
     }
-    return Source.createRelation(null, functionName, plan, names, columns)
+    if (!terms.context.hasCollations()) {
+      return createScalarSource(functionName, plan, names, columns);
+    }
+    PlanNode outputs =
+        new BoundQuery(plan, names, Nodes.createReferences(columns)).projectOutputs(terms.context);
+    return createScalarSource(functionName, outputs, names, outputs.columns());
+  }
+
+  private static Source createScalarSource(
+      String name, PlanNode plan, List<String> names, List<Column> columns) {
+    return Source.createRelation(null, name, plan, names, columns)
         .mapVariables(RangeVariable::markScalar);
   }
 

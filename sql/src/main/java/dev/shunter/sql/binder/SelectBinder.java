@@ -44,6 +44,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -151,38 +152,51 @@ final class SelectBinder {
     builder.setPlan(new Sort(builder.getPlan(), input.keys()));
   }
 
-  /** Computes entries in their order, up to the last whose subquery reads a changed setting. */
+  /**
+   * Computes entries in their order, up to the last whose subquery changes a setting or reads a
+   * changed one.
+   */
   private void computeSettingChanges() {
+    Predicate<PlanNode> reads = SettingChanges::readsChangedSetting;
+    Predicate<PlanNode> isOrdered = reads.or(SettingChanges::changesSetting);
     int endIndex = entries.getNames().size();
-    while (endIndex > 0 && !hasSettingSubquery(entries.getValue(endIndex - 1))) {
+    while (endIndex > 0 && !hasSubquery(entries.getValue(endIndex - 1), isOrdered)) {
       endIndex--;
     }
     for (int index = 0; index < endIndex; index++) {
       Expression value = entries.getValue(index);
-      boolean hasSubquery = hasSettingSubquery(value);
-      if (hasSubquery
+      if (hasSubquery(value, reads)
           && Expressions.containsMatch(
               value,
-              node -> ExpressionProperties.isSettingChange(node) && !hasSettingSubquery(node))) {
+              node -> ExpressionProperties.isSettingChange(node) && !hasSubquery(node, reads))) {
         throw SqlException.createUnsupported(
             "set_config in one expression with a subquery that reads a setting");
       }
-      if ((hasSubquery || ExpressionProperties.isVolatile(value)) && !terms.hasGenerators(value)) {
+      boolean hasRead =
+          Expressions.containsMatch(
+              value,
+              node ->
+                  node instanceof Expression.Call call && SettingChanges.isRead(call.function()));
+      if (hasRead && hasSubquery(value, SettingChanges::changesSetting)) {
+        throw SqlException.createUnsupported(
+            "reading a setting in one expression with a subquery that calls set_config");
+      }
+      if ((hasRead || hasSubquery(value, isOrdered) || ExpressionProperties.isVolatile(value))
+          && !terms.hasGenerators(value)) {
         computeEntry(index);
       }
     }
   }
 
-  private boolean hasSettingSubquery(Expression value) {
+  private boolean hasSubquery(Expression value, Predicate<PlanNode> condition) {
     Map<Column, Pending> parts = new HashMap<>();
     block.expandSubqueries(Expressions.collectColumns(value), parts);
     return parts.values().stream()
         .anyMatch(
             part ->
                 switch (part) {
-                  case Pending.ScalarSubquery(var plan) -> SettingChanges.readsChangedSetting(plan);
-                  case Pending.MarkSubquery(var plan, _) ->
-                      SettingChanges.readsChangedSetting(plan);
+                  case Pending.ScalarSubquery(var plan) -> condition.test(plan);
+                  case Pending.MarkSubquery(var plan, _) -> condition.test(plan);
                   default -> false;
                 });
   }

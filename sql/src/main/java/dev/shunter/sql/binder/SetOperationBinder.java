@@ -43,8 +43,8 @@ final class SetOperationBinder {
     List<Column> columns = createColumns(names, types);
     if (operation.operator() == SetOperator.UNION) {
       PlanNode union = new Union(inputs, columns);
-      return BoundQuery.createFromPlan(
-          operation.isAll() ? union : removeDuplicateRows(union), names);
+      return new BoundQuery(
+          operation.isAll() ? union : removeDuplicateRows(union), names, createOutputs(columns));
     }
     List<Column> rightColumns = inputs.getLast().columns();
     for (int index = 0; index < columns.size(); index++) {
@@ -60,7 +60,13 @@ final class SetOperationBinder {
         operation.isAll()
             ? joinEqualRows(kind, numberDuplicates(left), numberDuplicates(inputs.getLast()))
             : removeDuplicateRows(joinEqualRows(kind, left, inputs.getLast()));
-    return new BoundQuery(plan, names, Nodes.createReferences(columns));
+    return new BoundQuery(plan, names, createOutputs(columns));
+  }
+
+  private List<Expression> createOutputs(List<Column> columns) {
+    return Nodes.createReferences(columns).stream()
+        .map(value -> QueryOutput.COLUMN.markValue(value, context))
+        .toList();
   }
 
   /** Returns the common type of each column, resolved from left to right as in PostgreSQL. */

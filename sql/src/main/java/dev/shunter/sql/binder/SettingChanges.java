@@ -31,14 +31,20 @@ public final class SettingChanges {
 
   /** Returns {@code plan} with the reads that can follow a change marked as volatile. */
   public static PlanNode applyToPlan(PlanNode plan, BindingContext context) {
-    return context.hasSettingChange()
-        ? markCalls(plan, containsMatch(plan, SettingChanges::readsTimeZone))
-        : plan;
+    if (!context.hasSettingChange()) {
+      return plan;
+    }
+    SettingOrder.checkPlan(plan, context);
+    return markCalls(plan, containsMatch(plan, SettingChanges::readsTimeZone));
+  }
+
+  static boolean isRead(ScalarFunction function) {
+    return READER_NAMES.contains(function.getName());
   }
 
   /** Returns {@code function} as a volatile one if it reads a setting. */
   static ScalarFunction markRead(ScalarFunction function) {
-    return READER_NAMES.contains(function.getName()) && !(function instanceof VolatileFunction)
+    return isRead(function) && !(function instanceof VolatileFunction)
         ? new VolatileFunction(function, (_, _) -> {})
         : function;
   }

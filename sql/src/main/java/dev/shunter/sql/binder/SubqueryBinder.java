@@ -36,7 +36,7 @@ final class SubqueryBinder {
 
   Expression bindSubquery(Term.Subquery subquery) {
     BoundQuery query = bindQuery(subquery.query());
-    PlanNode plan = query.projectOutputs(terms.context);
+    PlanNode plan = query.projectOutputs(QueryOutput.SCALAR_VALUE, terms.context);
     if (subquery.kind() == Term.SubqueryKind.EXISTS) {
       return terms.addPending("exists", Type.BOOLEAN, new Pending.MarkSubquery(plan, Literal.TRUE));
     }

@@ -241,10 +241,10 @@ final class TermBinder {
           collation.offset(),
           "collations are not supported by type " + type);
     }
-    if (!CollationResolver.ASCII_COLLATIONS.contains(collation.name())
-        && !CollationResolver.UNICODE_COLLATIONS.contains(collation.name())) {
+    if (new Collation(collation.name(), Collation.Strength.EXPLICIT).isForeign()) {
       throw createUnsupported(collation.offset(), "collation " + quote(collation.name()));
     }
+    context.recordCollation();
     return new CollateClause(collation.name()).createCall(operand);
   }
 

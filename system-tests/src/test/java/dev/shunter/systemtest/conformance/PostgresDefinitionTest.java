@@ -288,7 +288,7 @@ final class PostgresDefinitionTest {
   void refusesEqualityUnderANondeterministicCollation(String query) {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       assertThatThrownBy(() -> harness.readRows(query))
-          .hasMessageContaining("collation \"folding\"; add COLLATE");
+          .hasMessageFindingMatch("collation \"public.folding .*\"; add COLLATE");
     }
   }
 

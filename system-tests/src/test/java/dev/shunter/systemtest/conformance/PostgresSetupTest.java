@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ExposedName;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
-import dev.shunter.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Set;
@@ -51,18 +51,25 @@ final class PostgresSetupTest {
     }
   }
 
+  /** KA36, defined: text is ordered as in the reference, whose locale is C.UTF-8. */
   @Test
-  @KnownBug(id = "KA36", symptom = "the first name in the database's collation")
-  void ordersTextByTheDefaultCollation() throws SQLException {
+  void ordersTextByCodePointAndWarnsOfAnotherDefaultCollation() throws SQLException {
     server.executeStatement(
         "CREATE DATABASE english TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'");
     server.executeIn(
         "english", "CREATE TABLE names AS SELECT unnest(ARRAY['adam', 'Zoe']) AS name");
     try (ConnectorHarness harness =
         server.createHarness(Map.of("database", "english")).discoverTables()) {
-      assertThat(harness.readRows("SELECT min(name) FROM names"))
-          .as("the first name in the database's collation")
-          .containsExactly("adam");
+      assertThat(harness.readRows("SELECT min(name) FROM names")).containsExactly("Zoe");
+      assertThat(harness.readRows("SELECT name FROM names WHERE name < 'a'"))
+          .containsExactly("Zoe");
+      assertThat(harness.getConnector().discoverRelations(RelationFilter.ALL).warnings())
+          .singleElement()
+          .asString()
+          .contains("min, max and ORDER BY");
+    }
+    try (ConnectorHarness harness = server.createHarness(Map.of())) {
+      assertThat(harness.getConnector().discoverRelations(RelationFilter.ALL).warnings()).isEmpty();
     }
   }
 

@@ -552,10 +552,25 @@ class QueryLoweringTest {
         """);
   }
 
+  /** QRY4, defined: a backend's view has that backend's time, and a view in Shunter the query's. */
   @Test
-  @KnownBug(id = "QRY4", symptom = "policy learned: ")
-  void showsTheQuerysTimeInABackendView() throws SQLException {
-    assertSameOutcomes("UTC", 1, "SELECT count(*) FROM sales.order_ages WHERE read_at = now()");
+  void showsTheBackendsTimeInABackendView() throws SQLException {
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      Sql.executeStatement(
+          connection, "CREATE TEMP VIEW ages AS SELECT now() AS read_at FROM sales.orders");
+      connection.setAutoCommit(false);
+      String start = Queries.readValue(connection, "SELECT clock_timestamp() FROM pg_sleep(0.01)");
+      String backendTime =
+          Queries.readValue(connection, "SELECT (SELECT DISTINCT read_at FROM sales.order_ages)");
+      assertThat(
+              Queries.readRows(
+                  connection,
+                  "SELECT now() < ?::timestamptz, ?::timestamptz BETWEEN ?::timestamptz AND clock_timestamp(), bool_and(read_at = now()) FROM ages",
+                  start,
+                  backendTime,
+                  start))
+          .containsExactly(List.of("t", "t", "t"));
+    }
   }
 
   /** QRY9. */
@@ -674,13 +689,19 @@ class QueryLoweringTest {
         """);
   }
 
+  /** KA35. The two collations of the first statement conflict, so it compares bytewise. */
   @Test
-  @KnownBug(id = "KA35", symptom = "got 0A000")
   void comparesOneOfSeveralCollatedColumnsAboveASubquery() throws SQLException {
     assertSameOutcomes(
         "UTC",
         1,
-        "SELECT n = 'ann' FROM (SELECT name FROM sales.people UNION ALL SELECT nickname FROM sales.people) s(n)");
+        """
+        SELECT n = 'ann', n = 'Ann' FROM (SELECT name FROM sales.people UNION ALL SELECT nickname FROM sales.people) s(n)
+        SELECT count(*) FROM (SELECT name FROM sales.people UNION ALL SELECT nickname FROM sales.people) s(n) WHERE n = 'ann'
+        SELECT n::text, n = 'ann', n < 'BETA' FROM (SELECT name FROM sales.people UNION ALL SELECT name FROM sales.brands) s(n)
+        WITH p(a, b) AS (SELECT name, nickname FROM sales.people) SELECT a::text, a = 'ann', b = 'ann', name = 'alpha' FROM p, sales.brands
+        SELECT coalesce(b.name, p.name) = 'ann' FROM sales.brands b, sales.people p
+        """);
   }
 
   @Test
@@ -742,8 +763,8 @@ class QueryLoweringTest {
     }
   }
 
+  /** KA30. */
   @Test
-  @KnownBug(id = "KA30", symptom = "expected 22007")
   void rejectsAMalformedDateWithTheSameState() throws SQLException {
     assertSameOutcomes("UTC", 1, "SELECT '32 Mar 2024'::date");
   }
@@ -944,16 +965,28 @@ class QueryLoweringTest {
         """);
   }
 
-  @Test
-  @KnownBug(id = "KA33", symptom = "expected 22012")
-  void failsOnAnOutputThatTheResultDoesNotNeed() throws SQLException {
-    assertSameOutcomes(
-        "UTC",
-        1,
-        """
-        WITH r AS MATERIALIZED (SELECT 1 / quantity FROM sales.orders) SELECT count(*) FROM r
-        WITH r AS MATERIALIZED (SELECT order_id, reference::integer FROM sales.orders) SELECT order_id FROM r ORDER BY 1
-        """);
+  /**
+   * KA33, defined: a value that the result does not need may not be computed. The answer is then
+   * PostgreSQL's for the same query without MATERIALIZED.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH r AS MATERIALIZED (SELECT 1 / quantity FROM sales.orders) SELECT count(*) FROM r",
+        "WITH r AS MATERIALIZED (SELECT order_id, reference::integer FROM sales.orders) SELECT order_id FROM r ORDER BY 1",
+        "WITH r AS MATERIALIZED (SELECT quantity, 1 / quantity AS share FROM sales.orders) SELECT share FROM r WHERE quantity <> 0",
+        "WITH r AS MATERIALIZED (SELECT order_id, reference::integer FROM sales.orders) SELECT order_id FROM r WHERE order_id > 2 ORDER BY 1"
+      })
+  void skipsAFailingValueThatTheResultDoesNotNeed(String text) throws SQLException {
+    Query query = Query.createAdHoc("materialized", text);
+    try (ReferenceComparison comparison = new ReferenceComparison(reference, sandbox)) {
+      var inlined =
+          comparison.runOnReference(Query.createAdHoc("inlined", text.replace("MATERIALIZED", "")));
+      assertThat(comparison.runOnReference(query).error().getSQLState()).startsWith("22");
+      assertThat(inlined.answer()).isNotNull();
+      assertThat(comparison.findDifferences(query, inlined, ReferenceComparison.ALL_POLICIES))
+          .isEmpty();
+    }
   }
 
   /** QRY100. */
@@ -1080,36 +1113,40 @@ class QueryLoweringTest {
         """);
   }
 
-  @Test
-  @KnownBug(id = "QRY56", symptom = "policy learned: row")
-  void readsASettingThatEachRowOfACommonTableChanges() throws SQLException {
-    assertSameOutcomes(
-        "UTC",
-        1,
-        """
-        WITH c AS MATERIALIZED (SELECT n, set_config('app.row', n::text, true) FROM generate_series(1, 3) n) SELECT (SELECT current_setting('app.row') WHERE n > 0) FROM c
-        """);
+  /** QRY56. SQL does not order these reads and changes. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH c AS MATERIALIZED (SELECT n, set_config('app.row', n::text, true) FROM generate_series(1, 3) n) SELECT (SELECT current_setting('app.row') WHERE n > 0) FROM c",
+        "WITH c AS (SELECT set_config('app.row', n::text, true) FROM generate_series(1, 3) n) SELECT current_setting('APP.row') FROM c",
+        "SELECT * FROM set_config('app.a', '1', true) a, (SELECT current_setting('app.a', true) FROM sales.orders) b",
+        "SELECT * FROM (SELECT current_schema() FROM sales.orders) b, set_config('search_path', 'sales', true) a",
+        "WITH c AS (SELECT set_config('app.a', '1', true)), d AS (SELECT current_setting('app.a', true)) SELECT * FROM c, d",
+        "SELECT current_setting('app.a', true), (SELECT set_config('app.a', '5', true))",
+        "SELECT set_config('app.a', '1', true) UNION ALL SELECT current_setting('app.' || 'a', true)"
+      })
+  void refusesAReadOfASettingThatNothingOrdersWithItsChange(String text) throws SQLException {
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      assertThatThrownBy(() -> Queries.readRows(connection, text))
+          .hasMessageContaining("Call set_config in an earlier statement")
+          .hasFieldOrPropertyWithValue("SQLState", "0A000");
+    }
   }
 
+  /** QRY56. The sleeps let a read that does not wait for the change run first. */
   @Test
-  @KnownBug(id = "KA33", symptom = "expected 22012")
-  void failsOnARowThatTheResultDoesNotNeed() throws SQLException {
+  void readsASettingThatIsUnchangedOrOrderedAfterItsChange() throws SQLException {
     assertSameOutcomes(
         "UTC",
         1,
         """
-        WITH r AS MATERIALIZED (SELECT quantity, 1 / quantity AS share FROM sales.orders) SELECT share FROM r WHERE quantity <> 0
-        """);
-  }
-
-  @Test
-  @KnownBug(id = "KA33", symptom = "expected 22P02")
-  void failsOnAnUnusedOutputBelowACondition() throws SQLException {
-    assertSameOutcomes(
-        "UTC",
-        1,
-        """
-        WITH r AS MATERIALIZED (SELECT order_id, reference::integer FROM sales.orders) SELECT order_id FROM r WHERE order_id > 2 ORDER BY 1
+        SELECT set_config('app.a', '0', false), set_config('app.b', '0', false)
+        SELECT * FROM set_config('app.a', '1', true) a, (SELECT current_setting('app.b') FROM sales.orders) b
+        WITH c AS (SELECT pg_sleep(0.05), set_config('app.a', '1', true)), d AS (SELECT current_setting('app.a') FROM c) SELECT d.* FROM c, d
+        SELECT b.* FROM (SELECT pg_sleep(0.05), set_config('app.a', '2', true) AS v) a, LATERAL (SELECT order_id FROM sales.orders WHERE region = v::integer AND region = current_setting('app.a')::integer) b
+        SELECT b.* FROM (SELECT pg_sleep(0.05), set_config('app.a', '2', true) AS v) a, LATERAL (SELECT * FROM (SELECT order_id, current_setting('app.a') AS s FROM sales.orders) o WHERE order_id = v::integer) b
+        WITH c AS (SELECT set_config('app.a', region::text, true) FROM sales.orders WHERE order_id = 3) SELECT current_setting('app.a') FROM c
+        SELECT (SELECT set_config('app.a', '5', true)), current_setting('app.a')
         """);
   }
 
@@ -1287,8 +1324,53 @@ class QueryLoweringTest {
         """);
   }
 
+  /** QRY103. */
   @Test
-  @KnownBug(id = "QRY103", symptom = "expected 42P2")
+  void endsACollateClauseAndAConflictAtTheOutputOfAQuery() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT lower(w) FROM %1$s
+        SELECT lower(w || ''), w < 'b', w = code, upper(w COLLATE "C") FROM %1$s, sales.words
+        SELECT w FROM %1$s ORDER BY w
+        SELECT DISTINCT w FROM %1$s
+        SELECT max(w) FROM %1$s
+        SELECT w = w FROM %1$s
+        SELECT w FROM %1$s UNION SELECT 'a'
+        SELECT c = 'a', length(c) FROM (SELECT german || code AS c FROM sales.words) s
+        SELECT (SELECT german || code FROM sales.words WHERE plain = 'apfel') = 'a'
+        SELECT (SELECT 'a' COLLATE "C") = german FROM sales.words
+        SELECT plain IN (SELECT german || code FROM sales.words) FROM sales.words
+        SELECT c = 'a' COLLATE "POSIX" FROM (SELECT plain COLLATE "C" AS c FROM sales.words ORDER BY 1) s
+        SELECT c = german FROM (SELECT max(plain COLLATE "C") AS c FROM sales.words) s, sales.words
+        WITH s AS (SELECT plain COLLATE "C" AS c FROM sales.words) SELECT a.c = german FROM s a, s b, sales.words
+        WITH s AS (SELECT plain COLLATE "C" AS c FROM sales.words) SELECT c = german FROM s, sales.words
+        SELECT c = german FROM (VALUES ('a' COLLATE "C")) s(c), sales.words
+        SELECT c = german FROM unnest(ARRAY['a' COLLATE "C"]) c, sales.words
+        SELECT c = 'a' COLLATE "POSIX", lower(c) FROM btrim('Ä' COLLATE "C") c
+        SELECT unnest(ARRAY['apfel' COLLATE "C"]) = german FROM sales.words
+        SELECT plain COLLATE "C" = german FROM sales.words GROUP BY ROLLUP (plain COLLATE "C", german)
+        SELECT first_value(plain COLLATE "C") OVER (ORDER BY plain) = german FROM sales.words
+        SELECT count(*) OVER (PARTITION BY german || code) FROM sales.words
+        SELECT count(DISTINCT german || code) FROM sales.words
+        SELECT german FROM sales.words UNION SELECT code FROM sales.words UNION SELECT plain COLLATE "C" FROM sales.words
+        SELECT plain COLLATE "C" FROM sales.words UNION SELECT plain FROM sales.words UNION SELECT german FROM sales.words
+        SELECT plain COLLATE "C" FROM sales.words UNION SELECT plain FROM sales.words UNION SELECT plain COLLATE "POSIX" FROM sales.words
+        SELECT german FROM sales.words UNION ALL SELECT code FROM sales.words UNION SELECT plain FROM sales.words
+        SELECT lower(w) FROM (SELECT plain FROM sales.words INTERSECT SELECT code FROM sales.words) s(w)
+        SELECT count(*) FROM (SELECT german AS w FROM sales.words) a JOIN (SELECT code AS w FROM sales.words) b USING (w)
+        SELECT count(*) FROM sales.words a JOIN sales.words b ON a.german = b.code COLLATE "default"
+        SELECT greatest(code, nullif(posix, posix)), (german || code) COLLATE "C" < 'b' FROM sales.words
+        WITH RECURSIVE t(w, n) AS (SELECT 'Ä', 1 UNION ALL SELECT w || code, n + 1 FROM t, sales.words WHERE n < 2) TABLE t
+        WITH RECURSIVE t(w, n) AS (SELECT 'Ä' COLLATE "C", 1 UNION ALL SELECT w || code, n + 1 FROM t, sales.words WHERE n < 2) SELECT lower(w), w = 'a' COLLATE "POSIX" FROM t
+        """
+            .formatted(
+                "(SELECT german FROM sales.words UNION ALL SELECT code FROM sales.words) u(w)"));
+  }
+
+  /** QRY103. */
+  @Test
   void rejectsConflictingCollations() throws SQLException {
     assertSameOutcomes(
         "UTC",

@@ -61,18 +61,19 @@ final class PostgresCatalog {
   private static final String COLUMN_QUERY =
       """
       SELECT r.oid::int8, a.attname::text, a.atttypid::int8, a.atttypmod::int8, a.attcollation::int8,
-             coalesce(k.collname::text, ''),
+             CASE WHEN NOT k.collisdeterministic THEN k.name ELSE '' END,
              a.attnotnull AND r.is_constrained AND NOT EXISTS (
                SELECT FROM pg_catalog.pg_constraint x
                WHERE x.conrelid = r.oid AND x.contype = 'n' AND NOT x.convalidated),
-             coalesce((SELECT collname::text FROM pg_catalog.pg_collation WHERE oid = a.attcollation), 'default'),
+             coalesce(k.name, 'default'),
              a.attgenerated <> '', a.attgenerated = 'v'
       FROM relations r
       JOIN pg_catalog.pg_attribute a ON a.attrelid = r.oid AND a.attnum > 0
-      LEFT JOIN pg_catalog.pg_collation k ON k.oid = a.attcollation AND NOT k.collisdeterministic
+      LEFT JOIN %s k ON k.oid = a.attcollation
       WHERE r.has_usage AND NOT a.attisdropped AND has_column_privilege(r.oid, a.attnum, 'SELECT') IS NOT FALSE
       ORDER BY r.oid, a.attnum
-      """;
+      """
+          .formatted(TypeCatalog.COLLATIONS);
 
   /** An expression in an index has no column name. */
   private static final String INDEX_QUERY =

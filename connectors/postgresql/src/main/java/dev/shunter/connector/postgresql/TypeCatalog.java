@@ -18,6 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps the types of a database's columns to Shunter's. */
 final class TypeCatalog {
+  /**
+   * A FROM item with the {@code oid}, {@code name} and {@code collisdeterministic} of each
+   * collation. Unless a collation is built in, its name includes its schema and definition, so that
+   * equal names mean equal behaviour in all backends.
+   */
+  static final String COLLATIONS =
+      """
+      (SELECT oid, collisdeterministic, CASE WHEN oid < 16384 THEN collname::text
+         ELSE format('%s.%I (%s)', collnamespace::regnamespace, collname, concat(collcollate,
+           to_jsonb(k) ->> 'colllocale', to_jsonb(k) ->> 'colliculocale', to_jsonb(k) ->> 'collicurules')) END AS name
+       FROM pg_catalog.pg_collation k)""";
+
   /** Continues a recursive WITH clause that defines {@code relations}. */
   static final String QUERY =
       """
@@ -45,14 +57,14 @@ final class TypeCatalog {
       LATERAL (
         SELECT array_agg(attname::text ORDER BY attnum), array_agg(atttypid::text ORDER BY attnum),
                array_agg(atttypmod::text ORDER BY attnum),
-               array_agg(CASE WHEN NOT collisdeterministic THEN collname::text ELSE '' END ORDER BY attnum),
-               array_agg(coalesce(collname::text, 'default') ORDER BY attnum)
+               array_agg(CASE WHEN NOT collisdeterministic THEN k.name ELSE '' END ORDER BY attnum),
+               array_agg(coalesce(k.name, 'default') ORDER BY attnum)
         FROM pg_catalog.pg_attribute
-        LEFT JOIN pg_catalog.pg_collation k ON k.oid = attcollation
+        LEFT JOIN %s k ON k.oid = attcollation
         WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped)
         f(names, oids, modifiers, nondeterministic_collations, collations)
       """
-          .formatted(TableDefinition.ENUM_DIGEST, TableDefinition.RELATION_DIGEST);
+          .formatted(TableDefinition.ENUM_DIGEST, TableDefinition.RELATION_DIGEST, COLLATIONS);
 
   private static final Type TEXT_ARRAY = Type.createArray(Type.TEXT);
   static final List<Type> RESULT_TYPES =

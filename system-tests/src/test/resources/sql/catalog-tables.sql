@@ -37,4 +37,6 @@ COMMENT ON TABLE sales.customers IS 'Who ordered; it''s "quoted"';
 COMMENT ON COLUMN sales.customers.country IS 'ISO 3166, größer';
 COMMENT ON COLUMN sales."Order lines".login IS 'The buyer';
 CREATE TABLE billing.invoices (invoice_id bigint PRIMARY KEY, stage billing.stage);
+INSERT INTO billing.invoices VALUES (1, 'open');
+INSERT INTO sales.substitutes (validity) VALUES ('[2024-01-01,2024-02-01)');
 CREATE VIEW billing.backend_view AS SELECT invoice_id FROM billing.invoices;

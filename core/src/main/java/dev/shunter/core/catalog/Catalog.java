@@ -1,6 +1,7 @@
 package dev.shunter.core.catalog;
 
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeDefinition;
 import dev.shunter.core.type.TypeKind;
 import java.util.List;
 import java.util.function.Predicate;
@@ -23,6 +24,11 @@ public interface Catalog {
   @Nullable Table findTable(String schema, String name);
 
   @Nullable View findView(String schema, String name);
+
+  /** Returns the row type of a table or view. */
+  default TypeDefinition.RelationRow getRowType(String schema, String name) {
+    return new TypeDefinition.RelationRow(schema, name);
+  }
 
   /** Tests whether a backend defines a function, operator or type of this name. */
   default boolean hasBackendObject(String name) {

@@ -76,11 +76,12 @@ final class ZoneAbbreviations {
 
   /** Tests whether a known abbreviation has always meant one offset, without daylight saving. */
   static boolean isFixedStandardTime(String lowerCaseName, ZoneId sessionZone) {
-    return ZoneDatabase.Archive.findZone(sessionZone.getId()) instanceof ZoneFile file
-            && file.findOffset(lowerCaseName, 0) != null
-        ? file.isFixedStandardTime(lowerCaseName)
-        : DEFAULT_ZONES.get(lowerCaseName) instanceof ZoneOffset
-            && !DAYLIGHT_SAVING_NAMES.contains(lowerCaseName);
+    if (ZoneDatabase.Archive.findZone(sessionZone.getId()) instanceof ZoneFile file
+        && file.findOffset(lowerCaseName, 0) != null) {
+      return file.isFixedStandardTime(lowerCaseName);
+    }
+    return DEFAULT_ZONES.get(lowerCaseName) instanceof ZoneOffset
+        && !DAYLIGHT_SAVING_NAMES.contains(lowerCaseName);
   }
 
   private static Map<String, ZoneId> parseEntries(String text) {

@@ -76,15 +76,9 @@ public record Type(
     return new Type(TypeKind.RECORD, UNCONSTRAINED, UNCONSTRAINED, fieldTypes, fieldNames, null);
   }
 
-  /** Returns this record type as the type of the rows of the relation {@code qualifiedName}. */
-  public Type withRelation(String qualifiedName) {
-    return new Type(
-        kind,
-        precision,
-        scale,
-        components,
-        fieldNames,
-        new TypeDefinition.RelationRow(qualifiedName));
+  /** Returns this record type as the type of the rows of a relation. */
+  public Type withRelation(TypeDefinition.RelationRow row) {
+    return new Type(kind, precision, scale, components, fieldNames, row);
   }
 
   /** Returns this record type as one whose values carry their own field names. */
@@ -202,6 +196,9 @@ public record Type(
     Type scalar = getScalarType();
     if (scalar.kind == TypeKind.ENUM || scalar.kind == TypeKind.CITEXT) {
       return getCatalogOid();
+    }
+    if (scalar.definition instanceof TypeDefinition.RelationRow row) {
+      return kind == TypeKind.ARRAY ? row.arrayOid() : row.oid();
     }
     return kind == TypeKind.ARRAY ? scalar.kind.getArrayOid() : kind.getOid();
   }

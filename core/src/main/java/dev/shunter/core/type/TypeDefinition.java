@@ -3,6 +3,7 @@ package dev.shunter.core.type;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.CaseMapping;
+import dev.shunter.core.text.Quoting;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -82,8 +83,32 @@ public sealed interface TypeDefinition {
     }
   }
 
-  /** The row type of the table or view with the quoted, qualified {@code name}. */
-  record RelationRow(String name) implements TypeDefinition {}
+  /**
+   * The row type of the table or view with the quoted, qualified {@code name}, which alone decides
+   * equality.
+   *
+   * @param oid the OID on the wire; that of {@code record} if a client might not find the type in
+   *     the catalogs
+   */
+  record RelationRow(String name, int oid, int arrayOid) implements TypeDefinition {
+    /** Creates a row type that is sent as {@code record}. */
+    public RelationRow(String schema, String relation) {
+      this(
+          Quoting.quoteIdentifier(schema) + "." + Quoting.quoteIdentifier(relation),
+          TypeKind.RECORD.getOid(),
+          TypeKind.RECORD.getArrayOid());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof RelationRow that && name.equals(that.name);
+    }
+
+    @Override
+    public int hashCode() {
+      return name.hashCode();
+    }
+  }
 
   /**
    * The common type of records with different field names. Each value is a {@link NamedFieldList}.

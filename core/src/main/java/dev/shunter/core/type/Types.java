@@ -384,7 +384,7 @@ public final class Types {
                             construct))
                 .toList(),
             left.fieldNames());
-    return left.definition() instanceof TypeDefinition.RelationRow(var relation)
+    return left.definition() instanceof TypeDefinition.RelationRow relation
         ? merged.withRelation(relation)
         : merged;
   }

@@ -12,6 +12,7 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeDefinition.RelationRow;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.sql.RelationName;
 import java.util.Collection;
@@ -231,6 +232,16 @@ public final class CatalogSnapshot implements Catalog {
   public @Nullable View findView(String schema, String name) {
     Relation relation = findRelation(schema, name);
     return relation == null ? null : relation.view();
+  }
+
+  @Override
+  public RelationRow getRowType(String schema, String name) {
+    RelationRow unlisted = new RelationRow(schema, name);
+    return findRelation(schema, name) instanceof Relation relation
+            && !relation.isSystemTable()
+            && !relation.isPartition()
+        ? new RelationRow(unlisted.name(), (int) relation.oid(), (int) relation.getRowArrayOid())
+        : unlisted;
   }
 
   public @Nullable Relation findRelation(String schema, String name) {

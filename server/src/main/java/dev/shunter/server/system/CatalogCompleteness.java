@@ -3,11 +3,13 @@ package dev.shunter.server.system;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.security.User;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -67,6 +69,7 @@ final class CatalogCompleteness {
     }
     boolean isRestricted =
         values.stream().anyMatch(CatalogCompleteness::isBackendType)
+            || isRowTypeLookup(catalog, plan, values)
             || new CatalogScope(parameters, value -> isDiscovered(catalog, value), missingBackends)
                 .isLimited(plan, table.name());
     User user = session.getUser();
@@ -112,6 +115,18 @@ final class CatalogCompleteness {
   /** Drivers look up the fields of a type by its OID, in a recursive query. */
   private static boolean isBackendType(Object value) {
     return value instanceof Long oid && Type.isBackendTypeOid(oid.intValue());
+  }
+
+  private static boolean isRowTypeLookup(
+      CatalogSnapshot catalog, PlanNode plan, Set<Object> values) {
+    List<PlanNode> nodes = new ArrayList<>();
+    Plans.visitAll(plan, nodes::add);
+    return nodes.stream().anyMatch(PlanNode.Recursion.class::isInstance)
+        && nodes.stream()
+            .anyMatch(
+                node -> node instanceof PlanNode.Scan scan && scan.table().name().equals("pg_type"))
+        && values.stream()
+            .anyMatch(value -> value instanceof Long oid && namesObject(catalog, oid));
   }
 
   private static boolean isDiscovered(CatalogSnapshot catalog, Object value) {

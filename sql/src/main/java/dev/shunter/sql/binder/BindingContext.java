@@ -7,8 +7,8 @@ import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeDefinition;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
@@ -219,11 +219,15 @@ public final class BindingContext {
             && !variable.fields().isEmpty()
             && relationsByColumn.get(variable.fields().getFirst().column())
                 instanceof RelationName relation
-        ? record.withRelation(
-            Quoting.quoteIdentifier(relation.schema())
-                + "."
-                + Quoting.quoteIdentifier(relation.name()))
+        ? record.withRelation(getRelationRow(relation))
         : record;
+  }
+
+  /** The catalogs need not list the relations of a view's definition for its reader. */
+  private TypeDefinition.RelationRow getRelationRow(RelationName relation) {
+    return isInView()
+        ? new TypeDefinition.RelationRow(relation.schema(), relation.name())
+        : analysis.catalog().getRowType(relation.schema(), relation.name());
   }
 
   /** Creates a column whose use fails, so that its absence cannot change the meaning of a view. */

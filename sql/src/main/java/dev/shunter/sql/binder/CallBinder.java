@@ -158,7 +158,7 @@ final class CallBinder {
       Type type = arguments.getFirst().type();
       boolean isArray = type.kind() == TypeKind.ARRAY;
       return (isArray ? type.getElementType() : type).definition()
-              instanceof TypeDefinition.RelationRow(var relation)
+              instanceof TypeDefinition.RelationRow(var relation, _, _)
           ? Constants.createFromText(
               isArray ? relation + "[]" : relation, Type.of(TypeKind.REGTYPE))
           : new Literal((long) type.getCatalogOid(), Type.of(TypeKind.REGTYPE));

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Installs and runs the clients that are not written in Java. */
-final class ClientPrograms {
+public final class ClientPrograms {
   private static final List<String> PYTHON_PACKAGES =
       List.of(
           "python=3.13",
@@ -20,6 +20,12 @@ final class ClientPrograms {
           "pandas=2.3.3",
           "pyodbc=5.3.0",
           "psqlodbc=17_00_0002");
+  private static final List<String> ADBC_PACKAGES =
+      List.of(
+          "python=3.10",
+          "adbc-driver-postgresql=0.11.0",
+          "pyarrow=24.0.0",
+          "importlib_resources=7.1.0");
   private static final List<String> NODE_PACKAGES =
       List.of("pg@8.23.1", "pg-cursor@2.22.0", "playwright-core@1.65.2");
   private static final EngineInstaller INSTALLER = EngineInstaller.createDefault();
@@ -27,27 +33,35 @@ final class ClientPrograms {
   private ClientPrograms() {}
 
   /** Runs a command and returns its output, or fails with it. */
-  static String runProgram(Object... words) {
+  public static String runProgram(Object... words) {
     return Commands.runCommand(Commands.createCommand(words));
   }
 
-  static Path getScript(String name) {
+  public static Path getScript(String name) {
     return LocalFiles.getHomeDirectory().resolve("system-tests/src/test/resources/clients/" + name);
   }
 
-  static String runPsql(String url, String command) {
+  public static String runPsql(String url, String command) {
     return runProgram(
         INSTALLER.installPostgres().resolve("psql"), url, "--no-psqlrc", "--command", command);
   }
 
   /** Returns the prefix of a conda environment with Python's clients and psqlODBC. */
-  static Path installPythonClients() {
+  public static Path installPythonClients() {
+    return installCondaPackages(PYTHON_PACKAGES);
+  }
+
+  /** Returns the prefix of a conda environment with ADBC, whose build needs an older Python. */
+  public static Path installAdbc() {
+    return installCondaPackages(ADBC_PACKAGES);
+  }
+
+  private static Path installCondaPackages(List<String> packages) {
     List<String> command =
         List.of("micromamba create --yes --quiet --override-channels".split(" "));
     return INSTALLER.installOnce(
-        "python-clients-" + Integer.toHexString(PYTHON_PACKAGES.hashCode()),
-        target ->
-            runProgram(command, "--channel", "conda-forge", "--prefix", target, PYTHON_PACKAGES));
+        "python-clients-" + Integer.toHexString(packages.hashCode()),
+        target -> runProgram(command, "--channel", "conda-forge", "--prefix", target, packages));
   }
 
   static String runNodeScript(String name, Object... arguments) {

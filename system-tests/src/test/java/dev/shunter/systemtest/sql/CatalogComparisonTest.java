@@ -7,8 +7,10 @@ import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.systemtest.clients.ClientPrograms;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -150,6 +152,60 @@ class CatalogComparisonTest {
   @Test
   void describesForeignKeysToJdbc() throws SQLException {
     assertThat(listImportedKeys(shunter)).hasSize(5).isEqualTo(listImportedKeys(postgres));
+  }
+
+  /** ADBC recognizes a type by the name of its receive function. */
+  @Test
+  void givesAdbcTheSameArrowTables() {
+    assertThat(runComparison(ClientPrograms.installAdbc(), "adbc_client.py"))
+        .contains("Ran 3 tests", "OK");
+  }
+
+  /** Includes USER75. */
+  @Test
+  void givesSqlAlchemyTheSameDefinitions() {
+    assertThat(runComparison(ClientPrograms.installPythonClients(), "reflection_client.py"))
+        .contains("Ran 2 tests", "OK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\d sales.customers", "\\d sales.modifiers", "\\d billing.invoices"})
+  void givesPsqlTheSameDescription(String command) {
+    assertThat(ClientPrograms.runPsql(listUrls().getFirst(), command))
+        .isEqualTo(ClientPrograms.runPsql(listUrls().getLast(), command));
+  }
+
+  /** QRY58: the two enums have equal labels. */
+  @Test
+  void describesRowsAndEnumsWithTheirCatalogTypes() throws SQLException {
+    String text =
+        "SELECT i, ARRAY[i], ROW(i.*), t, i.stage, 'open'::sales.stage FROM billing.invoices i, reports.totals t";
+    assertThat(listTypeNames(shunter, text))
+        .doesNotHaveDuplicates()
+        .isEqualTo(listTypeNames(postgres, text));
+  }
+
+  private static List<String> listTypeNames(Connection connection, String text)
+      throws SQLException {
+    List<String> names = new ArrayList<>();
+    try (var statement = connection.prepareStatement(text)) {
+      var columns = statement.getMetaData();
+      for (int position = 1; position <= columns.getColumnCount(); position++) {
+        names.add(columns.getColumnTypeName(position));
+      }
+    }
+    return names;
+  }
+
+  private static String runComparison(Path prefix, String script) {
+    return ClientPrograms.runProgram(
+        prefix.resolve("bin/python"), ClientPrograms.getScript(script), listUrls());
+  }
+
+  private static List<String> listUrls() {
+    return List.of(
+        sandbox.getCluster().planners().getFirst().psqlUrl(),
+        reference.getJdbcUrl().replace("jdbc:", ""));
   }
 
   private static List<List<String>> listImportedKeys(Connection connection) throws SQLException {

@@ -70,6 +70,8 @@ old incarnation helped to confirm is therefore on one of those members, and is t
 
 ## Forced recovery
 
+[Cluster ids](cluster-ids.md) have since replaced the order of generations.
+
 The survivors can be a minority, which Ratis cannot reconfigure. So the one with the longest log applies all of it, and writes a new Raft directory: a snapshot, itself as
 the only voter, the survivors as the members, and a higher *generation*. Any node that hears of a higher generation moves its Raft state aside. The leader then makes the
 members voters, as it does after any change, and statements wait for their majority.

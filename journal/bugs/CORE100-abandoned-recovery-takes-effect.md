@@ -1,4 +1,4 @@
-# CORE100: the coordinator of a failed forced recovery returns, and reverts views (open)
+# CORE100: the coordinator of a failed forced recovery returns, and reverts views 
 
 **Found by** independent testing of the operator's tools. 98c91eca has it too.
 
@@ -8,7 +8,8 @@ Their Raft state remains in `raft.quarantined`.
 **Cause.** The new generation was durable on the coordinator, and a higher generation supersedes every lower one.
 
 **Failed attempt.** Ignoring the views of removed nodes failed `BackupTest.keepsARestoreWhenAMemberOfEarlierRecoveriesReturns`: after a successful recovery each side can have removed the other, and both then serve for ever.
-The majority cannot tell an abandoned generation from one with confirmed changes. A fix must make the generation provisional until it has committed something, which changes the protocol, and was not built.
-docs/cluster.md has the safe procedure.
+The majority cannot tell an abandoned generation from one with confirmed changes. 
 
-**Test.** `SplitBrainTest.keepsItsViewsWhenTheRemovedCoordinatorOfAForcedRecoveryReturns` is expected to fail.
+**Verdict: fixed.** A forced recovery creates [a new cluster id](../cluster-ids.md), and ids have no order. The returning coordinator is foreign, and expels nobody.
+
+**Tests.** `SplitBrainTest.keepsItsViewsWhenTheCoordinatorOfAForcedRecoveryReturns` and `refusesUntilAnOperatorKeepsTheEarlierClusterAndLowersNoVersion`.

@@ -1,4 +1,4 @@
-# CORE52: training stops while no member can win an election (open)
+# CORE52: training stops while no member can win an election 
 
 **Found by** independent testing of five planners under load and faults. 98c91eca has it too.
 
@@ -7,7 +7,8 @@ They are stored on a majority, so only the 30 s of promise 2 are broken.
 
 **Cause.** Only that planner reaches a majority, and the two others do not vote for its shorter Raft log.
 
-**Not fixed.** Refusing statements without a leader would not help those that were already answered, and would turn late training into an outage.
-A fix must relay Raft's votes and entries through a third member, with the fencing of both ends. That was not built.
+**Rejected.** Refusing statements without a leader would not help those that were already answered, and would turn late training into an outage.
 
-**Test.** `PartialConnectivityTest.trainsIfOnlyAMemberWithAShorterLogReachesAMajority` is expected to fail.
+**Verdict: fixed.** A third member [relays the messages](../cluster-relay.md) of a failed link.
+
+**Tests.** `PartialConnectivityTest.trainsIfOnlyAMemberWithAShorterLogReachesAMajority`, `LinkFaultSimulationTest` and `RandomLinkFaultTest`.

@@ -1,4 +1,4 @@
-# KC22: any local user, or any certificate of the authority, acts as a member or operator (partly open)
+# KC22: any local user, or any certificate of the authority, acts as a member or operator 
 
 **Found by** a review of the documented limits.
 
@@ -10,9 +10,10 @@ With `tls`, a process with an operator's certificate can join under a member's n
 **Fix.** With a users file and without `tls`, a planner looks up the owner of each peer's socket, in both directions and before it reads or writes. It admits only
 its own user and root, who can both read its credentials anyway. Without a users file, every local client is an administrator by design.
 
-**Not fixed.** docs/deployment.md has every member and operator share one certificate, so checking names would stop each cluster that follows it in the middle of a rolling upgrade.
-Its authority signs nothing else, so that deployment exposes nothing. A fix needs a certificate per member, and a migration to them.
+**Verdict: fixed.** With `tls`, both ends of a connection check that the peer's certificate has the name of its first message, as the common name or a DNS name. A node whose own certificate
+lacks its name does not start, so an upgrade with a shared certificate stops at the first planner, while the others serve. 38670cd3 accepts one certificate per member, so no transitional mode is needed.
+A connection under an operator's name may only call the admin services. An operator can still `add` a node under the name of any certificate, and read a backup: that role is not a lesser one.
 
 **Cost.** Such planners must run as one user, and `cluster` commands as that user or root. Each connection reads `/proc/net/tcp`; not measured.
 
-**Tests.** `PeerUserTest`. Expected to fail: `MutualTlsTest.refusesAMemberWhoseCertificateNamesAnother`.
+**Tests.** `PeerUserTest`, `MutualTlsTest`.

@@ -1,4 +1,4 @@
-# OPS90: a restore within minutes of forced recoveries under 98c91eca lowers versions (open)
+# OPS90: a restore within minutes of forced recoveries under 98c91eca lowers versions 
 
 **Found by** independent testing of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Each such command moves the generation up to two minutes ahead of the clock. The backup knows nothing of them, so the restore has only the clock.
 
-**Not fixed.** The released version's lead has no bound, and every disk that recorded it is lost. A constant lead for the restore would lower versions after a return to 98c91eca instead. The changelog has the waiting time.
+**Verdict: impossible** without the operator. The released version's lead has no bound, and every disk that recorded it is lost. A constant lead for the restore would lower versions after a return to 98c91eca instead. `--above-version` takes the version that only clients still know.
 
-**Test.** `ForcedRecoveryTest.restoresAboveARecoveryThatWasAheadOfTheClock` is expected to fail.
+**Test.** `ForcedRecoveryTest.restoresAboveARecoveryThatWasAheadOfTheClock` is expected to fail, and `restoresAboveTheVersionThatTheOperatorNames` passes.

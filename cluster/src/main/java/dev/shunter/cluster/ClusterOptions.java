@@ -46,6 +46,11 @@ public record ClusterOptions(
         nodeName, dataDirectory, members, tls, Set.copyOf(List.of(0L, new UnixSystem().getUid())));
   }
 
+  /** Returns {@link #members}, or for a single node that node with port 0. */
+  public List<Member> listMembers() {
+    return members.isEmpty() ? List.of(new Member(nodeName, "localhost", 0)) : members;
+  }
+
   public static ClusterOptions createSingleNode(String nodeName, Path dataDirectory) {
     return new ClusterOptions(nodeName, dataDirectory, List.of(), null);
   }

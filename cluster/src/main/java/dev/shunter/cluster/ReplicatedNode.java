@@ -2,6 +2,7 @@ package dev.shunter.cluster;
 
 import dev.shunter.cluster.MemberStatus.State;
 import dev.shunter.cluster.admin.AdminService;
+import dev.shunter.cluster.admin.BackupService;
 import dev.shunter.cluster.protocol.CommitRequest;
 import dev.shunter.cluster.protocol.PermitClient;
 import dev.shunter.cluster.protocol.PermitClient.Grant;
@@ -15,6 +16,7 @@ import dev.shunter.cluster.runtime.Polling;
 import dev.shunter.cluster.runtime.Supervisor;
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.ControlState;
+import dev.shunter.cluster.transport.Client;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -70,6 +72,7 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
     inspector = new MemberInspector<>(nodeName, supervisor, machine);
     adminService = new AdminService<>(nodeName, supervisor, inspector, machine);
     definitionStore = new DefinitionService(supervisor, () -> beginStatement().finish());
+    new BackupService<>(supervisor, machine, () -> beginStatement().finish()).start();
     latencyProbe.start();
   }
 
@@ -248,7 +251,9 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
 
   @Override
   public void registerOperatorService(String service, UnaryOperator<byte[]> handler) {
-    supervisor.getCalls().registerService(service, VIRTUAL_THREADS, handler::apply);
+    supervisor
+        .getCalls()
+        .registerService(Client.qualifyService(service), VIRTUAL_THREADS, handler::apply);
   }
 
   @Override

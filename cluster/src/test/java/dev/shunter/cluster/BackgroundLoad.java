@@ -1,5 +1,6 @@
 package dev.shunter.cluster;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -11,22 +12,24 @@ import java.util.stream.IntStream;
 
 /** Commits records on some nodes until it is closed, and then throws the first failure. */
 final class BackgroundLoad implements AutoCloseable {
+  private static final Duration DEFAULT_INTERVAL = Duration.ofMillis(2);
+
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Future<Void>> clients = new ArrayList<>();
   private volatile boolean isClosed;
 
   BackgroundLoad(LocalCluster cluster, int... nodeIndexes) {
-    this(index -> cluster.commitRecords(index, 1), nodeIndexes);
+    this(index -> cluster.commitRecords(index, 1), DEFAULT_INTERVAL, nodeIndexes);
   }
 
-  private BackgroundLoad(IntConsumer commitRecord, int[] nodeIndexes) {
+  private BackgroundLoad(IntConsumer commitRecord, Duration interval, int[] nodeIndexes) {
     for (int index : nodeIndexes) {
       clients.add(
           executor.submit(
               () -> {
                 do {
                   commitRecord.accept(index);
-                  Thread.sleep(2);
+                  Thread.sleep(interval);
                 } while (!isClosed);
                 return null;
               }));
@@ -34,8 +37,14 @@ final class BackgroundLoad implements AutoCloseable {
   }
 
   static BackgroundLoad startToleratingRefusals(LocalCluster cluster) {
+    return startToleratingRefusals(cluster, DEFAULT_INTERVAL);
+  }
+
+  static BackgroundLoad startToleratingRefusals(LocalCluster cluster, Duration interval) {
     return new BackgroundLoad(
-        cluster::tryCommitRecord, IntStream.range(0, cluster.getMembers().size()).toArray());
+        cluster::tryCommitRecord,
+        interval,
+        IntStream.range(0, cluster.getMembers().size()).toArray());
   }
 
   @Override

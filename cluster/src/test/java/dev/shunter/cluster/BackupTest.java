@@ -4,9 +4,14 @@ import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
 import static dev.shunter.cluster.LocalCluster.storeDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.cluster.admin.Backups;
+import dev.shunter.cluster.protocol.ForcedRecovery;
 import dev.shunter.testing.KnownBug;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -40,6 +45,59 @@ class BackupTest {
     }
   }
 
+  /** KC20 */
+  @Test
+  void restoresABackupFileAboveTheNamedVersion(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("backup");
+    try (var cluster = new LocalCluster(directory, 3);
+        var admin = cluster.connectAdmin()) {
+      cluster.startAndWait(0, 1, 2);
+      cluster.commitRecords(0, 5);
+      cluster.assertRecordsTrainedOnce();
+      storeDefinition(cluster.getNode(0), "before", 10);
+      Backups.writeFile(file, admin.readBackup());
+      assertThat(Files.getPosixFilePermissions(file))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+      assertThatThrownBy(() -> Backups.writeFile(file, new byte[1]))
+          .hasMessageContaining("already exists");
+      storeDefinition(cluster.getNode(0), "after", 10);
+      assertThatThrownBy(() -> cluster.restoreBackup(1, file, 0)).hasMessageContaining("in use");
+      cluster.close();
+      assertThatThrownBy(() -> cluster.restoreBackup(1, file, 0)).hasMessageContaining("not empty");
+
+      long aboveVersion = ForcedRecovery.MAXIMUM_VERSION;
+      for (int index = 0; index < 3; index++) {
+        cluster.wipeDisk(index);
+        cluster.restoreBackup(index, file, aboveVersion);
+        cluster.startNode(index);
+      }
+      cluster.waitForRefusal(0, "the data directories of node1, node2 belong to another cluster");
+      for (int index = 1; index < 3; index++) {
+        cluster.stopNode(index);
+        cluster.wipeDisk(index);
+      }
+      cluster.startAndWait(1, 2);
+      assertThat(readDefinitionKeys(cluster.getNode(2))).containsExactly("before");
+      assertThat(cluster.getNode(2).beginStatement().finish().version())
+          .isGreaterThan(aboveVersion);
+      cluster.commitRecords(1, 5);
+      cluster.assertRecordsTrainedOnce();
+    }
+  }
+
+  @Test
+  void refusesAFileThatIsNoBackup(@TempDir Path directory) throws Exception {
+    try (var cluster = new LocalCluster(directory, 1)) {
+      Path file = directory.resolve("backup");
+      assertThatThrownBy(() -> cluster.restoreBackup(0, file, 0))
+          .hasMessageContaining("no readable file");
+      Files.writeString(file, "node: {name: node0}");
+      assertThatThrownBy(() -> cluster.restoreBackup(0, file, 0))
+          .hasMessageContaining("is no backup");
+      assertThat(cluster.getDataDirectory(0)).doesNotExist();
+    }
+  }
+
   /** CORE50. The third and fourth restores use a backup from just after a forced recovery. */
   @Test
   void restoresOneBackupRepeatedlyWithoutLoweringTheVersion(@TempDir Path directory)
@@ -57,7 +115,7 @@ class BackupTest {
         cluster.restoreDisk(0);
         cluster.startNode(0);
         cluster.waitForRefusal(0, "waits for node1");
-        admin.forceRecovery(Set.of("node1"));
+        admin.forceRecovery(Set.of("node1"), 0);
 
         assertThat(cluster.getNode(0).beginStatement().finish().version())
             .isGreaterThan(lastVersion);
@@ -88,18 +146,18 @@ class BackupTest {
         cluster.close();
         cluster.startNode(1);
         cluster.waitForRefusal(1, "waits for node0");
-        admin.forceRecovery(Set.of("node0"));
+        admin.forceRecovery(Set.of("node0"), 0);
       }
       cluster.close();
       cluster.restoreDisk(0);
       cluster.startNode(0);
       cluster.waitForRefusal(0, "waits for node1");
-      admin.forceRecovery(Set.of("node1"));
+      admin.forceRecovery(Set.of("node1"), 0);
       storeDefinition(cluster.getNode(0), "after", 10);
 
       cluster.startNode(1);
 
-      cluster.waitForRefusal(1, "it was removed");
+      cluster.waitForRefusal(1, "is not a member of the cluster of node0");
       assertThat(readDefinitionKeys(cluster.getNode(0))).containsExactly("after");
     }
   }
@@ -129,7 +187,7 @@ class BackupTest {
       cluster.startNode(0);
       cluster.waitForRefusal(0, "waits for node1");
       List<Member> others = cluster.getMembers().subList(1, memberCount);
-      admin.forceRecovery(others.stream().map(Member::name).collect(Collectors.toSet()));
+      admin.forceRecovery(others.stream().map(Member::name).collect(Collectors.toSet()), 0);
       for (int index = 1; index < memberCount; index++) {
         cluster.startNode(index);
         admin.addMember(cluster.getMembers().get(index));

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Forwards one node's connections to another, so that a test can cut them. */
 final class LinkProxy implements Closeable {
@@ -16,6 +17,8 @@ final class LinkProxy implements Closeable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final int targetPort;
   private boolean isCut;
+  private volatile boolean isOutboundHeld;
+  private volatile boolean isInboundHeld;
   private volatile long bytesPerSecond = Long.MAX_VALUE;
 
   LinkProxy(int targetPort) throws IOException {
@@ -34,6 +37,16 @@ final class LinkProxy implements Closeable {
         socket.close();
       }
     }
+  }
+
+  /** Delays the dialing node's bytes without closing a connection, as dropped packets do. */
+  void setOutboundHeld(boolean shouldHold) {
+    isOutboundHeld = shouldHold;
+  }
+
+  /** Like {@link #setOutboundHeld}, for the bytes that the dialing node receives. */
+  void setInboundHeld(boolean shouldHold) {
+    isInboundHeld = shouldHold;
   }
 
   void limitBandwidth(long newBytesPerSecond) {
@@ -60,19 +73,22 @@ final class LinkProxy implements Closeable {
         }
         sockets.add(source);
       }
-      Thread.startVirtualThread(() -> copyBytes(target, source));
-      copyBytes(source, target);
+      Thread.startVirtualThread(() -> copyBytes(target, source, () -> isInboundHeld));
+      copyBytes(source, target, () -> isOutboundHeld);
     } catch (IOException _) {
       // The target is down.
     }
     sockets.remove(source);
   }
 
-  private void copyBytes(Socket from, Socket to) {
+  private void copyBytes(Socket from, Socket to, BooleanSupplier isHeld) {
     try (to) {
       to.setTcpNoDelay(true);
       byte[] buffer = new byte[16 << 10];
       for (int byteCount; (byteCount = from.getInputStream().read(buffer)) >= 0; ) {
+        while (isHeld.getAsBoolean() && !listener.isClosed()) {
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        }
         to.getOutputStream().write(buffer, 0, byteCount);
         LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
       }

@@ -2,6 +2,7 @@ package dev.shunter.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.cluster.admin.Backups;
 import dev.shunter.cluster.admin.ClusterAdmin;
 import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
@@ -101,6 +102,17 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Delays everything that {@code sender} sends to {@code recipient}, or ends that delay. */
+  void setDirectionHeld(int sender, int recipient, boolean shouldHold) {
+    proxies.get(new Link(sender, recipient)).setOutboundHeld(shouldHold);
+    proxies.get(new Link(recipient, sender)).setInboundHeld(shouldHold);
+  }
+
+  void repairLinks() throws IOException {
+    partitionNodes(Set.of());
+    proxies.keySet().forEach(link -> setDirectionHeld(link.source(), link.target(), false));
+  }
+
   void startNode(int index) throws IOException {
     startNode(index, new CountingMachine());
   }
@@ -135,6 +147,11 @@ final class LocalCluster implements AutoCloseable {
 
   void restoreDisk(int index) throws IOException {
     replaceDirectory(directory.resolve("backup" + index), getDataDirectory(index));
+  }
+
+  void restoreBackup(int index, Path file, long aboveVersion) throws IOException {
+    var options = new ClusterOptions("node" + index, getDataDirectory(index), members, null);
+    Backups.restoreBackup(file, options, new CountingMachine(), aboveVersion);
   }
 
   static void replaceDirectory(Path source, Path target) throws IOException {
@@ -242,6 +259,10 @@ final class LocalCluster implements AutoCloseable {
     assertThat(modelSizes.computeIfAbsent(result.model().version(), _ -> modelSize))
         .as("records in version " + result.model().version())
         .isEqualTo(modelSize);
+  }
+
+  int countAcknowledgedRecords() {
+    return acknowledgedRecords.size();
   }
 
   long countConfirmedRecords(int index) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
-import dev.shunter.testing.KnownBug;
+import dev.shunter.cluster.protocol.Message;
+import dev.shunter.cluster.transport.Client;
+import dev.shunter.cluster.transport.Transport;
 import dev.shunter.testing.ReservedPorts;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +35,12 @@ class MutualTlsTest {
   }
 
   private TlsFiles issueFiles(String name, X509Bundle issuer, X509Bundle trusted) throws Exception {
-    X509Bundle bundle = new CertificateBuilder().subject("CN=" + name).buildIssuedBy(issuer);
+    return writeFiles(
+        name, new CertificateBuilder().subject("CN=" + name).buildIssuedBy(issuer), trusted);
+  }
+
+  private TlsFiles writeFiles(String name, X509Bundle bundle, X509Bundle trusted)
+      throws IOException {
     return new TlsFiles(
         Files.writeString(directory.resolve(name + ".pem"), bundle.getCertificatePEM()),
         Files.writeString(directory.resolve(name + ".key"), bundle.getPrivateKeyPEM()),
@@ -71,31 +79,81 @@ class MutualTlsTest {
     }
   }
 
-  /** KC22. docs/deployment.md gives all members and operators one certificate. */
+  /** KC22 */
   @ParameterizedTest
-  @ValueSource(strings = {"shunter-member", "a", "operator"})
-  void acceptsASharedCertificateOfAnyName(String name) throws Exception {
+  @ValueSource(strings = {"shunter-member", "a", "B", "operator"})
+  void refusesToStartWithACertificateThatNamesAnother(String name) throws Exception {
     X509Bundle authority = createAuthority("cluster");
-    List<Member> members = createMemberPair();
     TlsFiles files = issueFiles(name, authority, authority);
-    try (var first = startNode("a", members, files);
-        var _ = startNode("b", members, files);
-        var admin = new ClusterAdmin(members, files, TIMEOUT)) {
-      assertThat(first.waitUntilReady(TIMEOUT)).isTrue();
-      assertThat(admin.listMembers()).hasSize(2);
-    }
+    assertThatThrownBy(() -> startNode("b", createMemberPair(), files))
+        .hasMessageContainingAll("the certificate of member b names [" + name + "]", "CN=b");
   }
 
   @Test
-  @KnownBug(id = "KC22", symptom = "ready with the certificate of another name")
-  void refusesAMemberWhoseCertificateNamesAnother() throws Exception {
+  void acceptsAnAlternativeNameInAFileWithAByteOrderMark() throws Exception {
+    X509Bundle authority = createAuthority("cluster");
+    X509Bundle bundle =
+        new CertificateBuilder()
+            .subject("CN=planner, O=Freight")
+            .addSanDnsName("a")
+            .buildIssuedBy(authority);
+    TlsFiles files = writeFiles("a", bundle, authority);
+    Files.writeString(files.certificateFile(), "\uFEFF" + bundle.getCertificatePEM());
+    List<Member> members = createMemberPair();
+    try (var first = startNode("a", members, files);
+        var _ = startNode("b", members, issueFiles("b", authority, authority))) {
+      assertThat(first.waitUntilReady(TIMEOUT)).isTrue();
+    }
+  }
+
+  /** KC22. A transport without a node does not check its own certificate. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void closesTheConnectionOfAPeerWhoseCertificateNamesAnother(boolean isPeerDialing)
+      throws Exception {
     X509Bundle authority = createAuthority("cluster");
     List<Member> members = createMemberPair();
-    try (var first = startNode("a", members, issueFiles("a", authority, authority));
-        var _ = startNode("b", members, issueFiles("operator", authority, authority))) {
-      assertThat(first.waitUntilReady(TIMEOUT))
-          .as("ready with the certificate of another name")
-          .isFalse();
+    var firstEvent = new CompletableFuture<String>();
+    var listener =
+        new Transport.Listener() {
+          @Override
+          public void handleMessage(String sender, Message message) {
+            firstEvent.complete(message.toString());
+          }
+
+          @Override
+          public void handleDisconnect(String peer) {
+            firstEvent.complete("disconnect");
+          }
+        };
+    try (var _ = startNode("a", members, issueFiles("a", authority, authority));
+        var peer =
+            new Transport("b", 1, issueFiles("operator", authority, authority), null, listener)) {
+      if (isPeerDialing) {
+        peer.executeTask(
+            () -> {
+              var _ = peer.connect(members.getFirst());
+            });
+      } else {
+        peer.listen(members.getLast());
+      }
+      assertThat(firstEvent).succeedsWithin(TIMEOUT).isEqualTo("disconnect");
+    }
+  }
+
+  /** KC22 */
+  @Test
+  void letsAnOperatorCallOnlyTheAdminServices() throws Exception {
+    X509Bundle authority = createAuthority("cluster");
+    Member member = createMemberPair().getFirst();
+    TlsFiles operatorFiles = issueFiles("operator", authority, authority);
+    try (var node = startNode("a", List.of(member), issueFiles("a", authority, authority));
+        var admin = new ClusterAdmin(List.of(member), operatorFiles, TIMEOUT);
+        var client = new Client(operatorFiles)) {
+      node.registerOperatorService("echo", request -> request);
+      assertThat(admin.callService(member, "echo", new byte[] {7})).containsExactly(7);
+      assertThatThrownBy(client.startCall(member, "inspect", new byte[0], TIMEOUT)::join)
+          .hasMessageContaining("a is not connected");
     }
   }
 

@@ -5,7 +5,6 @@ import static dev.shunter.cluster.LocalCluster.storeDefinition;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -37,9 +36,8 @@ class PartialConnectivityTest {
     }
   }
 
-  /** The two other followers have longer logs, but reach only the center. */
+  /** CORE52: the two other followers have longer logs, but reach only the center. */
   @Test
-  @KnownBug(id = "CORE52", symptom = "the record is trained", isIntermittent = true)
   void trainsIfOnlyAMemberWithAShorterLogReachesAMajority() throws Exception {
     try (var cluster = new LocalCluster(directory, 5)) {
       cluster.createProxies();

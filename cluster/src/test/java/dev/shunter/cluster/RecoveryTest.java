@@ -115,7 +115,7 @@ class RecoveryTest {
     cluster.startNode(0);
     cluster.waitForRefusal(0, "node1, node2 have lost their data");
     try (var admin = cluster.connectAdmin()) {
-      admin.forceRecovery(Set.of());
+      admin.forceRecovery(Set.of(), 0);
     }
     cluster.commitRecords(1, 1);
     cluster.assertRecordsTrainedOnce();
@@ -133,7 +133,7 @@ class RecoveryTest {
     try (var admin = cluster.connectAdmin()) {
       cluster.stopNode(0);
       cluster.waitForRefusal(1, "waits for node0");
-      assertThatThrownBy(() -> admin.forceRecovery(Set.of("node0", "node2")))
+      assertThatThrownBy(() -> admin.forceRecovery(Set.of("node0", "node2"), 0))
           .hasMessageContaining("no reachable node has Raft state in use");
     }
 

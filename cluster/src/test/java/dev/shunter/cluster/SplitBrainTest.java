@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
-import dev.shunter.testing.KnownBug;
 import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +15,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real Ratis servers in situations where a second history could begin. */
 class SplitBrainTest {
@@ -62,7 +63,7 @@ class SplitBrainTest {
       cluster.createProxies();
       cluster.startAndWait(0, 1, 2);
       cluster.commitRecords(0, 20);
-      assertThatThrownBy(() -> admin.forceRecovery(Set.of()))
+      assertThatThrownBy(() -> admin.forceRecovery(Set.of(), 0))
           .hasMessageContaining("needs no recovery");
       cluster.partitionNodes(Set.of(0));
       cluster.commitRecords(1, 20);
@@ -70,12 +71,14 @@ class SplitBrainTest {
       cluster.commitRecords(1, 1);
 
       cluster.waitForRefusal(0, "waits for node1, node2");
-      assertThatThrownBy(() -> admin.forceRecovery(Set.of("node1")))
+      assertThatThrownBy(() -> admin.forceRecovery(Set.of("node1"), 0))
           .hasMessageContaining("exactly the missing members [node1, node2]");
-      admin.forceRecovery(Set.of("node1", "node2"));
+      admin.forceRecovery(Set.of("node1", "node2"), 0);
       cluster.commitRecords(0, 20);
 
       cluster.partitionNodes(Set.of());
+      waitForConflict(cluster);
+      admin.keepCluster("node0");
       cluster.waitForRefusal(1, "the cluster has all its observations");
       cluster.waitForRefusal(2, "the cluster has all its observations");
       admin.addMember(cluster.getMembers().get(1));
@@ -85,10 +88,85 @@ class SplitBrainTest {
     }
   }
 
-  /** Node 0 has the disk of a coordinator that died before any client used its generation. */
+  private static void waitForConflict(LocalCluster cluster) throws InterruptedException {
+    for (int index = 0; index < 3; index++) {
+      cluster.waitForRefusal(index, "shunter cluster keep");
+    }
+  }
+
+  /** CORE100 */
   @Test
-  @KnownBug(id = "CORE100", symptom = "it was removed")
-  void keepsItsViewsWhenTheRemovedCoordinatorOfAForcedRecoveryReturns() throws Exception {
+  void refusesUntilAnOperatorKeepsTheEarlierClusterAndLowersNoVersion() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3);
+        var minorityAdmin = new ClusterAdmin(cluster.getMembers().subList(0, 1), null, TIMEOUT);
+        var admin = cluster.connectAdmin()) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      cluster.partitionNodes(Set.of(0));
+      LocalCluster.storeDefinition(cluster.getNode(1), "earlier", 10);
+      cluster.waitForRefusal(0, "waits for node1, node2");
+      minorityAdmin.forceRecovery(Set.of("node1", "node2"), 0);
+      LocalCluster.storeDefinition(cluster.getNode(0), "later", 10);
+      cluster.commitRecords(0, 20);
+      long laterVersion = cluster.getNode(0).getCurrentModel().version();
+
+      cluster.partitionNodes(Set.of());
+      waitForConflict(cluster);
+      assertThatThrownBy(() -> admin.addMember(cluster.getMembers().get(1)))
+          .hasMessageContaining("shunter cluster keep");
+      waitUntil(
+          "the conflict is committed",
+          () -> cluster.getNode(1).getCurrentModel().version() > laterVersion);
+      for (int index = 0; index < 3; index++) {
+        cluster.stopNode(index);
+      }
+      cluster.wipeDisk(0);
+      for (int index = 0; index < 3; index++) {
+        cluster.startNode(index);
+      }
+      waitForConflict(cluster);
+
+      admin.keepCluster("node1");
+      assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(0))).containsExactly("earlier");
+      cluster.commitRecords(0, 1);
+      assertThat(cluster.getDataDirectory(1).resolve("raft.quarantined")).doesNotExist();
+    }
+  }
+
+  @Test
+  void servesBesideALoneMemberOfTheEarlierClusterAndCollectsItsRecords() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3);
+        var admin = cluster.connectAdmin()) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      cluster.partitionNodes(Set.of(2));
+      cluster.commitRecords(0, 20);
+      waitUntil("the majority has trained", () -> cluster.countConfirmedRecords(0) == 20);
+      cluster.stopNode(1);
+      cluster.waitForRefusal(0, "reaches 1 of 3");
+      cluster.waitForRefusal(2, "waits for node0, node1");
+      admin.forceRecovery(Set.of("node0", "node1"), 0);
+
+      try (var _ = new BackgroundLoad(cluster, 2)) {
+        // The empty node hears the earlier cluster first, which still lists it.
+        cluster.wipeDisk(1);
+        cluster.startNode(1);
+        cluster.waitForRefusal(1, "is recovering, and waits for node2");
+        cluster.partitionNodes(Set.of());
+        cluster.waitForRefusal(1, "it was removed");
+        cluster.waitForRefusal(0, "the cluster of node2, and the cluster has all its observations");
+      }
+      assertThat(cluster.getDataDirectory(0).resolve("raft.quarantined")).doesNotExist();
+      admin.addMember(cluster.getMembers().get(1));
+      cluster.stopNode(0);
+      cluster.assertRecordsTrainedOnce();
+    }
+  }
+
+  /** CORE100: node 0 has the disk of a coordinator that died before any client used its cluster. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsItsViewsWhenTheCoordinatorOfAForcedRecoveryReturns(boolean isRemoved) throws Exception {
     try (var cluster = new LocalCluster(directory, 3);
         var minorityAdmin = new ClusterAdmin(cluster.getMembers().subList(0, 1), null, TIMEOUT);
         var majorityAdmin = new ClusterAdmin(cluster.getMembers().subList(1, 3), null, TIMEOUT)) {
@@ -96,16 +174,24 @@ class SplitBrainTest {
       cluster.startAndWait(0, 1, 2);
       cluster.partitionNodes(Set.of(0));
       cluster.waitForRefusal(0, "waits for node1, node2");
-      minorityAdmin.forceRecovery(Set.of("node1", "node2"));
+      minorityAdmin.forceRecovery(Set.of("node1", "node2"), 0);
       cluster.stopNode(0);
       cluster.partitionNodes(Set.of());
-      removeMember(majorityAdmin, "node0");
+      if (isRemoved) {
+        removeMember(majorityAdmin, "node0");
+      }
       LocalCluster.storeDefinition(cluster.getNode(1), "view", 10);
 
       cluster.startNode(0);
 
-      cluster.waitForRefusal(0, "it was removed");
+      cluster.waitForRefusal(0, "is not a member of the cluster of node1, node2");
+      assertThat(cluster.getNode(0).waitUntilReady(REFUSAL_DURATION)).isFalse();
       assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(1))).containsExactly("view");
+
+      try (var admin = cluster.connectAdmin()) {
+        admin.addMember(cluster.getMembers().getFirst());
+      }
+      assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(0))).containsExactly("view");
     }
   }
 

@@ -35,7 +35,7 @@ class UnresponsiveContactTest {
 
       try (var admin = new ClusterAdmin(contacts, null, LocalCluster.TIMEOUT)) {
         assertTimeoutPreemptively(
-            LocalCluster.TIMEOUT, () -> admin.forceRecovery(Set.of("node1", "node2")));
+            LocalCluster.TIMEOUT, () -> admin.forceRecovery(Set.of("node1", "node2"), 0));
 
         assertThat(admin.listMembers())
             .extracting(MemberStatus::member)

@@ -10,7 +10,9 @@ import dev.shunter.sandbox.engine.ManagedServer;
 import dev.shunter.sandbox.engine.ServerAddress;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.Tasks;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -91,10 +93,11 @@ final class PlannerServer extends ManagedServer {
           .put("host", member.address.host())
           .put("port", member.getClusterPort());
     }
+    secrets.issueMemberCertificate(address.name());
     cluster
         .putObject("tls")
-        .put("certificate_file", secrets.getCertificateFile().toString())
-        .put("key_file", secrets.getKeyFile().toString())
+        .put("certificate_file", secrets.getMemberCertificateFile(address.name()).toString())
+        .put("key_file", secrets.getMemberKeyFile(address.name()).toString())
         .put("authority_file", secrets.getAuthorityFile().toString());
     root.putObject("security").put("users_file", usersFile.toString());
     backends.forEach(
@@ -111,9 +114,28 @@ final class PlannerServer extends ManagedServer {
     LocalFiles.syncFile(getConfigurationFile());
   }
 
+  /** In a sandbox of a release up to 38670cd3, all planners share one certificate. */
+  private void replaceSharedCertificate() throws IOException {
+    String configuration = Files.readString(getConfigurationFile());
+    String updated =
+        configuration
+            .replace(
+                secrets.getCertificateFile().toString(),
+                secrets.getMemberCertificateFile(address.name()).toString())
+            .replace(
+                secrets.getKeyFile().toString(),
+                secrets.getMemberKeyFile(address.name()).toString());
+    if (!updated.equals(configuration)) {
+      secrets.issueMemberCertificate(address.name());
+      Files.writeString(getConfigurationFile(), updated);
+      LocalFiles.syncFile(getConfigurationFile());
+    }
+  }
+
   /** Returns when the planner accepts connections. It needs a majority to answer queries. */
   @Override
   public void start() {
+    Tasks.runStep("update " + getConfigurationFile(), this::replaceSharedCertificate);
     int localPlannerCount =
         Math.ceilDiv(specification.plannerCount(), specification.hosts().plannerHosts().size());
     String javaOptions =

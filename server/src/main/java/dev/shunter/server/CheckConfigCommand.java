@@ -2,6 +2,7 @@ package dev.shunter.server;
 
 import com.google.common.collect.Iterables;
 import dev.shunter.cluster.TlsFiles;
+import dev.shunter.cluster.transport.MemberCertificates;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.Connector;
@@ -12,6 +13,7 @@ import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.configuration.BackendConfiguration;
+import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.configuration.RelationPatterns;
@@ -23,6 +25,7 @@ import dev.shunter.server.security.UsersFile;
 import dev.shunter.server.system.SystemConnector;
 import dev.shunter.server.system.SystemFunctions;
 import dev.shunter.sql.StatementAnalyzer;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -93,7 +96,7 @@ final class CheckConfigCommand implements Callable<Integer> {
     }
     TlsFiles memberTls = configuration.cluster().tls();
     if (memberTls != null) {
-      runCheck("cluster.tls", () -> TlsContexts.verifyMemberFiles(memberTls));
+      runCheck("cluster.tls", () -> verifyMemberFiles(memberTls, configuration.node().name()));
     }
     List<View> views = configuration.createViews();
     CatalogSnapshot catalog = checkBackends(configuration.backends(), views);
@@ -152,6 +155,7 @@ final class CheckConfigCommand implements Callable<Integer> {
       if (TestQuery.findFailure(connector, discovery.tables()) instanceof String failure) {
         throw new IllegalStateException(failure);
       }
+      discovery.warnings().forEach(warning -> warnings.add("backend " + name + ": " + warning));
       return discovery;
     }
   }
@@ -198,6 +202,16 @@ final class CheckConfigCommand implements Callable<Integer> {
           "view " + view.schema() + "." + view.name(),
           () -> ViewColumns.deriveColumns(analyzer, catalog, view).size() + " columns");
     }
+  }
+
+  private static String verifyMemberFiles(TlsFiles files, String nodeName) {
+    String protocol = TlsContexts.verifyMemberFiles(files);
+    try {
+      MemberCertificates.requireName(files, nodeName);
+    } catch (IOException exception) {
+      throw new ConfigurationException(String.valueOf(exception.getMessage()));
+    }
+    return protocol;
   }
 
   private void runCheck(String subject, Supplier<String> check) {

@@ -3,13 +3,13 @@ package dev.shunter.cluster.admin;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.state.Codec;
-import dev.shunter.cluster.state.Generation;
+import dev.shunter.cluster.transport.Client;
 import java.util.Set;
 
 /** An operator's request to a member. Those that change replicated state go to the leader. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 sealed interface AdminRequest {
-  String SERVICE = "admin";
+  String SERVICE = Client.SERVICE_PREFIX;
   Codec<AdminRequest> CODEC = new Codec<>(AdminRequest.class);
 
   record Describe() implements AdminRequest {}
@@ -26,5 +26,7 @@ sealed interface AdminRequest {
   record RepublishModel(long version) implements AdminRequest {}
 
   /** Goes to any member, which passes it on to the coordinator. */
-  record ForceRecovery(Set<String> lostNames, Generation generation) implements AdminRequest {}
+  record ForceRecovery(Set<String> lostNames, long aboveVersion) implements AdminRequest {}
+
+  record KeepCluster() implements AdminRequest {}
 }

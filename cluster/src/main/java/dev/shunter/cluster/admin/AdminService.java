@@ -7,10 +7,10 @@ import dev.shunter.cluster.admin.AdminRequest.AddMember;
 import dev.shunter.cluster.admin.AdminRequest.Describe;
 import dev.shunter.cluster.admin.AdminRequest.Drain;
 import dev.shunter.cluster.admin.AdminRequest.ForceRecovery;
+import dev.shunter.cluster.admin.AdminRequest.KeepCluster;
 import dev.shunter.cluster.admin.AdminRequest.PauseExploration;
 import dev.shunter.cluster.admin.AdminRequest.RemoveMember;
 import dev.shunter.cluster.admin.AdminRequest.RepublishModel;
-import dev.shunter.cluster.protocol.ForcedRecovery;
 import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.ReplicaStatus;
@@ -44,12 +44,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Carries out operators' requests on a member. Repeating one does no harm. */
 public final class AdminService<M> {
-  private static final Logger LOGGER = LoggerFactory.getLogger(AdminService.class);
+
   private static final Duration VIEW_CHANGE_TIMEOUT = Duration.ofSeconds(15);
   private static final int MODEL_CHUNK_SIZE = 1 << 20;
 
@@ -57,16 +55,8 @@ public final class AdminService<M> {
   private final Supervisor<M> supervisor;
   private final MemberInspector<M> inspector;
   private final ModelMachine<M> machine;
+  private final RecoveryService<M> recoveryService;
   private volatile Runnable drainHandler = () -> {};
-
-  /** A request that would fail again if it were retried. */
-  private static final class RefusedException extends IOException {
-    private static final long serialVersionUID = 1L;
-
-    RefusedException(String message) {
-      super(message);
-    }
-  }
 
   public AdminService(
       String localName,
@@ -77,6 +67,7 @@ public final class AdminService<M> {
     this.localName = localName;
     this.supervisor = supervisor;
     this.inspector = inspector;
+    recoveryService = new RecoveryService<>(localName, supervisor, machine);
     supervisor
         .getCalls()
         .registerService(AdminRequest.SERVICE, supervisor.getExecutor(), this::handleRequest);
@@ -96,7 +87,8 @@ public final class AdminService<M> {
         case RemoveMember request -> removeMember(request.name(), request.isDryRun());
         case PauseExploration request ->
             commitCommand(new SetExplorationPaused(request.isPaused()));
-        case ForceRecovery request -> forceRecovery(request);
+        case ForceRecovery request -> recoveryService.forceRecovery(request);
+        case KeepCluster _ -> recoveryService.keepCluster();
         case RepublishModel request -> republishModel(request.version());
       }
     } catch (RefusedException e) {
@@ -104,7 +96,10 @@ public final class AdminService<M> {
     }
     return AdminResponse.CODEC.encode(
         new AdminResponse(
-            refusal, inspector.inspectMembers(), supervisor.getHistory().listModels()));
+            refusal,
+            inspector.inspectMembers(),
+            supervisor.getHistory().listModels(),
+            Formats.createNewest(machine.getNewestFormat())));
   }
 
   private void drainNode() {
@@ -133,6 +128,12 @@ public final class AdminService<M> {
   }
 
   private synchronized void addMember(Member member) throws IOException {
+    ReplicaStatus status = getStatus();
+    if (!status.heartbeats().containsKey(member.name())
+        && status.foreignHeartbeats().get(member.name()) instanceof Status foreign) {
+      recoveryService.moveForeignNode(member.name(), foreign);
+      throw new IOException("node %s is moving to this cluster".formatted(member.name()));
+    }
     View view = getStatus().view();
     List<Member> members = new ArrayList<>(view.members());
     if (!view.hasMember(member.name())) {
@@ -175,35 +176,6 @@ public final class AdminService<M> {
           "with %s, %d of %d members would be available, which is no majority; first start or remove %s"
               .formatted(
                   name, availableCount, names.size() + 1, String.join(", ", unreachableNames)));
-    }
-  }
-
-  private void forceRecovery(ForceRecovery request) throws IOException {
-    ForcedRecovery plan;
-    try {
-      plan =
-          ForcedRecovery.createPlan(
-              localName, getStatus(), request.lostNames(), request.generation());
-    } catch (IllegalArgumentException e) {
-      throw new RefusedException(String.valueOf(e.getMessage()));
-    }
-    if (plan.coordinator().equals(localName)) {
-      LOGGER.warn("An operator forces a recovery without {}", request.lostNames());
-      AppliedState<M> state = getRaftLog().computeFinalState().beginGeneration(plan.view());
-      supervisor.replaceRaftState(new Checkpoint(state.control(), state.encodeModel(machine)));
-      return;
-    }
-    byte[] response =
-        supervisor
-            .getCalls()
-            .callService(
-                plan.coordinator(),
-                AdminRequest.SERVICE,
-                AdminRequest.CODEC.encode(request),
-                VIEW_CHANGE_TIMEOUT);
-    String refusal = AdminResponse.CODEC.decode(response).refusal();
-    if (refusal != null) {
-      throw new RefusedException(refusal);
     }
   }
 

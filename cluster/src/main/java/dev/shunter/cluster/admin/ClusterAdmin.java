@@ -8,17 +8,16 @@ import dev.shunter.cluster.admin.AdminRequest.AddMember;
 import dev.shunter.cluster.admin.AdminRequest.Describe;
 import dev.shunter.cluster.admin.AdminRequest.Drain;
 import dev.shunter.cluster.admin.AdminRequest.ForceRecovery;
+import dev.shunter.cluster.admin.AdminRequest.KeepCluster;
 import dev.shunter.cluster.admin.AdminRequest.PauseExploration;
 import dev.shunter.cluster.admin.AdminRequest.RemoveMember;
 import dev.shunter.cluster.admin.AdminRequest.RepublishModel;
-import dev.shunter.cluster.state.Generation;
 import dev.shunter.cluster.storage.ModelHistory.SavedModel;
 import dev.shunter.cluster.transport.Calls;
 import dev.shunter.cluster.transport.Client;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's connection to a cluster. Each operation retries until it succeeds or times out. */
@@ -37,6 +37,13 @@ public final class ClusterAdmin implements AutoCloseable {
   private final List<Member> contacts;
   private final Duration timeout;
   private final Client client;
+
+  private enum Condition {
+    REFUSING_WITHOUT_LEADER,
+    REFUSING,
+    SERVING_WITHOUT_LEADER,
+    SERVING
+  }
 
   private interface Attempt<T> {
     T run() throws IOException;
@@ -130,25 +137,69 @@ public final class ClusterAdmin implements AutoCloseable {
    * Continues without {@code lostNames}, which must be all unreachable members, and returns once
    * the others are ready. What only the lost members held is missing until they return.
    */
-  public void forceRecovery(Set<String> lostNames) throws IOException {
+  public void forceRecovery(Set<String> lostNames, long aboveVersion) throws IOException {
     Member contact =
-        listMembers().stream()
+        retryAttempt(() -> describeCluster(lostNames)).stream()
             .filter(status -> status.state() != State.UNREACHABLE)
             .findFirst()
             .orElseThrow(() -> new IOException("no member is reachable"))
             .member();
-    // The time only orders this recovery after any other of which no reachable member knows.
-    var request = new ForceRecovery(lostNames, Generation.createForTime(Instant.now()));
-    checkRefusal(waitForResponse(startCall(resolveContact(contact), request, timeout)));
+    Member address = resolveContact(contact);
+    requireCurrentRelease(address);
+    checkRefusal(
+        waitForResponse(startCall(address, new ForceRecovery(lostNames, aboveVersion), timeout)));
+    waitForMembers(
+        address, State::acceptsClients, "the recovery has begun, but not all members are ready");
+  }
+
+  /**
+   * Ends a conflict in favor of the cluster of node {@code name}. The reachable nodes of the other
+   * cluster move their Raft state aside.
+   */
+  public void keepCluster(String name) throws IOException {
+    Member contact =
+        contacts.stream()
+            .filter(member -> member.name().equals(name))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "%s is not in cluster.members of this configuration".formatted(name)));
+    requireCurrentRelease(contact);
+    callLeader(() -> describeNode(contact).members(), new KeepCluster());
+    waitForMembers(
+        contact,
+        state -> state.acceptsClients() || state == State.UNREACHABLE,
+        "the cluster was kept, but not all of its running members are ready");
+  }
+
+  private void waitForMembers(Member contact, Predicate<State> condition, String failure)
+      throws IOException {
     retryAttempt(
         () -> {
-          List<MemberStatus> members = describeCluster();
+          List<MemberStatus> members = describeNode(contact).members();
           if (members.stream().noneMatch(MemberStatus::isLeader)
-              || members.stream().anyMatch(status -> !status.state().acceptsClients())) {
-            throw new IOException("the recovery has begun, but not all members are ready");
+              || !members.stream().map(MemberStatus::state).allMatch(condition)) {
+            throw new IOException(failure);
           }
           return members;
         });
+  }
+
+  private void requireCurrentRelease(Member contact) throws IOException {
+    if (retryAttempt(() -> describeNode(contact)).readableFormats() == null) {
+      throw new IOException(
+          "node %s runs an earlier release; upgrade it first".formatted(contact.name()));
+    }
+  }
+
+  /**
+   * Returns the encoded state of the cluster, with every change that was confirmed before the call.
+   */
+  public byte[] readBackup() throws IOException {
+    requireCurrentRelease(retryAttempt(() -> findLeader(describeCluster())));
+    return retryAttempt(
+        () -> BackupService.readBackup(client, findLeader(describeCluster()), timeout));
   }
 
   public void setExplorationPaused(boolean isPaused) throws IOException {
@@ -179,7 +230,8 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Calls the operator {@code service} of {@code member} once, without a retry. */
   public byte[] callService(Member member, String service, byte[] request) throws IOException {
     return Calls.waitForResult(
-        client.startCall(resolveContact(member), service, request, timeout), "the request");
+        client.startCall(resolveContact(member), Client.qualifyService(service), request, timeout),
+        "the request");
   }
 
   private static Optional<MemberStatus> findMember(List<MemberStatus> members, String name) {
@@ -203,18 +255,24 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   private AdminResponse callLeader(AdminRequest request) throws IOException {
+    return callLeader(this::describeCluster, request);
+  }
+
+  private AdminResponse callLeader(Attempt<List<MemberStatus>> description, AdminRequest request)
+      throws IOException {
     AdminResponse response =
         retryAttempt(
-            () -> {
-              MemberStatus leader =
-                  describeCluster().stream()
-                      .filter(MemberStatus::isLeader)
-                      .findAny()
-                      .orElseThrow(() -> new IOException("the cluster has no leader"));
-              return waitForResponse(startCall(resolveContact(leader.member()), request, timeout));
-            });
+            () -> waitForResponse(startCall(findLeader(description.run()), request, timeout)));
     checkRefusal(response);
     return response;
+  }
+
+  private Member findLeader(List<MemberStatus> members) throws IOException {
+    return members.stream()
+        .filter(MemberStatus::isLeader)
+        .findAny()
+        .map(leader -> resolveContact(leader.member()))
+        .orElseThrow(() -> new IOException("the cluster has no leader"));
   }
 
   private static void checkRefusal(AdminResponse response) throws IOException {
@@ -223,25 +281,38 @@ public final class ClusterAdmin implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns the first description that names a leader, or else any. The contacts after the first
-   * are asked concurrently, so that their timeouts do not add up.
-   */
   private List<MemberStatus> describeCluster() throws IOException {
+    return describeCluster(Set.of());
+  }
+
+  /**
+   * Returns the first description of the highest {@link Condition}, since the contacts may belong
+   * to several clusters. Those after the first are asked concurrently, so that their timeouts do
+   * not add up.
+   *
+   * @param lostNames contacts that count only if they serve
+   */
+  private List<MemberStatus> describeCluster(Set<String> lostNames) throws IOException {
     List<MemberStatus> members = List.of();
     List<String> failures = new ArrayList<>();
     Map<Member, CompletableFuture<byte[]>> calls = new HashMap<>();
     for (Member contact : contacts) {
       try {
-        members =
+        List<MemberStatus> described =
             waitForResponse(calls.computeIfAbsent(contact, this::startDescribeCall)).members();
+        Condition condition = findCondition(described);
+        if (lostNames.contains(contact.name()) && condition != Condition.SERVING) {
+          failures.add(contact.name() + " responds, but is named as lost");
+        } else if (members.isEmpty() || condition.compareTo(findCondition(members)) > 0) {
+          members = described;
+        }
       } catch (IOException e) {
         failures.add(
             e.getCause() instanceof TimeoutException
                 ? "the request to " + contact.name() + " timed out"
                 : e.getMessage());
       }
-      if (members.stream().anyMatch(MemberStatus::isLeader)) {
+      if (findCondition(members) == Condition.SERVING) {
         break;
       }
       contacts.forEach(other -> calls.computeIfAbsent(other, this::startDescribeCall));
@@ -250,6 +321,18 @@ public final class ClusterAdmin implements AutoCloseable {
       throw new IOException("no member responds: " + String.join("; ", failures));
     }
     return members;
+  }
+
+  private static Condition findCondition(List<MemberStatus> members) {
+    boolean hasLeader = members.stream().anyMatch(MemberStatus::isLeader);
+    if (members.stream().anyMatch(member -> member.state().acceptsClients())) {
+      return hasLeader ? Condition.SERVING : Condition.SERVING_WITHOUT_LEADER;
+    }
+    return hasLeader ? Condition.REFUSING : Condition.REFUSING_WITHOUT_LEADER;
+  }
+
+  private AdminResponse describeNode(Member contact) throws IOException {
+    return waitForResponse(startDescribeCall(contact));
   }
 
   private CompletableFuture<byte[]> startDescribeCall(Member contact) {

@@ -55,8 +55,8 @@ final class Barrier {
     }
     Set<String> recipients = new TreeSet<>(peers.getView().getMemberNames());
     recipients.removeAll(responses.keySet());
-    environment.sendMessage(
-        recipients, new FenceRequest(barrierId, peers.getView(), peers.getViewIncarnations()));
+    var request = new FenceRequest(barrierId, peers.getView(), peers.getViewIncarnations());
+    recipients.forEach(recipient -> peers.sendTo(recipient, request));
   }
 
   /** Returns whether a majority of recovered members, or else every member, has passed. */

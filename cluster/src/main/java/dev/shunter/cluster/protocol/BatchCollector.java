@@ -5,6 +5,7 @@ import dev.shunter.cluster.protocol.Message.FetchResponse;
 import dev.shunter.cluster.protocol.Message.Inventory;
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
+import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.RecordBatch;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the leader the batches that it missed. Every node reports what it holds, so a batch is
- * trained as long as any copy survives, whatever became of its origin.
+ * trained as long as any copy survives, whatever became of its origin. A node that refuses
+ * statements also reports its whole disk to the leaders of related clusters.
  */
 final class BatchCollector {
   private static final int REPORT_TICKS = Ticks.convertMillis(1000);
@@ -47,14 +49,19 @@ final class BatchCollector {
   void handleInventory(String sender, Inventory inventory) {
     if (!store.isTrained(inventory.batches())) {
       inventories.put(sender, inventory.batches());
-    } else if (!peers.getView().hasMember(sender)) {
+    } else if (!peers.getView().hasMember(sender) || peers.isForeignNode(sender)) {
       peers.sendTo(sender, new FetchRequest(BatchSet.EMPTY));
     }
   }
 
   void handleFetchRequest(String sender, FetchRequest request) {
     isMerged = request.batches().isEmpty();
-    if (!isMerged) {
+    if (isMerged) {
+      return;
+    }
+    if (peers.isForeignNode(sender)) {
+      store.readStoredBatches(request.batches(), batches -> sendBatches(sender, batches));
+    } else {
       store.readBatches(request.batches(), batches -> sendBatches(sender, batches));
     }
   }
@@ -100,7 +107,18 @@ final class BatchCollector {
     }
   }
 
+  /** Must be called once per tick while this node refuses statements. */
+  void offerBatchesToForeignLeaders(Formats writeFormats) {
+    if (peers.getTickCount() % REPORT_TICKS == 0) {
+      peers.getForeignNodes().listLeaders(writeFormats).forEach(this::reportInventory);
+    }
+  }
+
   private void reportInventory(String leader) {
-    peers.sendTo(leader, new Inventory(store.getInventory()));
+    if (peers.isForeignNode(leader)) {
+      store.listStoredBatches(batches -> peers.sendTo(leader, new Inventory(batches)));
+    } else {
+      peers.sendTo(leader, new Inventory(store.getInventory()));
+    }
   }
 }

@@ -63,6 +63,16 @@ final class BatchStore {
     }
   }
 
+  /** Includes the trained batches that are still on the disk. */
+  void listStoredBatches(Consumer<BatchSet> callback) {
+    environment.listStoredBatches(callback);
+  }
+
+  /** Like {@link #readBatches}, for the batches that {@link #listStoredBatches} has listed. */
+  void readStoredBatches(BatchSet requested, Consumer<List<RecordBatch>> callback) {
+    environment.readBatches(requested, callback);
+  }
+
   /** Returns the part of {@code inventory} that is neither in memory nor trained. */
   BatchSet findMissing(BatchSet inventory) {
     return inventory.subtract(trained).subtract(BatchSet.collectRecords(batches.values()));

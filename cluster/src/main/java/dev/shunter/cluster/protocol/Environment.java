@@ -27,6 +27,9 @@ public interface Environment {
   /** Sends at most once. A recipient may be this node. */
   void sendMessage(Collection<String> recipients, Message message);
 
+  /** Handles a request or a response of a call that {@code sender} has sent through a relay. */
+  void deliverCall(String sender, Message message);
+
   /** Runs {@code computation} on another thread. */
   <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback);
 
@@ -47,14 +50,14 @@ public interface Environment {
   /** Ends this incarnation. The next one has the same disk. */
   void restartReplication(String reason);
 
-  /** Ends this incarnation. The next one has the same batches, and no Raft state. */
-  void discardRaftState();
-
   /** Returns whether any incarnation on this disk has discarded its Raft state. */
   boolean hasDiscardedRaftState();
 
   /** Calls {@code onDurable} after the batch is fsynced. */
   void writeBatch(RecordBatch batch, Runnable onDurable);
+
+  /** Lists every batch on the disk, trained or not. */
+  void listStoredBatches(Consumer<BatchSet> callback);
 
   /** Reads some of {@code batches} from the disk, and at least one if any is there. */
   void readBatches(BatchSet batches, Consumer<List<RecordBatch>> callback);

@@ -83,7 +83,7 @@ final class MembershipChanger {
   }
 
   /** Does nothing until a member has the whole log, and can campaign. */
-  private void transferLeadership() {
+  void transferLeadership() {
     List<String> successors =
         peers.getReachableMembers().entrySet().stream()
             .filter(member -> canSucceed(member.getValue().raft()))

@@ -1,13 +1,15 @@
 package dev.shunter.cluster.protocol;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shunter.cluster.BudgetStatus;
 import dev.shunter.cluster.MemberStatus.State;
 import dev.shunter.cluster.state.BatchSet;
+import dev.shunter.cluster.state.ClusterId;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.Formats;
-import dev.shunter.cluster.state.Generation;
 import dev.shunter.cluster.state.RecordBatch;
+import dev.shunter.cluster.state.RecoveryId;
 import dev.shunter.cluster.state.View;
 import java.time.Duration;
 import java.util.List;
@@ -35,30 +37,48 @@ public sealed interface Message {
    * @param claim the sender's own; null from a release without claims
    * @param knownClaims per name, the highest claim that the sender has received
    * @param isDraining also true for a removed node, whose {@code state} does not show it
+   * @param isContested whether the sender refuses statements only because of a rival cluster
+   * @param links null from a release that relays no messages
    * @param uptimesNanos for the sender and each process that it hears, how long that has run; empty
    *     from a release without claims
    */
   record Status(
       long incarnation,
-      long clusterId,
+      @JsonProperty("clusterId") long foundingId,
       long epoch,
       State state,
       long appliedVersion,
       RaftStatus raft,
       Formats readableFormats,
-      Generation generation,
+      @JsonProperty("generation") RecoveryId recoveryId,
       double statementRate,
       long latencyNanos,
       @Nullable ProcessClaim claim,
       Map<String, ProcessClaim> knownClaims,
       Map<String, Long> uptimesNanos,
-      boolean isDraining)
+      boolean isDraining,
+      @Nullable LinkReport links,
+      boolean isContested)
       implements Message {
     public Status {
       knownClaims = Objects.requireNonNullElse(knownClaims, Map.of());
       uptimesNanos = Objects.requireNonNullElse(uptimesNanos, Map.of());
-      generation = Objects.requireNonNullElse(generation, Generation.FIRST);
+      recoveryId = Objects.requireNonNullElse(recoveryId, RecoveryId.NONE);
       readableFormats = Objects.requireNonNullElse(readableFormats, Formats.OLDEST);
+    }
+
+    public ClusterId getClusterId() {
+      return new ClusterId(foundingId, recoveryId);
+    }
+
+    /** Returns 0 for a release without claims. */
+    public long getProcessId() {
+      return claim == null ? 0 : claim.processId();
+    }
+
+    /** Returns whether the sender has recovered, and reaches a majority of its cluster. */
+    public boolean hasMajority() {
+      return isContested || (isRecovered() && state != State.NO_QUORUM);
     }
 
     /** Returns false only if the sender has no recent heartbeat of {@code name}. */
@@ -77,7 +97,23 @@ public sealed interface Message {
   }
 
   /**
-   * The reply to a message from an earlier view.
+   * The exceptions among the peers that the sender of a heartbeat hears.
+   *
+   * @param indirectNames those without a recent heartbeat on a direct connection
+   * @param unlinkedNames those to which the sender relays no messages
+   */
+  record LinkReport(Set<String> indirectNames, Set<String> unlinkedNames) {}
+
+  /**
+   * A message on its way through a third node. Unless it is a heartbeat, it counts only between the
+   * two incarnations that it names.
+   */
+  record Relayed(
+      String origin, long originIncarnation, String target, long targetIncarnation, Message message)
+      implements Message {}
+
+  /**
+   * The reply to a message from an earlier view, or from a foreign node without Raft state.
    *
    * @param incarnations per member, the incarnation that had joined last when {@code view} began
    */

@@ -1,7 +1,9 @@
 package dev.shunter.cluster.protocol;
 
 import dev.shunter.cluster.protocol.Message.Proposal;
+import dev.shunter.cluster.protocol.Message.Relayed;
 import dev.shunter.cluster.protocol.Message.Status;
+import dev.shunter.cluster.state.ClusterId;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.View;
@@ -9,19 +11,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation's knowledge of the cluster: the latest view, the leader and who is reachable. */
-public final class Peers {
-  private static final int FAILURE_TIMEOUT_TICKS = Ticks.convertMillis(4000);
+public final class Peers implements Router {
+  static final int FAILURE_TIMEOUT_TICKS = Ticks.convertMillis(4000);
 
-  /**
-   * Outlasts the exchange of heartbeats with peers that gave up on this node while it was paused.
-   */
-  private static final int UNHEARD_TIMEOUT_TICKS = Ticks.convertMillis(750);
+  /** Outlasts the first exchange of heartbeats with every connected peer. */
+  private static final int FIRST_CONTACT_TICKS = Ticks.convertMillis(1500);
 
   private final String localName;
   private final long incarnation;
@@ -31,8 +32,8 @@ public final class Peers {
   private final Map<String, Status> heartbeats = new TreeMap<>();
   private final Map<String, Contact> lastContacts = new HashMap<>();
 
-  /** Per peer, the tick since which its heartbeats report that it does not hear this node. */
-  private final Map<String, Long> unheardSinceTicks = new HashMap<>();
+  private final Links links;
+  private final ForeignNodes foreignNodes = new ForeignNodes();
 
   private long token;
   private View view;
@@ -46,6 +47,7 @@ public final class Peers {
     this.localName = localName;
     this.incarnation = environment.nextRandomLong();
     this.view = view;
+    links = new Links(localName, heartbeats);
     configuredNames = view.getMemberNames();
     token = environment.nextRandomLong();
     this.readableFormats = readableFormats;
@@ -173,19 +175,17 @@ public final class Peers {
   /** Returns whether no reachable node knows of a cluster, and this disk never held one. */
   boolean isUnfounded() {
     return !environment.hasDiscardedRaftState()
-        && view.clusterId() == 0
-        && heartbeats.values().stream().allMatch(status -> status.clusterId() == 0);
+        && view.foundingId() == 0
+        && heartbeats.values().stream().allMatch(status -> status.foundingId() == 0);
   }
 
-  /** Returns the other members that are unreachable, recovering, or do not hear this node. */
+  /** Returns the other members that are unreachable, recovering, or have no direct link. */
   List<String> listUnavailableMembers() {
     List<String> names = new ArrayList<>(view.getMemberNames());
     names.remove(localName);
     heartbeats.forEach(
         (name, status) -> {
-          if (status.isRecovered()
-              && tickCount - unheardSinceTicks.getOrDefault(name, tickCount)
-                  < UNHEARD_TIMEOUT_TICKS) {
+          if (status.isRecovered() && links.wasRecentlyLinked(name)) {
             names.remove(name);
           }
         });
@@ -221,8 +221,55 @@ public final class Peers {
     return getReachableMembers().values().stream().filter(Status::isRecovered).count();
   }
 
+  ForeignNodes getForeignNodes() {
+    return foreignNodes;
+  }
+
+  Links getLinks() {
+    return links;
+  }
+
+  @Override
+  public String findNextHop(String peer) {
+    return Objects.requireNonNullElse(links.findRelay(peer), peer);
+  }
+
+  @Override
+  public boolean isPathIntact(String nextHop, String peer) {
+    return nextHop.equals(peer) ? links.findRelay(peer) == null : links.canRelay(nextHop, peer);
+  }
+
+  @Override
   public void sendTo(String recipient, Message message) {
-    environment.sendMessage(List.of(recipient), message);
+    if (links.findRelay(recipient) instanceof String relay) {
+      sendThroughRelay(relay, recipient, message);
+    } else {
+      environment.sendMessage(List.of(recipient), message);
+    }
+  }
+
+  void sendHeartbeat(Status status) {
+    Set<String> recipients = listHeartbeatRecipients();
+    environment.sendMessage(recipients, status);
+    for (String recipient : recipients) {
+      if (links.findHeartbeatRelay(recipient) instanceof String relay) {
+        sendThroughRelay(relay, recipient, status);
+      }
+    }
+  }
+
+  private void sendThroughRelay(String relay, String target, Message message) {
+    long targetIncarnation =
+        heartbeats.get(target) instanceof Status status ? status.incarnation() : 0;
+    environment.sendMessage(
+        List.of(relay), new Relayed(localName, incarnation, target, targetIncarnation, message));
+  }
+
+  /** Returns whether neither end has restarted since {@code relayed} was sent. */
+  boolean isCurrentMessage(Relayed relayed) {
+    return relayed.targetIncarnation() == incarnation
+        && heartbeats.get(relayed.origin()) instanceof Status status
+        && status.incarnation() == relayed.originIncarnation();
   }
 
   /** Submits a command through the leader. The caller retries until it is applied. */
@@ -233,23 +280,68 @@ public final class Peers {
     }
   }
 
-  boolean isForeignCluster(long clusterId) {
-    return clusterId != 0 && view.clusterId() != 0 && clusterId != view.clusterId();
+  /** Returns whether a related cluster serves, and no peer of this one has a majority. */
+  boolean isClusterDisplaced() {
+    return !foreignNodes.listServingNames().isEmpty() && !hasPeerWithMajority();
+  }
+
+  private boolean hasPeerWithMajority() {
+    return heartbeats.values().stream().anyMatch(Status::hasMajority);
+  }
+
+  /**
+   * Returns whether a node without Raft state should leave the cluster that it heard first. It
+   * prefers one that serves, then one with a log, then one that lists it, and then the one that has
+   * removed the other's members.
+   */
+  boolean prefersCluster(String sender, View foreignView) {
+    if (tickCount < FIRST_CONTACT_TICKS || hasPeerWithMajority()) {
+      return false;
+    }
+    List<String> logHolders =
+        heartbeats.entrySet().stream()
+            .filter(peer -> !peer.getValue().raft().isLogEmpty())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (foreignNodes.listServingNames().contains(sender) || logHolders.isEmpty()) {
+      return true;
+    }
+    if (foreignView.hasMember(localName) != view.hasMember(localName)) {
+      return foreignView.hasMember(localName);
+    }
+    return foreignView.formerMembers().containsAll(logHolders)
+        && !view.formerMembers().contains(sender);
+  }
+
+  boolean isForeignCluster(ClusterId clusterId) {
+    return clusterId.isForeignTo(view.getClusterId());
+  }
+
+  /** Returns whether the messages of {@code name} come from a related cluster. */
+  boolean isForeignNode(String name) {
+    return foreignNodes.containsNode(name) && !heartbeats.containsKey(name);
   }
 
   void setView(View newView, Map<String, Long> incarnations) {
     view = newView;
     viewIncarnations = incarnations;
-    heartbeats.values().removeIf(this::isForeignNode);
+    foreignNodes.restartConfirmations();
+    heartbeats.values().removeIf(status -> isForeignCluster(status.getClusterId()));
   }
 
   void setRaftStatus(RaftStatus status) {
     raftStatus = status;
   }
 
-  /** A superseded process, and a node of another cluster or generation, count as unreachable. */
-  void recordStatus(String sender, Status status) {
-    if (!isForeignCluster(status.clusterId()) && !recordClaims(sender, status)) {
+  /** A superseded process, and a node of another cluster, count as unreachable. */
+  void recordStatus(String sender, Status status, boolean isRelayed) {
+    if (isForeignCluster(status.getClusterId())) {
+      recordForeignStatus(sender, status);
+      return;
+    }
+    foreignNodes.removeProcess(sender, status.getProcessId());
+    environment.getProcessRegistry().clearForeignProcess(sender);
+    if (!recordClaims(sender, status)) {
       // The sender learns of the higher claim from this node's heartbeats.
       lastContacts.putIfAbsent(sender, new Contact(0, tickCount));
       return;
@@ -258,15 +350,24 @@ public final class Peers {
     if (previous == null || previous.incarnation() != status.incarnation()) {
       token = environment.nextRandomLong();
     }
-    if (isForeignNode(status)) {
-      markUnreachable(sender);
+    heartbeats.put(sender, status);
+    if (isRelayed) {
+      links.recordRelayedContact(sender);
     } else {
-      heartbeats.put(sender, status);
-      if (status.canHear(localName)) {
-        unheardSinceTicks.remove(sender);
-      } else {
-        unheardSinceTicks.putIfAbsent(sender, tickCount);
-      }
+      links.recordDirectContact(sender);
+    }
+  }
+
+  /** A foreign process displaces no other process of its name. */
+  private void recordForeignStatus(String sender, Status status) {
+    lastContacts.putIfAbsent(sender, new Contact(0, tickCount));
+    if (!(heartbeats.get(sender) instanceof Status own)
+        || own.getProcessId() == status.getProcessId()) {
+      markUnreachable(sender);
+      environment.getProcessRegistry().setForeignProcess(sender, status.getProcessId());
+    }
+    if (status.getClusterId().isRelatedTo(view.getClusterId())) {
+      foreignNodes.recordStatus(sender, status);
     }
   }
 
@@ -291,19 +392,21 @@ public final class Peers {
     return registry.findRefusal() == null && !registry.isSuperseded(sender, claim);
   }
 
-  private boolean isForeignNode(Status status) {
-    return isForeignCluster(status.clusterId()) || !status.generation().equals(view.generation());
-  }
-
   void markUnreachable(String name) {
     heartbeats.remove(name);
-    unheardSinceTicks.remove(name);
+    links.removePeer(name);
   }
 
-  /** Keeps a peer reachable while its heartbeats wait behind a large message. */
-  void recordActivity(String name) {
-    lastContacts.computeIfPresent(
-        name, (_, contact) -> new Contact(contact.incarnation(), tickCount));
+  /** Keeps the peers reachable whose heartbeats wait behind a large message from {@code sender}. */
+  void recordActivity(String sender) {
+    if (heartbeats.containsKey(sender)) {
+      links.recordDirectContact(sender);
+    }
+    lastContacts.replaceAll(
+        (name, contact) ->
+            name.equals(sender) || sender.equals(links.findRelay(name))
+                ? new Contact(contact.incarnation(), tickCount)
+                : contact);
   }
 
   /** Returns whether this node's claim has changed, so that its witnesses must answer again. */
@@ -319,6 +422,8 @@ public final class Peers {
 
   void advanceTick() {
     tickCount++;
+    links.advanceTick();
+    foreignNodes.advanceTick();
     if (environment.getProcessRegistry().handleTick()) {
       token = environment.nextRandomLong();
     }

@@ -120,8 +120,8 @@ public final class PermitGrantor {
       renewLease(nowNanos);
     }
     if (peers.getTickCount() % REPORT_TICKS == 0) {
-      environment.sendMessage(
-          peers.getView().getMemberNames(), new BudgetReport(ledger.getStatus(isPaused, nowNanos)));
+      var report = new BudgetReport(ledger.getStatus(isPaused, nowNanos));
+      peers.getView().getMemberNames().forEach(name -> peers.sendTo(name, report));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.shunter.cluster.protocol;
 
+import dev.shunter.cluster.state.ClusterId;
+import dev.shunter.cluster.state.View;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +35,12 @@ public final class ProcessRegistry {
 
   private final String localName;
   private final Map<String, ProcessClaim> claims = new HashMap<>();
+
+  /** Per name, a process of another cluster, whose claims cannot be compared with this one's. */
+  private final Map<String, Long> foreignProcessIds = new HashMap<>();
+
+  private volatile ClusterId assignedClusterId = ClusterId.NONE;
+  private boolean requiresEmptyLog;
   private ProcessClaim localClaim;
   private boolean isClaimUsed;
   private boolean isReplaced;
@@ -61,8 +69,55 @@ public final class ProcessRegistry {
    * peer}.
    */
   public boolean isCurrentProcess(String peer, long processId) {
+    if (foreignProcessIds.get(peer) instanceof Long foreignId) {
+      return foreignId == processId;
+    }
     ProcessClaim claim = claims.get(peer);
     return claim == null || processId == NO_PROCESS_ID || claim.processId() == processId;
+  }
+
+  /** Lets messages pass to a process of another cluster, while this one has none of that name. */
+  void setForeignProcess(String peer, long processId) {
+    foreignProcessIds.put(peer, processId);
+  }
+
+  void clearForeignProcess(String peer) {
+    foreignProcessIds.remove(peer);
+  }
+
+  /** Makes the following incarnations start in the cluster of {@code view}. */
+  public void assignCluster(View view) {
+    assignedClusterId = view.getClusterId();
+    requiresEmptyLog = false;
+    claims.clear();
+    foreignProcessIds.clear();
+    isDiskCurrent = false;
+    // An epoch of the previous cluster would supersede the successors of this process.
+    if (Math.max(localClaim.epoch(), localClaim.joinEpoch()) > view.epoch()) {
+      localClaim = new ProcessClaim(view.epoch(), localClaim.counter(), localClaim.processId(), 0);
+      isClaimUsed = false;
+    }
+  }
+
+  /** Like {@link #assignCluster}, provided that the Raft log stays empty until the restart. */
+  void assignClusterIfLogEmpty(View view) {
+    assignCluster(view);
+    requiresEmptyLog = true;
+  }
+
+  /** Takes an incarnation's first Raft status, and returns false if that revokes the assignment. */
+  boolean confirmAssignment(RaftStatus status) {
+    boolean isConfirmed = !requiresEmptyLog || status.isLogEmpty();
+    requiresEmptyLog = false;
+    if (!isConfirmed) {
+      assignedClusterId = ClusterId.NONE;
+    }
+    return isConfirmed;
+  }
+
+  /** Thread-safe. */
+  ClusterId getAssignedClusterId() {
+    return assignedClusterId;
   }
 
   /** Records that this process has written the cluster's latest state to its disk. Thread-safe. */

@@ -139,11 +139,14 @@ final class RaftRecovery {
 
   /**
    * Ratis's own check runs only while nothing is appended, and its followers refuse to vote until
-   * then.
+   * then. A peer counts only if it also hears this node.
    */
   private boolean isMajorityReachable() {
     Predicate<String> isReachable =
-        name -> name.equals(peers.getLocalName()) || peers.getHeartbeats().containsKey(name);
+        name ->
+            name.equals(peers.getLocalName())
+                || (peers.getHeartbeats().get(name) instanceof Status status
+                    && status.canHear(peers.getLocalName()));
     return peers.getRaftStatus().voterGroups().stream()
         .allMatch(voters -> voters.stream().filter(isReachable).count() > voters.size() / 2);
   }

@@ -1,5 +1,7 @@
 package dev.shunter.cluster.protocol;
 
+import dev.shunter.cluster.protocol.Message.Status;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -42,13 +44,48 @@ final class RecoveryMessages {
     return "node %s is recovering, and catches up with the other members".formatted(name);
   }
 
+  static String describeMissingMajority(Peers peers, int availableCount) {
+    return "node %s reaches %d of %d members, and a majority is %d; it waits for %s"
+        .formatted(
+            peers.getLocalName(),
+            availableCount,
+            peers.getView().members().size(),
+            peers.getView().getMajority(),
+            String.join(", ", peers.listUnavailableMembers()));
+  }
+
   static String describeNonMember(Peers peers, boolean isMerged) {
     String name = peers.getLocalName();
-    String removal =
-        isMerged
-            ? "; it was removed, and the cluster has all its observations"
-            : "; it was removed, and has yet to hand over its observations";
+    String removal = "; it was removed, and " + describeHandover(isMerged);
     return "node %s is not a member of the cluster%s"
         .formatted(name, peers.getView().formerMembers().contains(name) ? removal : "");
+  }
+
+  private static String describeHandover(boolean isMerged) {
+    return isMerged
+        ? "the cluster has all its observations"
+        : "has yet to hand over its observations";
+  }
+
+  /** Adds to the {@code refusal} of a node without a majority why running nodes do not count. */
+  static String describeForeignNodes(Peers peers, String refusal, boolean isMerged) {
+    if (peers.isClusterDisplaced()) {
+      return "node %s is not a member of the cluster of %s, and %s; a forced recovery or a restore has separated them, and \"shunter cluster add\" moves the node there"
+          .formatted(
+              peers.getLocalName(),
+              String.join(", ", peers.getForeignNodes().listServingNames()),
+              describeHandover(isMerged));
+    }
+    Map<String, Status> foreign = peers.getForeignNodes().getHeartbeats();
+    foreign.values().removeIf(status -> status.raft().isLogEmpty());
+    return foreign.isEmpty() || peers.getView().foundingId() == 0
+        ? refusal
+        : "%s; the data directories of %s belong to another cluster, since a forced recovery or a restore"
+            .formatted(refusal, String.join(", ", foreign.keySet()));
+  }
+
+  static String describeConflict(Peers peers, Set<String> rivalNames) {
+    return "a forced recovery or a restore has left two clusters, one with %s and one with %s; choose one with \"shunter cluster keep NAME\""
+        .formatted(peers.getLocalName(), String.join(", ", rivalNames));
   }
 }

@@ -23,9 +23,7 @@ final class RecoveryQuorum {
     if (!view.isNewerThan(appliedView)) {
       return;
     }
-    boolean isSuccessor =
-        view.generation().equals(appliedView.generation())
-            && view.epoch() == appliedView.epoch() + 1;
+    boolean isSuccessor = view.epoch() == appliedView.epoch() + 1;
     if (!isSuccessor || !view.getMemberNames().equals(appliedView.getMemberNames())) {
       isLastAddedMember =
           isSuccessor

@@ -21,13 +21,16 @@ import dev.shunter.cluster.protocol.Message.PermitRelease;
 import dev.shunter.cluster.protocol.Message.PermitRequest;
 import dev.shunter.cluster.protocol.Message.PermitResponse;
 import dev.shunter.cluster.protocol.Message.Proposal;
+import dev.shunter.cluster.protocol.Message.Relayed;
 import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.Message.ViewUpdate;
 import dev.shunter.cluster.state.AppliedState;
 import dev.shunter.cluster.state.BatchSet;
+import dev.shunter.cluster.state.ClusterId;
 import dev.shunter.cluster.state.Command.Publish;
 import dev.shunter.cluster.state.Command.SetFormats;
 import dev.shunter.cluster.state.Command.SetMembers;
+import dev.shunter.cluster.state.Command.SetRivals;
 import dev.shunter.cluster.state.ControlState;
 import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.RecordBatch;
@@ -86,7 +89,8 @@ public final class Replica<M> {
         new Peers(
             localName,
             Formats.createNewest(machine.getNewestFormat()),
-            View.createInitial(configuredMembers),
+            View.createInitial(
+                environment.getProcessRegistry().getAssignedClusterId(), configuredMembers),
             environment);
     raftRecovery = new RaftRecovery(peers, environment, configuredMembers);
     recoveryQuorum = new RecoveryQuorum(localName, applied.control().view());
@@ -112,6 +116,10 @@ public final class Replica<M> {
   /** Thread-safe. */
   public ReplicaStatus getStatus() {
     return status;
+  }
+
+  public Router getRouter() {
+    return peers;
   }
 
   public PermitGrantor getPermitGrantor() {
@@ -165,17 +173,26 @@ public final class Replica<M> {
             RaftStatus.EMPTY,
             Map.of(),
             Map.of(),
-            Set.of());
+            Set.of(),
+            Map.of(),
+            false);
     committer.failRequests(reason);
     permitClient.stop();
   }
 
   public void handleRaftStatus(RaftStatus raftStatus) {
+    if (!environment.getProcessRegistry().confirmAssignment(raftStatus)) {
+      environment.restartReplication("it has received Raft entries, and stays in its cluster");
+    }
     peers.setRaftStatus(raftStatus);
   }
 
   public void handleAppliedState(AppliedState<M> state) {
-    if (peers.isForeignCluster(state.control().view().clusterId())) {
+    ClusterId clusterId = state.control().view().getClusterId();
+    if (clusterId.isFounded()
+        && peers.getView().getClusterId().isFounded()
+        && peers.isForeignCluster(clusterId)) {
+      environment.getProcessRegistry().assignCluster(state.control().view());
       throw new IllegalStateException("the data directory belongs to another cluster");
     }
     if (state.getVersion() != applied.getVersion()) {
@@ -195,6 +212,7 @@ public final class Replica<M> {
 
   public void handleDisconnect(String peer) {
     peers.markUnreachable(peer);
+    peers.getForeignNodes().removeNode(peer);
   }
 
   /** Reports that a part of a message from {@code peer} has arrived. */
@@ -203,17 +221,15 @@ public final class Replica<M> {
   }
 
   public void handleMessage(String sender, Message message) {
-    // Only a heartbeat shows that the sender belongs to this cluster and generation.
-    if (!(message instanceof Status || message instanceof ViewUpdate)
-        && !sender.equals(peers.getLocalName())
-        && !peers.getHeartbeats().containsKey(sender)) {
+    if (!isAcceptedMessage(sender, message)) {
       return;
     }
     switch (message) {
       case Append append -> handleAppend(sender, append);
       case Acknowledgement acknowledgement -> handleAcknowledgement(sender, acknowledgement);
-      case Status peerStatus -> handleStatus(sender, peerStatus);
-      case ViewUpdate update -> handleView(update.view(), update.incarnations());
+      case Status peerStatus -> handleStatus(sender, peerStatus, false);
+      case Relayed relayed -> handleRelayed(relayed);
+      case ViewUpdate update -> handleView(sender, update.view(), update.incarnations());
       case Proposal proposal -> environment.appendCommand(proposal.command());
       case FenceRequest request -> handleFenceRequest(sender, request);
       case FenceResponse response -> handleFenceResponse(sender, response);
@@ -231,6 +247,34 @@ public final class Replica<M> {
       case BudgetReport report -> permitClient.setBudgetStatus(report.status());
       case Hello _, CallRequest _, CallResponse _ ->
           throw new IllegalArgumentException("not a protocol message: " + message);
+    }
+  }
+
+  /** Only a heartbeat shows that the sender belongs to this cluster, or to a related one. */
+  private boolean isAcceptedMessage(String sender, Message message) {
+    return sender.equals(peers.getLocalName())
+        || peers.getHeartbeats().containsKey(sender)
+        || switch (message) {
+          case Status _, ViewUpdate _ -> true;
+          case Inventory _, FetchRequest _, FetchResponse _ -> peers.isForeignNode(sender);
+          default -> false;
+        };
+  }
+
+  private void handleRelayed(Relayed relayed) {
+    String origin = relayed.origin();
+    if (!relayed.target().equals(peers.getLocalName())) {
+      environment.sendMessage(List.of(relayed.target()), relayed);
+    } else if (relayed.message() instanceof Status peerStatus) {
+      // A copy would arrive after the direct heartbeats that follow it.
+      if (!peers.getLinks().isHeardDirectly(origin)) {
+        handleStatus(origin, peerStatus, true);
+      }
+    } else if (peers.isCurrentMessage(relayed)) {
+      switch (relayed.message()) {
+        case CallRequest _, CallResponse _ -> environment.deliverCall(origin, relayed.message());
+        default -> handleMessage(origin, relayed.message());
+      }
     }
   }
 
@@ -261,16 +305,26 @@ public final class Replica<M> {
     }
   }
 
-  private void handleStatus(String sender, Status peerStatus) {
-    peers.recordStatus(sender, peerStatus);
-    if (peerStatus.epoch() < peers.getView().epoch()
-        || peerStatus.generation().compareTo(peers.getView().generation()) < 0) {
+  private void handleStatus(String sender, Status peerStatus, boolean isRelayed) {
+    // The members send no view to a process until it has outbid the claims in their heartbeats.
+    if (!peers.getView().getClusterId().isFounded()
+        && raftRecovery.isLogUnused()
+        && peers.isForeignCluster(peerStatus.getClusterId())) {
+      peers.setView(
+          View.createInitial(peerStatus.getClusterId(), peers.getView().members()), Map.of());
+    }
+    peers.recordStatus(sender, peerStatus, isRelayed);
+    boolean needsView =
+        peers.isForeignCluster(peerStatus.getClusterId())
+            ? peerStatus.raft().isLogEmpty() && !peers.getRaftStatus().isLogEmpty()
+            : peerStatus.epoch() < peers.getView().epoch();
+    if (needsView) {
       peers.sendTo(sender, new ViewUpdate(peers.getView(), peers.getViewIncarnations()));
     }
   }
 
   private void handleFenceRequest(String sender, FenceRequest request) {
-    handleView(request.view(), request.incarnations());
+    handleView(sender, request.view(), request.incarnations());
     peers.sendTo(
         sender,
         new FenceResponse(
@@ -287,15 +341,16 @@ public final class Replica<M> {
     }
   }
 
-  private void handleView(View view, Map<String, Long> incarnations) {
-    if (peers.isForeignCluster(view.clusterId())) {
-      return;
-    }
-    if (view.generation().compareTo(peers.getView().generation()) > 0
-        && !raftRecovery.isLogUnused()) {
-      environment.discardRaftState();
-    } else {
+  /** Only a node without Raft state changes its cluster without an operator's command. */
+  private void handleView(String sender, View view, Map<String, Long> incarnations) {
+    ClusterId localId = peers.getView().getClusterId();
+    if (!view.getClusterId().isForeignTo(localId)) {
       adoptView(view, incarnations);
+    } else if (view.getClusterId().isRelatedTo(localId)
+        && peers.getRaftStatus().isLogEmpty()
+        && peers.prefersCluster(sender, view)) {
+      environment.getProcessRegistry().assignClusterIfLogEmpty(view);
+      environment.restartReplication("it has no Raft state, and moves to the cluster of " + sender);
     }
   }
 
@@ -316,6 +371,9 @@ public final class Replica<M> {
     }
     peers.advanceTick();
     raftRecovery.handleTick(trainer.isStalled() || status.state() == State.SLOW);
+    if (trainer.needsSuccessor()) {
+      membershipChanger.transferLeadership();
+    }
     advanceBarrier();
     membershipChanger.handleTick(applied.control().trained());
     versions.handleTick();
@@ -338,11 +396,15 @@ public final class Replica<M> {
       announcedPeerNames = Set.copyOf(peers.getHeartbeats().keySet());
       sendHeartbeat();
       raiseFormats();
+      recordRivals();
     }
     pacer.handleTick(environment.getNanoTime());
     committer.handleTick();
     startRound();
     collector.handleTick();
+    if (status.refusal() != null) {
+      collector.offerBatchesToForeignLeaders(applied.control().formats());
+    }
     trainer.handleTick(store.getBatches());
     permitGrantor.handleTick();
     permitClient.handleTick();
@@ -357,8 +419,9 @@ public final class Replica<M> {
       return;
     }
     barrier.handleTick();
-    if (barrier.isComplete(
-        applied.control().trained(), recoveryQuorum.computeSize(peers.getView()))) {
+    if (!peers.isClusterDisplaced()
+        && barrier.isComplete(
+            applied.control().trained(), recoveryQuorum.computeSize(peers.getView()))) {
       isRecovered = true;
       barrier = null;
     }
@@ -371,25 +434,39 @@ public final class Replica<M> {
     }
   }
 
+  /** Commits a conflict, so that it does not end when the other cluster stops or is cut off. */
+  private void recordRivals() {
+    View view = peers.getView();
+    Set<String> names = peers.getForeignNodes().listConfirmedRivalNames();
+    names.addAll(view.rivalNames());
+    if (status.isContested()
+        && !names.equals(view.rivalNames())
+        && applied.control().formats().hasCatalogProtocol()) {
+      long counter = ForeignNodes.computeHigherCounter(status.foreignHeartbeats().values());
+      peers.proposeCommand(new SetRivals(view.epoch(), names, counter));
+    }
+  }
+
   private void sendHeartbeat() {
     View view = peers.getView();
-    environment.sendMessage(
-        peers.listHeartbeatRecipients(),
+    peers.sendHeartbeat(
         new Status(
             peers.getIncarnation(),
-            view.clusterId(),
+            view.foundingId(),
             view.epoch(),
             status.state(),
             applied.getVersion(),
             announcedRaftStatus,
             peers.getReadableFormats(),
-            view.generation(),
+            view.recoveryId(),
             pacer.getLocalRate(),
             slowNodeDetector.getLatencyNanos(),
             environment.getProcessRegistry().getLocalClaim(),
             environment.getProcessRegistry().getClaims(),
             peers.collectUptimes(),
-            isDraining));
+            isDraining,
+            peers.getLinks().createReport(),
+            status.isContested()));
   }
 
   private ReplicaStatus computeStatus() {
@@ -399,6 +476,9 @@ public final class Replica<M> {
     int recoveredCount = view.members().size() - peers.listUnavailableMembers().size();
     State state = isDraining ? State.DRAINING : State.READY;
     Set<String> missingNames = findMissingNames();
+    Set<String> rivalNames = peers.getForeignNodes().listRivalNames(view);
+    rivalNames.addAll(view.rivalNames());
+    boolean isContested = false;
     String refusal = environment.getProcessRegistry().findRefusal();
     if (refusal != null) {
       state = State.RECOVERING;
@@ -407,17 +487,20 @@ public final class Replica<M> {
       refusal = RecoveryMessages.describeNonMember(peers, collector.isMerged());
     } else if (!isRecovered) {
       state = State.RECOVERING;
-      refusal = RecoveryMessages.describeWait(peers, missingNames);
+      refusal =
+          RecoveryMessages.describeForeignNodes(
+              peers, RecoveryMessages.describeWait(peers, missingNames), collector.isMerged());
     } else if (recoveredCount < view.getMajority()) {
       state = State.NO_QUORUM;
       refusal =
-          "node %s reaches %d of %d members, and a majority is %d; it waits for %s"
-              .formatted(
-                  name,
-                  recoveredCount,
-                  view.members().size(),
-                  view.getMajority(),
-                  String.join(", ", peers.listUnavailableMembers()));
+          RecoveryMessages.describeForeignNodes(
+              peers,
+              RecoveryMessages.describeMissingMajority(peers, recoveredCount),
+              collector.isMerged());
+    } else if (!rivalNames.isEmpty()) {
+      state = State.NO_QUORUM;
+      isContested = true;
+      refusal = RecoveryMessages.describeConflict(peers, rivalNames);
     } else if (store.getByteCount() >> 20 >= MAXIMUM_UNTRAINED_MEGABYTES) {
       state = State.LAGGING;
       refusal = "%d MB of observations wait for training".formatted(MAXIMUM_UNTRAINED_MEGABYTES);
@@ -437,7 +520,9 @@ public final class Replica<M> {
         peers.getRaftStatus(),
         reachable,
         Map.copyOf(peers.getHeartbeats()),
-        missingNames);
+        missingNames,
+        peers.getForeignNodes().getHeartbeats(),
+        isContested);
   }
 
   private Set<String> findMissingNames() {

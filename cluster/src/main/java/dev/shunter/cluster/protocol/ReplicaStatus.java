@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param reachableMembers excludes this node
  * @param heartbeats also includes the nodes that wait to become members
  * @param missingNames the unreachable nodes that are or may be members
+ * @param foreignHeartbeats see {@link ForeignNodes}
+ * @param isContested see {@link Status#isContested}
  */
 public record ReplicaStatus(
     State state,
@@ -23,4 +25,11 @@ public record ReplicaStatus(
     RaftStatus raft,
     Map<String, Status> reachableMembers,
     Map<String, Status> heartbeats,
-    Set<String> missingNames) {}
+    Set<String> missingNames,
+    Map<String, Status> foreignHeartbeats,
+    boolean isContested) {
+  /** See {@link Status#hasMajority}. */
+  public boolean hasMajority() {
+    return isContested || (state != State.RECOVERING && state != State.NO_QUORUM);
+  }
+}

@@ -20,6 +20,8 @@ final class Trainer<M> {
   /** Two stalled leaders in a row, with their elections, still take less than P2's 30 s. */
   private static final int STALL_TIMEOUT_TICKS = Ticks.convertMillis(6000);
 
+  private static final int TRANSFER_TICKS = Ticks.convertMillis(1000);
+
   /** Outlasts the election of a successor. */
   private static final int STALL_DURATION_TICKS = Ticks.convertMillis(10_000);
 
@@ -54,6 +56,18 @@ final class Trainer<M> {
   /** Returns whether training hangs, or this node recently failed to publish as the leader. */
   boolean isStalled() {
     return isTrainingOverdue() || peers.getTickCount() < stallEndTick;
+  }
+
+  /**
+   * Returns whether to attempt a transfer of leadership in this tick. Just before training is
+   * overdue, Raft still works, and a transfer saves an election timeout.
+   */
+  boolean needsSuccessor() {
+    long remainingTicks = startTick + STALL_TIMEOUT_TICKS - peers.getTickCount();
+    return isTraining
+        && remainingTicks <= TRANSFER_TICKS
+        && remainingTicks % INTERVAL_TICKS == 0
+        && peers.isLeader();
   }
 
   private boolean isTrainingOverdue() {

@@ -13,7 +13,10 @@ import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.SizeInBytes;
 
-/** Writes the Raft directory with which a forced recovery begins: a snapshot and one voter. */
+/**
+ * Writes the Raft directory with which a forced recovery or a restore begins: a snapshot and one
+ * voter.
+ */
 public final class RaftBootstrap {
   private static final long SNAPSHOT_INDEX = 1;
 
@@ -21,7 +24,7 @@ public final class RaftBootstrap {
 
   public static void writeDirectory(Path directory, String voter, Checkpoint checkpoint)
       throws IOException {
-    long term = checkpoint.control().view().generation().getFirstCounter();
+    long term = checkpoint.control().view().epoch();
     try (RaftStorage storage =
         RaftStorage.newBuilder()
             .setDirectory(directory.resolve(RaftLog.GROUP_ID.getUuid().toString()).toFile())

@@ -32,6 +32,8 @@ public final class DefinitionService implements DefinitionStore {
   /** Outlasts an election and a slow member's delay of the activation. */
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(15);
 
+  private static final int EXPECTED_BYTES_PER_SECOND = 1 << 20;
+
   private final Supervisor<?> supervisor;
   private final Runnable versionBarrier;
 
@@ -114,13 +116,15 @@ public final class DefinitionService implements DefinitionStore {
   private void proposeUntilDecided(ChangeDefinitions change) {
     byte[] payload = CODEC.encode(change);
     BooleanSupplier isDecided = () -> getDefinitions().getRevision() != change.baseRevision();
-    long deadlineNanos = System.nanoTime() + COMMIT_TIMEOUT.toNanos();
+    // Each repetition is another Raft entry of this size.
+    Duration transferTime = Duration.ofSeconds(payload.length / EXPECTED_BYTES_PER_SECOND);
+    long deadlineNanos = System.nanoTime() + COMMIT_TIMEOUT.plus(transferTime).toNanos();
     try {
       while (!isDecided.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
         if (!sendToLeader(payload)) {
           forwardThroughPeer(payload);
         }
-        Polling.waitUntil(isDecided, CALL_TIMEOUT);
+        Polling.waitUntil(isDecided, CALL_TIMEOUT.plus(transferTime));
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

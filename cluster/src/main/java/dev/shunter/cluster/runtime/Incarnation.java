@@ -15,6 +15,7 @@ import dev.shunter.cluster.state.RecordBatch;
 import dev.shunter.cluster.storage.BatchLog;
 import dev.shunter.cluster.storage.BatchWriter;
 import dev.shunter.cluster.storage.DataDirectory;
+import dev.shunter.cluster.transport.Calls;
 import dev.shunter.cluster.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,6 +47,7 @@ public final class Incarnation<M> implements Environment {
   private final SecureRandom random = new SecureRandom();
   private final CommitQueue<M> queue = new CommitQueue<>();
   private final Transport transport;
+  private final Calls calls;
   private final ProcessRegistry processRegistry;
   private final Executor executor;
   private final Replica<M> replica;
@@ -53,7 +55,7 @@ public final class Incarnation<M> implements Environment {
   private final boolean hasDiscardedRaftState;
   private final BatchLog batchLog;
   private final BatchWriter writer;
-  private volatile boolean isSuperseded;
+
   private volatile @Nullable Throwable failure;
 
   /** Accessed on the transport's thread. */
@@ -68,6 +70,7 @@ public final class Incarnation<M> implements Environment {
       throws IOException {
     this.processRegistry = processRegistry;
     this.transport = transport;
+    calls = setup.calls();
     hasDiscardedRaftState = directory.hasQuarantinedState();
     this.executor = setup.executor();
 
@@ -91,6 +94,7 @@ public final class Incarnation<M> implements Environment {
     } catch (IOException | RuntimeException e) {
       failure = e;
     }
+    calls.setRouter(replica.getRouter());
     // The replica must have the stored state before the first message.
     CompletableFuture.runAsync(() -> {}, transport::executeTask).join();
   }
@@ -110,7 +114,7 @@ public final class Incarnation<M> implements Environment {
 
   /** Returns whether the next incarnation must start without this one's Raft state. */
   boolean isRaftStateObsolete() {
-    return isSuperseded || raftLog.hasDiverged();
+    return raftLog.hasDiverged();
   }
 
   public Replica<M> getReplica() {
@@ -160,6 +164,7 @@ public final class Incarnation<M> implements Environment {
     transport.executeTask(
         () -> {
           isStopped = true;
+          calls.setRouter(null);
           replica.stop(reason);
           stopped.complete(null);
         });
@@ -192,6 +197,11 @@ public final class Incarnation<M> implements Environment {
   @Override
   public void sendMessage(Collection<String> recipients, Message message) {
     transport.sendMessage(recipients, message);
+  }
+
+  @Override
+  public void deliverCall(String sender, Message message) {
+    calls.handleMessage(sender, message);
   }
 
   @Override
@@ -250,12 +260,6 @@ public final class Incarnation<M> implements Environment {
   }
 
   @Override
-  public void discardRaftState() {
-    isSuperseded = true;
-    failure = new IOException("a forced recovery has superseded its Raft log");
-  }
-
-  @Override
   public boolean hasDiscardedRaftState() {
     return hasDiscardedRaftState;
   }
@@ -268,6 +272,11 @@ public final class Incarnation<M> implements Environment {
   @Override
   public void writeBatch(RecordBatch batch, Runnable onDurable) {
     writer.writeBatch(batch, onDurable);
+  }
+
+  @Override
+  public void listStoredBatches(Consumer<BatchSet> callback) {
+    computeInBackground(batchLog::listBatches, callback);
   }
 
   @Override

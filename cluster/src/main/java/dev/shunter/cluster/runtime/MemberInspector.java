@@ -65,7 +65,7 @@ public final class MemberInspector<M> {
       CompletableFuture<Report> report =
           name.equals(localName) || status.reachableMembers().containsKey(name)
               ? requestReport(supervisor.getCalls(), name)
-              : CompletableFuture.completedFuture(NO_REPORT);
+              : CompletableFuture.completedFuture(describeAbsence(name, status));
       boolean isLeader = name.equals(status.leader());
       statuses.add(
           report.thenApply(
@@ -79,6 +79,15 @@ public final class MemberInspector<M> {
                       value.refusal())));
     }
     return statuses.stream().map(CompletableFuture::join).toList();
+  }
+
+  private static Report describeAbsence(String name, ReplicaStatus status) {
+    String refusal =
+        "node %s runs, but belongs to another cluster since a forced recovery or a restore; see \"shunter cluster add\""
+            .formatted(name);
+    return status.foreignHeartbeats().containsKey(name) && !status.isContested()
+        ? new Report(State.UNREACHABLE, -1, 0, refusal)
+        : NO_REPORT;
   }
 
   private static CompletableFuture<Report> requestReport(Calls calls, String name) {

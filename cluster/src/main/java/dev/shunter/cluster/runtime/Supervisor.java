@@ -3,6 +3,7 @@ package dev.shunter.cluster.runtime;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.ModelMachine;
+import dev.shunter.cluster.TlsFiles;
 import dev.shunter.cluster.UnreadableDataException;
 import dev.shunter.cluster.protocol.Message;
 import dev.shunter.cluster.protocol.ProcessRegistry;
@@ -10,6 +11,7 @@ import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.Ticks;
 import dev.shunter.cluster.raft.RaftBootstrap;
 import dev.shunter.cluster.raft.RaftLog;
+import dev.shunter.cluster.state.View;
 import dev.shunter.cluster.storage.BatchLog;
 import dev.shunter.cluster.storage.Checkpoint;
 import dev.shunter.cluster.storage.DamagedFileException;
@@ -17,6 +19,7 @@ import dev.shunter.cluster.storage.DataDirectory;
 import dev.shunter.cluster.storage.ModelHistory;
 import dev.shunter.cluster.storage.OperatorPortFile;
 import dev.shunter.cluster.transport.Calls;
+import dev.shunter.cluster.transport.MemberCertificates;
 import dev.shunter.cluster.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
@@ -27,11 +30,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,9 +48,11 @@ import org.slf4j.LoggerFactory;
 public final class Supervisor<M> implements Closeable, Transport.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+  public static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClusterOptions options;
   private final List<Member> configuredMembers;
+  private final long processId = new SecureRandom().nextLong();
   private final ProcessRegistry processRegistry;
   private final Transport transport;
   private final Calls calls;
@@ -66,8 +73,10 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
 
   private volatile boolean isDraining;
 
-  /** The state with which the next incarnation begins a generation. */
-  private volatile @Nullable Checkpoint replacement;
+  private final AtomicReference<@Nullable ClusterChange> pendingChange = new AtomicReference<>();
+
+  private record ClusterChange(
+      View view, @Nullable Checkpoint checkpoint, CompletableFuture<Void> result) {}
 
   /** The listener runs on the protocol's thread after each tick. */
   public Supervisor(
@@ -75,11 +84,10 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
       throws IOException {
     this.options = options;
     this.tickListener = tickListener;
-    configuredMembers =
-        options.members().isEmpty()
-            ? List.of(new Member(options.nodeName(), "localhost", 0))
-            : options.members();
-    long processId = new SecureRandom().nextLong();
+    configuredMembers = options.listMembers();
+    if (options.tls() instanceof TlsFiles tls) {
+      MemberCertificates.requireName(tls, options.nodeName());
+    }
     processRegistry =
         new ProcessRegistry(options.nodeName(), processId, System.currentTimeMillis());
     transport =
@@ -134,10 +142,30 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
     isDraining = true;
   }
 
-  /** Restarts the replication from {@code checkpoint}, with this node as the only voter. */
-  public void replaceRaftState(Checkpoint checkpoint) {
-    replacement = checkpoint;
-    getIncarnation().discardRaftState();
+  public long getProcessId() {
+    return processId;
+  }
+
+  /**
+   * Moves the Raft state aside, and restarts the replication in the cluster of {@code view}. Blocks
+   * until that is durable.
+   *
+   * @param checkpoint the state with which this node begins that cluster, as its only voter; null
+   *     to receive the state from its leader
+   */
+  public void changeCluster(View view, @Nullable Checkpoint checkpoint) throws IOException {
+    var change = new ClusterChange(view, checkpoint, new CompletableFuture<>());
+    if (!pendingChange.compareAndSet(null, change)) {
+      throw new IOException(
+          "node %s is already changing its cluster".formatted(options.nodeName()));
+    }
+    try {
+      Calls.waitForResult(
+          change.result().orTimeout(CHANGE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS),
+          "the change of the cluster");
+    } finally {
+      pendingChange.compareAndSet(change, null);
+    }
   }
 
   public ModelHistory getHistory() {
@@ -199,11 +227,37 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
     while (!waitForClose(Ticks.INTERVAL)) {
       try {
         getIncarnation().pollRaftStatus();
+        if (pendingChange.getAndSet(null) instanceof ClusterChange change) {
+          applyClusterChange(change);
+        }
       } catch (IOException | RuntimeException e) {
         if (!replaceIncarnation(getIncarnation(), e)) {
           return;
         }
       }
+    }
+  }
+
+  /** After a failure, the node restarts with the Raft state that is then on its disk. */
+  private void applyClusterChange(ClusterChange change) throws IOException {
+    try {
+      getIncarnation().stop("node %s is recovering".formatted(options.nodeName()));
+      if (change.checkpoint() instanceof Checkpoint checkpoint) {
+        directory.writeRaftReplacement(
+            path -> RaftBootstrap.writeDirectory(path, options.nodeName(), checkpoint));
+      }
+      quarantineRaftState();
+      CompletableFuture.runAsync(
+              () -> processRegistry.assignCluster(change.view()), transport::executeTask)
+          .join();
+      if (change.checkpoint() != null) {
+        processRegistry.markDiskCurrent();
+      }
+      incarnation = startIncarnation();
+      change.result().complete(null);
+    } catch (IOException | RuntimeException e) {
+      change.result().completeExceptionally(e);
+      throw e;
     }
   }
 
@@ -239,14 +293,8 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
   }
 
   private void quarantineRaftState() throws IOException {
-    Checkpoint checkpoint = replacement;
-    if (checkpoint != null) {
-      RaftBootstrap.writeDirectory(
-          directory.createRaftReplacement(), options.nodeName(), checkpoint);
-      processRegistry.markDiskCurrent();
-    }
+
     LOGGER.warn("Moved the obsolete Raft state to {}", directory.quarantineRaftDirectory());
-    replacement = null;
   }
 
   private boolean waitForClose(Duration timeout) {
@@ -265,6 +313,7 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
       replica.markDraining();
     }
     current.runTask(replica::handleTick);
+    calls.failInterruptedCalls();
     tickListener.accept(replica);
     if (!options.members().isEmpty()) {
       // The configured address wins, so that a member can move without a change of membership.

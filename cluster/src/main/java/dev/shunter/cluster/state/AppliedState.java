@@ -11,6 +11,7 @@ import dev.shunter.cluster.state.Command.RestoreModel;
 import dev.shunter.cluster.state.Command.SetExplorationPaused;
 import dev.shunter.cluster.state.Command.SetFormats;
 import dev.shunter.cluster.state.Command.SetMembers;
+import dev.shunter.cluster.state.Command.SetRivals;
 import dev.shunter.cluster.state.Command.StageModel;
 import dev.shunter.cluster.state.ControlState.Origin;
 import java.io.ByteArrayOutputStream;
@@ -51,9 +52,9 @@ public record AppliedState<M>(
     return machine.encodeModel(model.model(), getWriteFormat());
   }
 
-  /** Returns the first state of the generation that {@code view} begins. */
-  public AppliedState<M> beginGeneration(View view) {
-    return create(control.withView(control.origin(), view, Map.of()), model.model());
+  /** Returns the first state of the cluster that {@code view} begins. */
+  public AppliedState<M> beginCluster(View view) {
+    return create(control.beginCluster(view), model.model());
   }
 
   public AppliedState<M> applyCommand(Command command, ModelMachine<M> machine) {
@@ -64,6 +65,7 @@ public record AppliedState<M>(
       case ChangeDefinitions change -> applyChangeDefinitions(change);
       case PermitLease lease -> new AppliedState<>(control.withPermitLease(lease), model);
       case SetMembers change -> new AppliedState<>(applySetMembers(change), model);
+      case SetRivals change -> create(applySetRivals(change), model.model());
       case SetExplorationPaused pause ->
           new AppliedState<>(control.withExplorationPaused(pause.isPaused()), model);
       case StageModel stage -> new AppliedState<>(applyStageModel(stage), model);
@@ -73,12 +75,13 @@ public record AppliedState<M>(
 
   private ControlState applyJoin(Join join) {
     View view = control.view();
-    if (view.clusterId() == 0) {
+    if (view.foundingId() == 0) {
       return control
           .withFormats(join.formats())
           .withView(
               new Origin(join.wallMillis(), join.hashKey()),
-              new View(join.incarnation(), 1, 0, join.members(), Set.of(), Generation.FIRST),
+              new View(
+                  join.incarnation(), 1, 0, join.members(), Set.of(), RecoveryId.NONE, Set.of()),
               Map.of(join.name(), join.incarnation()));
     }
     Map<String, Long> incarnations = new HashMap<>(control.incarnations());
@@ -133,6 +136,20 @@ public record AppliedState<M>(
     Map<String, Long> incarnations = new HashMap<>(control.incarnations());
     incarnations.keySet().retainAll(next.getMemberNames());
     return control.withView(control.origin(), next, incarnations);
+  }
+
+  private ControlState applySetRivals(SetRivals change) {
+    View view = control.view();
+    if (change.baseEpoch() != view.epoch()) {
+      return control;
+    }
+    View next =
+        view.createSuccessor(
+            Math.max(view.epoch() + 1, change.minimumCounter()),
+            Math.max(control.version(), change.minimumCounter()),
+            view.members());
+    return control.withView(
+        control.origin(), next.withRivalNames(change.names()), control.incarnations());
   }
 
   private ControlState applyStageModel(StageModel stage) {

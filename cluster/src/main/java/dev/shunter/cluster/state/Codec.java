@@ -2,11 +2,14 @@ package dev.shunter.cluster.state;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import dev.shunter.cluster.UnreadableDataException;
@@ -26,8 +29,16 @@ public final class Codec<T> {
 
   /** Creates a codec for a record, or for a sealed interface of records. */
   public Codec(Class<T> type) {
+    // The keys of definitions are field names, and derive from users' and backends' names.
+    CBORFactory factory =
+        CBORFactory.builder()
+            .streamReadConstraints(
+                StreamReadConstraints.builder().maxNameLength(Command.MAXIMUM_ENTRY_SIZE).build())
+            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .build();
     ObjectMapper mapper =
-        CBORMapper.builder()
+        CBORMapper.builder(factory)
             .addModule(new JavaTimeModule())
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)

@@ -5,6 +5,7 @@ import dev.shunter.cluster.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the Raft log. Each is idempotent, because proposals are retried. */
@@ -62,6 +63,12 @@ public sealed interface Command {
 
   /** Adds or removes one member; ignored unless {@code baseEpoch} is current. */
   record SetMembers(long baseEpoch, List<Member> members) implements Command {}
+
+  /**
+   * Replaces {@link View#rivalNames}, and raises the epoch and the version to at least {@code
+   * minimumCounter}; ignored unless {@code baseEpoch} is current. Needs protocol format 3.
+   */
+  record SetRivals(long baseEpoch, Set<String> names, long minimumCounter) implements Command {}
 
   /** Changes the definitions, in a new version; ignored unless {@code baseRevision} is current. */
   record ChangeDefinitions(long baseRevision, long revision, Map<String, byte[]> changes)

@@ -30,7 +30,7 @@ public record ControlState(
   public static final ControlState INITIAL =
       new ControlState(
           new Origin(0, new byte[0]),
-          View.createInitial(List.of()),
+          View.createInitial(ClusterId.NONE, List.of()),
           0,
           BatchSet.EMPTY,
           BatchSet.EMPTY,
@@ -55,6 +55,11 @@ public record ControlState(
   /** Returns whether the model of {@code version} includes the record. */
   public boolean includesRecord(BatchId recordNumber) {
     return trained.contains(recordNumber) && !excluded.contains(recordNumber);
+  }
+
+  /** Returns the first state of the cluster that {@code firstView} begins. */
+  public ControlState beginCluster(View firstView) {
+    return withView(origin, firstView, Map.of());
   }
 
   ControlState withView(Origin newOrigin, View newView, Map<String, Long> newIncarnations) {

@@ -1,5 +1,6 @@
 package dev.shunter.cluster.state;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.shunter.cluster.Member;
 import java.util.List;
 import java.util.Objects;
@@ -9,37 +10,73 @@ import java.util.TreeSet;
 /**
  * A committed membership. Every restart of a member and every change of members begins a view.
  *
- * @param clusterId random; 0 until the cluster exists
+ * @param foundingId see {@link ClusterId}
  * @param version the model version when the view began
  * @param formerMembers the names of the members that were removed
+ * @param rivalNames the nodes that were found to serve a related cluster; no member accepts
+ *     statements until an operator has chosen between the clusters
  */
 public record View(
-    long clusterId,
+    @JsonProperty("clusterId") long foundingId,
     long epoch,
     long version,
     List<Member> members,
     Set<String> formerMembers,
-    Generation generation) {
+    @JsonProperty("generation") RecoveryId recoveryId,
+    Set<String> rivalNames) {
   public View {
     formerMembers = Objects.requireNonNullElse(formerMembers, Set.of());
-    generation = Objects.requireNonNullElse(generation, Generation.FIRST);
+    recoveryId = Objects.requireNonNullElse(recoveryId, RecoveryId.NONE);
+    rivalNames = Objects.requireNonNullElse(rivalNames, Set.of());
   }
 
   /** Returns the view of a node that has not heard of a committed one. */
-  public static View createInitial(List<Member> members) {
-    return new View(0, 0, 0, members, Set.of(), Generation.FIRST);
+  public static View createInitial(ClusterId clusterId, List<Member> members) {
+    return new View(
+        clusterId.foundingId(), 0, 0, members, Set.of(), clusterId.recoveryId(), Set.of());
   }
 
   View createSuccessor(long nextEpoch, long nextVersion, List<Member> nextMembers) {
+    return new View(
+        foundingId,
+        nextEpoch,
+        nextVersion,
+        nextMembers,
+        listRemovedNames(nextMembers),
+        recoveryId,
+        rivalNames);
+  }
+
+  /** Returns the first view of a new cluster, whose epoch and version are {@code counter}. */
+  public View beginCluster(RecoveryId newRecoveryId, long counter, List<Member> firstMembers) {
+    return new View(
+        foundingId,
+        counter,
+        counter,
+        firstMembers,
+        listRemovedNames(firstMembers),
+        newRecoveryId,
+        Set.of());
+  }
+
+  View withRivalNames(Set<String> names) {
+    return new View(foundingId, epoch, version, members, formerMembers, recoveryId, names);
+  }
+
+  private Set<String> listRemovedNames(List<Member> nextMembers) {
     Set<String> removed = new TreeSet<>(formerMembers);
     removed.addAll(getMemberNames());
     nextMembers.forEach(member -> removed.remove(member.name()));
-    return new View(clusterId, nextEpoch, nextVersion, nextMembers, removed, generation);
+    return removed;
   }
 
+  public ClusterId getClusterId() {
+    return new ClusterId(foundingId, recoveryId);
+  }
+
+  /** Both views must be of one cluster. */
   public boolean isNewerThan(View other) {
-    int order = generation.compareTo(other.generation);
-    return order == 0 ? epoch > other.epoch : order > 0;
+    return epoch > other.epoch;
   }
 
   public int getMajority() {

@@ -15,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -54,7 +55,8 @@ public final class BatchLog implements Closeable {
   private final Path directory;
   private final Executor executor;
   private final List<Segment> closedSegments = new CopyOnWriteArrayList<>();
-  private final List<RecordBatch> openSegmentBatches = new ArrayList<>();
+  private final List<RecordBatch> openSegmentBatches =
+      Collections.synchronizedList(new ArrayList<>());
   private final List<Gap> gaps = new ArrayList<>();
   private long segmentNumber;
   private FileChannel channel;
@@ -101,12 +103,14 @@ public final class BatchLog implements Closeable {
     return List.copyOf(gaps);
   }
 
-  /** Returns the batches in the closed segments, which after opening are all. */
+  /** Thread-safe. */
   public BatchSet listBatches() {
-    return closedSegments.stream().map(Segment::batches).reduce(BatchSet.EMPTY, BatchSet::add);
+    // In this order, a segment that is closed meanwhile is not missed.
+    BatchSet openBatches = BatchSet.collectRecords(List.copyOf(openSegmentBatches));
+    return closedSegments.stream().map(Segment::batches).reduce(openBatches, BatchSet::add);
   }
 
-  /** Returns those of {@code requested} in the first closed segment that has any. Thread-safe. */
+  /** Returns those of {@code requested} in the first segment that has any. Thread-safe. */
   public List<RecordBatch> readBatches(BatchSet requested) throws IOException {
     for (Segment segment : closedSegments) {
       if (!segment.batches().subtract(requested).equals(segment.batches())) {
@@ -125,7 +129,9 @@ public final class BatchLog implements Closeable {
         }
       }
     }
-    return List.of();
+    return List.copyOf(openSegmentBatches).stream()
+        .filter(batch -> requested.contains(batch.id()))
+        .toList();
   }
 
   /** Returns once every batch is on the disk. */

@@ -20,6 +20,10 @@ public record Checkpoint(ControlState control, byte[] model) {
   }
 
   public void writeFile(Path file) throws IOException {
-    DurableFiles.writeFile(file, Frames.createFrame(CODEC.encode(this)));
+    DurableFiles.writeFile(file, encodeFile());
+  }
+
+  public ByteBuffer encodeFile() {
+    return Frames.createFrame(CODEC.encode(this));
   }
 }

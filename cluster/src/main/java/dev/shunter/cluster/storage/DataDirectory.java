@@ -8,12 +8,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.function.CheckedConsumer;
 
 /** A node's directory, locked against other processes. Private, because it holds the hash key. */
 public final class DataDirectory implements Closeable {
   private static final String QUARANTINE_NAME = "raft.quarantined";
   private static final String REPLACEMENT_NAME = "raft.replacement";
+
+  private static final String INCOMPLETE_NAME = "raft.incomplete";
 
   private final Path root;
   private final FileChannel lockChannel;
@@ -28,6 +32,10 @@ public final class DataDirectory implements Closeable {
       throw new IOException("data directory " + dataDirectory + " is in use by another node");
     }
     DurableFiles.syncPath(root.resolve(".."));
+    discardPendingReplacement();
+  }
+
+  private void discardPendingReplacement() throws IOException {
     if (Files.exists(root.resolve("raft"))) {
       FileUtils.deleteFully(root.resolve(REPLACEMENT_NAME));
     }
@@ -49,10 +57,28 @@ public final class DataDirectory implements Closeable {
     return createSubdirectory("raft");
   }
 
-  /** Returns an empty directory that becomes the Raft directory when that is quarantined. */
-  public Path createRaftReplacement() throws IOException {
+  /** Returns whether this directory holds Raft state or observations. */
+  public boolean hasState() {
+    return Stream.of("raft", REPLACEMENT_NAME, "batches")
+        .map(root::resolve)
+        .anyMatch(Files::exists);
+  }
+
+  /**
+   * Atomically creates the directory that becomes the Raft directory when that is absent or
+   * quarantined. {@code writer} must flush what it writes.
+   */
+  public void writeRaftReplacement(CheckedConsumer<Path, IOException> writer) throws IOException {
     FileUtils.deleteFully(root.resolve(REPLACEMENT_NAME));
-    return createSubdirectory(REPLACEMENT_NAME);
+    FileUtils.deleteFully(root.resolve(INCOMPLETE_NAME));
+    Path incomplete = createSubdirectory(INCOMPLETE_NAME);
+    try {
+      writer.accept(incomplete);
+      Files.move(incomplete, root.resolve(REPLACEMENT_NAME));
+    } finally {
+      FileUtils.deleteFully(incomplete);
+    }
+    DurableFiles.syncPath(root);
   }
 
   public Path getBatchDirectory() throws IOException {
@@ -69,7 +95,13 @@ public final class DataDirectory implements Closeable {
     for (int number = 2; Files.exists(target); number++) {
       target = root.resolve(QUARANTINE_NAME + "." + number);
     }
-    return Files.move(getRaftDirectory(), target);
+    try {
+      return Files.move(getRaftDirectory(), target);
+    } catch (IOException e) {
+      // A later quarantine would otherwise complete a forced recovery that has failed.
+      discardPendingReplacement();
+      throw e;
+    }
   }
 
   public boolean hasQuarantinedState() throws IOException {

@@ -3,6 +3,7 @@ package dev.shunter.cluster.transport;
 import dev.shunter.cluster.protocol.Message;
 import dev.shunter.cluster.protocol.Message.CallRequest;
 import dev.shunter.cluster.protocol.Message.CallResponse;
+import dev.shunter.cluster.protocol.Router;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -16,6 +17,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,8 @@ public final class Calls {
   private final Map<String, Registration> services = new ConcurrentHashMap<>();
   private final Map<Long, PendingCall> pendingCalls = new ConcurrentHashMap<>();
 
+  private volatile @Nullable Router router;
+
   /** Handles a request. The message of an exception is returned to the caller. */
   public interface Service {
     byte[] handleRequest(byte[] payload) throws IOException;
@@ -36,10 +41,15 @@ public final class Calls {
 
   private record Registration(Service service, Executor executor) {}
 
-  private record PendingCall(String peer, CompletableFuture<byte[]> response) {}
+  private record PendingCall(String peer, String nextHop, CompletableFuture<byte[]> response) {}
 
   public Calls(Transport transport) {
     this.transport = transport;
+  }
+
+  /** Without a router, every call uses the direct connection. */
+  public void setRouter(@Nullable Router newRouter) {
+    router = newRouter;
   }
 
   public void registerService(String name, Executor executor, Service service) {
@@ -55,26 +65,24 @@ public final class Calls {
       String peer, String service, byte[] payload, Duration timeout) {
     long callId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     var response = new CompletableFuture<byte[]>();
-    pendingCalls.put(callId, new PendingCall(peer, response));
-    response
-        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
-        .whenComplete((_, _) -> pendingCalls.remove(callId));
-    boolean isAccepted =
-        transport.executeTask(
-            () -> {
-              if (transport.isWritable(peer)) {
-                transport.sendMessage(List.of(peer), new CallRequest(callId, service, payload));
-              } else if (transport.isConnected(peer)) {
-                response.completeExceptionally(
-                    new IOException("the send queue to " + peer + " is full"));
-              } else {
-                handleDisconnect(peer);
-              }
-            });
-    if (!isAccepted) {
-      handleDisconnect(peer);
+    var request = new CallRequest(callId, service, payload);
+    if (!transport.executeTask(() -> sendRequest(peer, request, response))) {
+      response.completeExceptionally(new IOException(peer + " is not connected"));
     }
-    return response;
+    return response.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void sendRequest(String peer, CallRequest request, CompletableFuture<byte[]> response) {
+    String nextHop = router instanceof Router current ? current.findNextHop(peer) : peer;
+    pendingCalls.put(request.callId(), new PendingCall(peer, nextHop, response));
+    response.whenComplete((_, _) -> pendingCalls.remove(request.callId()));
+    if (transport.isWritable(nextHop)) {
+      routeMessage(peer, request);
+    } else if (transport.isConnected(nextHop)) {
+      response.completeExceptionally(new IOException("the send queue to " + nextHop + " is full"));
+    } else {
+      handleDisconnect(nextHop);
+    }
   }
 
   public byte[] callService(String peer, String service, byte[] payload, Duration timeout)
@@ -121,9 +129,20 @@ public final class Calls {
   }
 
   public void handleDisconnect(String peer) {
+    failCalls(call -> call.nextHop().equals(peer));
+  }
+
+  /** Fails the calls whose request or response may be lost, so that a retry takes another path. */
+  public void failInterruptedCalls() {
+    if (router instanceof Router current) {
+      failCalls(call -> !current.isPathIntact(call.nextHop(), call.peer()));
+    }
+  }
+
+  private void failCalls(Predicate<PendingCall> condition) {
     for (PendingCall call : pendingCalls.values()) {
-      if (call.peer().equals(peer)) {
-        call.response().completeExceptionally(new IOException(peer + " is not connected"));
+      if (condition.test(call)) {
+        call.response().completeExceptionally(new IOException(call.peer() + " is not connected"));
       }
     }
   }
@@ -149,6 +168,14 @@ public final class Calls {
   }
 
   private void sendMessage(String peer, Message message) {
-    transport.executeTask(() -> transport.sendMessage(List.of(peer), message));
+    transport.executeTask(() -> routeMessage(peer, message));
+  }
+
+  private void routeMessage(String peer, Message message) {
+    if (router instanceof Router current) {
+      current.sendTo(peer, message);
+    } else {
+      transport.sendMessage(List.of(peer), message);
+    }
   }
 }

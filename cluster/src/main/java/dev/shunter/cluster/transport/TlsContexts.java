@@ -7,7 +7,9 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.File;
 import java.io.IOException;
 
-/** Both roles of mutual TLS. A peer is authenticated by its authority, not by its host name. */
+/**
+ * Both roles of mutual TLS. {@link MemberCertificates} checks names, which need not be host names.
+ */
 record TlsContexts(SslContext server, SslContext client) {
   private static final String PROTOCOL = "TLSv1.3";
 

@@ -3,7 +3,10 @@ package dev.shunter.cluster.transport;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.cluster.protocol.Message;
+import dev.shunter.cluster.protocol.Message.CallRequest;
+import dev.shunter.cluster.protocol.Message.CallResponse;
 import dev.shunter.cluster.protocol.Message.Hello;
+import dev.shunter.cluster.protocol.Message.Relayed;
 import dev.shunter.cluster.protocol.Message.Status;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -23,6 +26,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -30,7 +34,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ProtocolException;
 import java.net.SocketException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -255,7 +261,7 @@ public final class Transport implements AutoCloseable {
         executeTask(() -> listener.handleMessage(localName, message));
       }
       for (Connection connection : selectConnections(recipient, message)) {
-        if (connection.channel.isWritable()) {
+        if (connection.channel.isWritable() || isAwaited(message)) {
           if (encoded == null || allowsFixedLayout != connection.readsFixedLayouts) {
             allowsFixedLayout = connection.readsFixedLayouts;
             encoded = MessageCodec.encodeMessage(message, allowsFixedLayout);
@@ -264,6 +270,19 @@ public final class Transport implements AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * A caller would wait for its timeout, which is minutes for a large entry. {@link Calls} starts
+   * no call on a full queue, and so bounds these messages.
+   */
+  private static boolean isAwaited(Message message) {
+    return switch (message) {
+      case CallResponse _ -> true;
+      case CallRequest request -> request.callId() != 0;
+      case Relayed relayed -> isAwaited(relayed.message());
+      default -> false;
+    };
   }
 
   private ChannelInitializer<Channel> createInitializer(@Nullable Dial dial) {
@@ -315,6 +334,7 @@ public final class Transport implements AutoCloseable {
     private final Channel channel;
     private final @Nullable Dial dial;
     private @Nullable String peer;
+    private boolean isOperator;
     private boolean readsFixedLayouts;
     private long peerProcessId;
     private String closeReason = "the connection closed before the handshake; check cluster.tls";
@@ -370,6 +390,11 @@ public final class Transport implements AutoCloseable {
       }
       Message message = MessageCodec.decodeMessage(ByteBufUtil.getBytes(frame));
       if (peer != null) {
+        if (isOperator
+            && !(message instanceof CallRequest request
+                && request.service().startsWith(Client.SERVICE_PREFIX))) {
+          throw new ProtocolException("an operator may call only the admin services");
+        }
         if (message instanceof Status || listener.isCurrentProcess(peer, peerProcessId)) {
           listener.handleMessage(peer, message);
         }
@@ -377,6 +402,11 @@ public final class Transport implements AutoCloseable {
               instanceof Hello(String name, boolean peerReadsFixedLayouts, long helloProcessId)
           && !name.equals(localName)
           && (dial == null || dial.member().name().equals(name))) {
+        isOperator = dial == null && Client.NAME_PATTERN.matcher(name).matches();
+        if (!isOperator && channel.pipeline().get(SslHandler.class) instanceof SslHandler handler) {
+          MemberCertificates.requireName(
+              (X509Certificate) handler.engine().getSession().getPeerCertificates()[0], name);
+        }
         readsFixedLayouts = peerReadsFixedLayouts;
         peerProcessId = helloProcessId;
         registerConnection(name);

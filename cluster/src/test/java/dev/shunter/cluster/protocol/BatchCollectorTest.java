@@ -6,6 +6,7 @@ import dev.shunter.cluster.Member;
 import dev.shunter.cluster.protocol.Message.FetchRequest;
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
+import dev.shunter.cluster.state.ClusterId;
 import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.RecordBatch;
 import dev.shunter.cluster.state.View;
@@ -22,6 +23,7 @@ class BatchCollectorTest {
     Environment environment = createEnvironment();
     var view =
         View.createInitial(
+            ClusterId.NONE,
             List.of(new Member("a", "localhost", 1), new Member("b", "localhost", 2)));
     var peers = new Peers("a", Formats.OLDEST, view, environment);
     peers.setRaftStatus(new RaftStatus(0, LogPosition.NONE, "a", List.of(), RaftAdmission.CLOSED));

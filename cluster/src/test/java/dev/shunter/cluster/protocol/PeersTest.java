@@ -3,8 +3,9 @@ package dev.shunter.cluster.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.Member;
+import dev.shunter.cluster.state.ClusterId;
 import dev.shunter.cluster.state.Formats;
-import dev.shunter.cluster.state.Generation;
+import dev.shunter.cluster.state.RecoveryId;
 import dev.shunter.cluster.state.View;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -27,9 +28,14 @@ class PeersTest {
     List<Member> configuredMembers =
         Stream.of("added", "member", "removed").map(name -> new Member(name, name, 1)).toList();
     var peers =
-        new Peers("added", Formats.OLDEST, View.createInitial(configuredMembers), environment);
+        new Peers(
+            "added",
+            Formats.OLDEST,
+            View.createInitial(ClusterId.NONE, configuredMembers),
+            environment);
     peers.setView(
-        new View(1, 1, 1, configuredMembers.subList(0, 2), Set.of("removed"), Generation.FIRST),
+        new View(
+            1, 1, 1, configuredMembers.subList(0, 2), Set.of("removed"), RecoveryId.NONE, Set.of()),
         Map.of());
 
     assertThat(peers.listHeartbeatRecipients()).containsExactly("member", "removed");

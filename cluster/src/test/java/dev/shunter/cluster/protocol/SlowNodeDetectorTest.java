@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.cluster.MemberStatus.State;
 import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.state.Formats;
-import dev.shunter.cluster.state.Generation;
+import dev.shunter.cluster.state.RecoveryId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class SlowNodeDetectorTest {
   private final SlowNodeDetector detector = new SlowNodeDetector();
 
-  private static Status createPeer(State state, long latencyMillis) {
+  static Status createPeer(State state, long latencyMillis) {
     return new Status(
         1,
         1,
@@ -22,12 +22,14 @@ class SlowNodeDetectorTest {
         0,
         RaftStatus.EMPTY,
         Formats.OLDEST,
-        Generation.FIRST,
+        RecoveryId.NONE,
         0,
         latencyMillis * 1_000_000,
         null,
         Map.of(),
         Map.of(),
+        false,
+        null,
         false);
   }
 

@@ -2,7 +2,6 @@ package dev.shunter.cluster.simulation;
 
 import dev.shunter.cluster.protocol.RaftAdmission.Mode;
 import dev.shunter.cluster.simulation.InvariantViolation.Invariant;
-import dev.shunter.cluster.state.Generation;
 import dev.shunter.cluster.state.View;
 import java.util.HashSet;
 import java.util.Map;
@@ -12,26 +11,26 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Checks Raft's invariants in each generation. It also fails as soon as a quorum counts a promise
- * by which its giver is no longer bound, although a fork needs further faults after that.
+ * Checks Raft's invariants in each cluster. It also fails as soon as a quorum counts a promise by
+ * which its giver is no longer bound, although a fork needs further faults after that.
  */
 final class ConsensusChecker {
   private final Simulation simulation;
-  private final NavigableMap<Generation, LogEntry> committedLogs =
-      new TreeMap<>(Map.of(Generation.FIRST, LogEntry.NONE));
+  private final NavigableMap<Integer, LogEntry> committedLogs =
+      new TreeMap<>(Map.of(0, LogEntry.NONE));
   private final Set<Long> electedTerms = new HashSet<>();
 
   ConsensusChecker(Simulation simulation) {
     this.simulation = simulation;
   }
 
-  /** Returns the last committed entry of the latest generation. */
+  /** Returns the last committed entry of the latest cluster. */
   LogEntry getCommittedEntry() {
     return committedLogs.lastEntry().getValue();
   }
 
-  View getLastViewOfFirstGeneration() {
-    return committedLogs.get(Generation.FIRST).state().control().view();
+  View getLastViewOfFirstCluster() {
+    return committedLogs.get(0).state().control().view();
   }
 
   void checkElection(SimulatedNode leader, Set<String> voters) {
@@ -52,9 +51,9 @@ final class ConsensusChecker {
   }
 
   void checkCommit(LogEntry entry, Predicate<String> hasAcknowledged) {
-    LogEntry committed = committedLogs.getOrDefault(entry.getGeneration(), LogEntry.NONE);
+    LogEntry committed = committedLogs.getOrDefault(entry.countRecoveries(), LogEntry.NONE);
     if (entry.containsEntry(committed)) {
-      committedLogs.put(entry.getGeneration(), entry);
+      committedLogs.put(entry.countRecoveries(), entry);
     } else if (!committed.containsEntry(entry)) {
       throw new InvariantViolation(
           Invariant.ONE_LOG,
@@ -65,7 +64,7 @@ final class ConsensusChecker {
     for (SimulatedNode node : simulation.nodes.values()) {
       if (node.isUp()
           && hasAcknowledged.test(node.name)
-          && node.replica.getStatus().view().generation().equals(entry.getGeneration())
+          && LogEntry.countRecoveries(node.replica.getStatus().view()) == entry.countRecoveries()
           && !node.disk.lastEntry.containsEntry(entry)
           && node.raft.admission.acceptsCandidate(Long.MAX_VALUE, entry.previous().getPosition())) {
         throw new InvariantViolation(

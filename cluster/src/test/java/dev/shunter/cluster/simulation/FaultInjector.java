@@ -6,8 +6,10 @@ import dev.shunter.cluster.Member;
 import dev.shunter.cluster.protocol.ForcedRecovery;
 import dev.shunter.cluster.protocol.ReplicaStatus;
 import dev.shunter.cluster.state.Command.SetMembers;
-import dev.shunter.cluster.state.Generation;
+import dev.shunter.cluster.state.Command.SetRivals;
+import dev.shunter.cluster.state.RecoveryId;
 import dev.shunter.cluster.state.View;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -291,7 +293,7 @@ final class FaultInjector {
     boolean wereSurvivorsRemoved =
         !survivorNames.isEmpty()
             && survivorNames.stream()
-                .noneMatch(simulation.consensus.getLastViewOfFirstGeneration()::hasMember);
+                .noneMatch(simulation.consensus.getLastViewOfFirstCluster()::hasMember);
     if (isMajorityWiped || wereSurvivorsRemoved) {
       simulation.history.excludeDestroyedRecords();
     }
@@ -379,7 +381,13 @@ final class FaultInjector {
     ForcedRecovery plan;
     try {
       plan =
-          ForcedRecovery.createPlan(contact.name, status, status.missingNames(), Generation.FIRST);
+          ForcedRecovery.createPlan(
+              contact.name,
+              status,
+              status.missingNames(),
+              RecoveryId.createFromRandom(1),
+              0,
+              Instant.EPOCH);
     } catch (IllegalArgumentException _) {
       return;
     }
@@ -390,14 +398,38 @@ final class FaultInjector {
     var snapshot =
         new LogEntry(
             LogEntry.NONE,
-            plan.view().generation().getFirstCounter(),
+            plan.view().epoch(),
             0,
             List.of(Set.of(coordinator.name)),
             0,
-            coordinator.disk.lastEntry.state().beginGeneration(plan.view()));
+            coordinator.disk.lastEntry.state().beginCluster(plan.view()));
     survivorNames = plan.view().getMemberNames();
     simulation.consensus.checkCommit(snapshot, _ -> false);
-    coordinator.restartWithLog(snapshot);
+    coordinator.changeCluster(plan.view(), snapshot);
+    // The coordinator can fail before it has told every participant.
+    for (String name : survivorNames) {
+      if (!name.equals(coordinator.name) && scheduler.drawEvent(0.8)) {
+        scheduler.scheduleTask(
+            scheduler.random.nextLong(SECOND), () -> moveIfForeign(simulation.nodes.get(name)));
+      }
+    }
+  }
+
+  /** Does what "cluster add" and "cluster keep" do for the cluster of the forced recovery. */
+  void keepLatestCluster() {
+    simulation.nodes.values().forEach(this::moveIfForeign);
+    SimulatedNode leader = simulation.findLeader();
+    if (!getView().rivalNames().isEmpty() && leader.isUp()) {
+      leader.appendCommand(new SetRivals(getView().epoch(), Set.of(), 0));
+    }
+  }
+
+  private void moveIfForeign(SimulatedNode node) {
+    if (node.isRunning()
+        && node.disk.lastEntry.index() >= 0
+        && node.replica.getStatus().view().getClusterId().isForeignTo(getView().getClusterId())) {
+      node.changeCluster(getView(), LogEntry.NONE);
+    }
   }
 
   private void loseDisk(SimulatedNode node) {

@@ -7,7 +7,6 @@ import dev.shunter.cluster.protocol.CommitRequest;
 import dev.shunter.cluster.simulation.InvariantViolation.Invariant;
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
-import dev.shunter.cluster.state.Generation;
 import dev.shunter.cluster.state.RecordBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,8 +27,8 @@ final class HistoryChecker {
   private final Map<Long, SortedMap<Long, Integer>> modelsByVersion = new HashMap<>();
   private final Map<Long, BatchId> batchIds = new HashMap<>();
 
-  /** A superseded generation may serve until it learns of its successor. */
-  private final NavigableMap<Generation, Long> highestVersions = new TreeMap<>();
+  /** The first cluster may serve until it meets that of a forced recovery. */
+  private final NavigableMap<Integer, Long> highestVersions = new TreeMap<>();
 
   private long recordCount;
 
@@ -43,6 +42,10 @@ final class HistoryChecker {
 
   int getCommittedCount() {
     return committedRecords.size();
+  }
+
+  List<Long> listCommittedRecords() {
+    return List.copyOf(committedRecords);
   }
 
   void registerBatch(RecordBatch batch) {
@@ -66,9 +69,9 @@ final class HistoryChecker {
       return result;
     }
     long record = simulation.scheduler.drawEvent(0.7) ? recordCount++ : -1;
-    Generation generation = node.replica.getStatus().view().generation();
+    int recoveryCount = LogEntry.countRecoveries(node.replica.getStatus().view());
     long minimumVersion =
-        highestVersions.headMap(generation, true).values().stream().reduce(0L, Math::max);
+        highestVersions.headMap(recoveryCount, true).values().stream().reduce(0L, Math::max);
 
     node.submitRequest(
         new CommitRequest<>(record < 0 ? null : CountingMachine.encodeRecord(record), result));
@@ -79,7 +82,7 @@ final class HistoryChecker {
                 0,
                 () -> {
                   checkVersion(value.model(), minimumVersion);
-                  highestVersions.merge(generation, value.model().version(), Math::max);
+                  highestVersions.merge(recoveryCount, value.model().version(), Math::max);
                   if (record >= 0) {
                     committedRecords.add(record);
                     untrainedBatches.add(batchIds.get(record));

@@ -5,7 +5,8 @@ import dev.shunter.cluster.protocol.LogPosition;
 import dev.shunter.cluster.state.AppliedState;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.ControlState;
-import dev.shunter.cluster.state.Generation;
+import dev.shunter.cluster.state.RecoveryId;
+import dev.shunter.cluster.state.View;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -59,7 +60,12 @@ record LogEntry(
     return new LogPosition(term, index);
   }
 
-  Generation getGeneration() {
-    return state.control().view().generation();
+  int countRecoveries() {
+    return countRecoveries(state.control().view());
+  }
+
+  /** Orders the clusters of a run, which forces one recovery at most. */
+  static int countRecoveries(View view) {
+    return view.recoveryId().equals(RecoveryId.NONE) ? 0 : 1;
   }
 }

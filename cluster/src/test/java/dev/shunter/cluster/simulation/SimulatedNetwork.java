@@ -6,11 +6,14 @@ import dev.shunter.cluster.protocol.LogPosition;
 import dev.shunter.cluster.protocol.Message;
 import dev.shunter.cluster.protocol.Message.Acknowledgement;
 import dev.shunter.cluster.protocol.Message.Append;
+import dev.shunter.cluster.protocol.Message.CallRequest;
 import dev.shunter.cluster.protocol.Message.FenceResponse;
+import dev.shunter.cluster.protocol.Message.Relayed;
 import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.RaftAdmission;
 import dev.shunter.cluster.protocol.RaftStatus;
 import dev.shunter.cluster.state.BatchSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +29,7 @@ final class SimulatedNetwork {
   private final long meanDelayNanos;
   private final Set<Link> cutLinks = new HashSet<>();
   private final Map<Link, Long> releaseNanos = new HashMap<>();
+  private final List<Consumer<SimulatedNode>> callTasks = new ArrayList<>();
   private double lossProbability;
 
   /** Connects two addresses. */
@@ -64,6 +68,10 @@ final class SimulatedNetwork {
   }
 
   void sendMessage(SimulatedNode sender, String recipient, Message original) {
+    if (original instanceof CallRequest request) {
+      sendTask(sender, recipient, false, node -> deliverCall(node, request));
+      return;
+    }
     Message message = applyBug(sender, original);
     sendTask(
         sender,
@@ -77,11 +85,24 @@ final class SimulatedNetwork {
         });
   }
 
+  /** Like {@link #sendTask}, but through a relay if the sender's router selects one. */
+  void sendCall(SimulatedNode sender, String recipient, Consumer<SimulatedNode> task) {
+    callTasks.add(task);
+    sender
+        .replica
+        .getRouter()
+        .sendTo(recipient, new CallRequest(callTasks.size() - 1L, "raft", new byte[0]));
+  }
+
+  void deliverCall(SimulatedNode recipient, CallRequest request) {
+    callTasks.get(Math.toIntExact(request.callId())).accept(recipient);
+  }
+
   /**
    * Runs {@code task} on whichever incarnation of the recipient is up when it arrives. As in the
    * transport, only heartbeats pass between processes that do not regard each other as current.
    */
-  void sendTask(
+  private void sendTask(
       SimulatedNode sender, String recipient, boolean isHeartbeat, Consumer<SimulatedNode> task) {
     if (sender.name.equals(recipient)) {
       sender.scheduleTask(0, () -> task.accept(sender));
@@ -134,19 +155,21 @@ final class SimulatedNetwork {
             sender.raft.admission.peerTokens());
     return new Status(
         status.incarnation(),
-        status.clusterId(),
+        status.foundingId(),
         status.epoch(),
         status.state(),
         status.appliedVersion(),
         new RaftStatus(raft.term(), raft.lastEntry(), raft.leader(), raft.voterGroups(), claimed),
         status.readableFormats(),
-        status.generation(),
+        status.recoveryId(),
         status.statementRate(),
         status.latencyNanos(),
         status.claim(),
         status.knownClaims(),
         status.uptimesNanos(),
-        status.isDraining());
+        status.isDraining(),
+        status.links(),
+        status.isContested());
   }
 
   private Message applyBug(SimulatedNode sender, Message message) {
@@ -158,6 +181,13 @@ final class SimulatedNetwork {
               response.barrierId(), response.incarnation(), response.isRecovered(), BatchSet.EMPTY);
       case Status status when bug == PlantedBug.TRUST_RESTARTED_WITNESS ->
           markJoined(sender, status);
+      case Relayed relayed when relayed.origin().equals(sender.name) ->
+          new Relayed(
+              relayed.origin(),
+              relayed.originIncarnation(),
+              relayed.target(),
+              relayed.targetIncarnation(),
+              applyBug(sender, relayed.message()));
       default -> message;
     };
   }

@@ -10,6 +10,7 @@ import dev.shunter.cluster.protocol.CommitQueue;
 import dev.shunter.cluster.protocol.CommitRequest;
 import dev.shunter.cluster.protocol.Environment;
 import dev.shunter.cluster.protocol.Message;
+import dev.shunter.cluster.protocol.Message.CallRequest;
 import dev.shunter.cluster.protocol.ProcessClaim;
 import dev.shunter.cluster.protocol.ProcessRegistry;
 import dev.shunter.cluster.protocol.RaftAdmission;
@@ -19,6 +20,7 @@ import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.RecordBatch;
+import dev.shunter.cluster.state.View;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -218,6 +220,9 @@ final class SimulatedNode implements Environment {
     if (!isDiskHung) {
       replica.handleRaftStatus(raft.pollStatus());
     }
+    if (!isUp()) {
+      return;
+    }
     raft.handleTick();
     replica.handleTick();
     if (!isUp()) {
@@ -292,6 +297,11 @@ final class SimulatedNode implements Environment {
   }
 
   @Override
+  public void deliverCall(String sender, Message message) {
+    simulation.network.deliverCall(this, (CallRequest) message);
+  }
+
+  @Override
   public <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback) {
     scheduleUnlessHung(
         scheduler.random.nextLong(SECOND / 4),
@@ -331,19 +341,17 @@ final class SimulatedNode implements Environment {
   }
 
   @Override
-  public void discardRaftState() {
-    disk.replaceRaftState(LogEntry.NONE);
-    restartReplication("a forced recovery");
-  }
-
-  @Override
   public boolean hasDiscardedRaftState() {
     return disk.hasDiscardedRaftState;
   }
 
-  void restartWithLog(LogEntry snapshot) {
+  /** {@code snapshot} is {@link LogEntry#NONE} unless this node begins the cluster. */
+  void changeCluster(View view, LogEntry snapshot) {
     disk.replaceRaftState(snapshot);
-    processRegistry.markDiskCurrent();
+    processRegistry.assignCluster(view);
+    if (snapshot.index() >= 0) {
+      processRegistry.markDiskCurrent();
+    }
     restartReplication("a forced recovery");
   }
 
@@ -384,6 +392,11 @@ final class SimulatedNode implements Environment {
     if (isEarly) {
       scheduleTask(0, onDurable);
     }
+  }
+
+  @Override
+  public void listStoredBatches(Consumer<BatchSet> callback) {
+    scheduleDiskAccess(() -> callback.accept(BatchSet.collectRecords(disk.batches.values())));
   }
 
   @Override

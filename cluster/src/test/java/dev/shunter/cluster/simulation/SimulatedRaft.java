@@ -297,10 +297,9 @@ final class SimulatedRaft {
 
   /** Runs {@code handler} on the peer, and then {@code onSuccess} here if it returned true. */
   private void callPeer(String peer, Predicate<SimulatedRaft> handler, Runnable onSuccess) {
-    simulation.network.sendTask(
+    simulation.network.sendCall(
         node,
         peer,
-        false,
         target -> {
           if (target.isDiskHung
               || !target.raft.admission.acceptsLeader(node.name, Long.MAX_VALUE)) {
@@ -308,10 +307,9 @@ final class SimulatedRaft {
           }
           boolean isSuccess = handler.test(target.raft);
           long replyTerm = target.disk.term;
-          simulation.network.sendTask(
+          simulation.network.sendCall(
               target,
               node.name,
-              false,
               caller -> {
                 if (!caller.equals(node)) {
                   return;

@@ -85,6 +85,7 @@ final class Simulation {
         "recovery",
         () -> {
           faults.forceRecoveryIfRequired();
+          faults.keepLatestCluster();
           return isEveryMemberServing() && history.isEveryRecordTrained(listMemberNodes());
         });
     for (SimulatedNode node : listMemberNodes()) {

@@ -1,12 +1,18 @@
 package dev.shunter.server.membership;
 
+import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.MemberStatus;
 import dev.shunter.cluster.MemberStatus.State;
+import dev.shunter.cluster.admin.Backups;
 import dev.shunter.cluster.admin.ClusterAdmin;
 import dev.shunter.cluster.storage.ModelHistory.SavedModel;
+import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.server.query.ModelAdapter;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -28,7 +35,7 @@ public final class ClusterCommand {
       """
       A forced recovery removes the missing members, and continues at a much higher model version.
       Confirmed observations that only they hold are missing until they run again with their data.
-      If they still serve behind a partition, their clients see lower versions until it heals.\
+      If they still serve behind a partition, both sides refuse statements once it heals, until "cluster keep".\
       """;
 
   private static final String REMOVAL_ADVICE =
@@ -94,17 +101,73 @@ public final class ClusterCommand {
       })
   public int forceRecovery(
       @Mixin ConnectionOptions options,
+      @Mixin VersionOption version,
       @Parameters(paramLabel = "NAME", arity = "0..*", description = "Every missing member.")
           @Nullable Set<String> names) {
     return changeMembers(
         options,
         admin -> {
           getOutput().println(RECOVERY_RISKS);
-          admin.forceRecovery(names == null ? Set.of() : names);
+          admin.forceRecovery(names == null ? Set.of() : names, version.getAboveVersion());
           if (names != null) {
             getOutput().println(REMOVAL_ADVICE);
           }
         });
+  }
+
+  @Command(
+      name = "keep",
+      description = {
+        "Chooses between two clusters that a forced recovery or a restore has left.",
+        "The other one's nodes move their state aside, with its changes of views and accounts."
+      })
+  public int keepCluster(
+      @Mixin ConnectionOptions options,
+      @Parameters(paramLabel = "NAME", description = "A running node of the cluster to keep.")
+          String name) {
+    return changeMembers(options, admin -> admin.keepCluster(name));
+  }
+
+  @Command(
+      name = "backup",
+      description = "Writes the accounts, views, schemas and model to a new file.")
+  public int writeBackup(
+      @Mixin ConnectionOptions options, @Parameters(paramLabel = "FILE") Path file) {
+    return runOperation(
+        options,
+        admin -> {
+          Backups.writeFile(file, admin.readBackup());
+          getOutput().printf("Wrote %d bytes to %s%n", Files.size(file), file);
+        });
+  }
+
+  @Command(
+      name = "restore",
+      description =
+          "Begins a new cluster from a backup, in the empty data directory of one stopped node.")
+  public int restoreBackup(
+      @Option(
+              names = "--config",
+              required = true,
+              paramLabel = "FILE",
+              description = "The configuration of that node.")
+          Path configurationFile,
+      @Mixin VersionOption version,
+      @Parameters(paramLabel = "BACKUP") Path file) {
+    ClusterOptions options =
+        ConfigurationLoader.createClusterOptions(
+            new ConfigurationLoader(configurationFile).loadConfiguration());
+    try {
+      long firstVersion =
+          Backups.restoreBackup(file, options, new ModelAdapter(), version.getAboveVersion());
+      getOutput()
+          .printf(
+              "Restored %s at model version %d. Start it, and every other member with an empty data directory.%n",
+              options.nodeName(), firstVersion);
+      return 0;
+    } catch (IOException e) {
+      return reportFailure(e);
+    }
   }
 
   @Command(
@@ -162,9 +225,13 @@ public final class ClusterCommand {
       operation.run(admin);
       return 0;
     } catch (IOException e) {
-      specification.commandLine().getErr().println("error: " + e.getMessage());
-      return 1;
+      return reportFailure(e);
     }
+  }
+
+  private int reportFailure(IOException failure) {
+    specification.commandLine().getErr().println("error: " + failure.getMessage());
+    return 1;
   }
 
   private void printMembers(List<MemberStatus> members) {

@@ -8,6 +8,7 @@ import dev.shunter.cluster.Member;
 import dev.shunter.model.Model;
 import dev.shunter.server.query.ModelAdapter;
 import dev.shunter.testing.ReservedPorts;
+import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -32,6 +33,16 @@ class ReleasedDataTest {
     nodes.parallelStream().forEach(ClusterNode::close);
   }
 
+  static void extractArchive(String archiveName, Path directory) throws IOException {
+    try (FileSystem archive =
+            FileSystems.newFileSystem(Path.of("src/test/resources", archiveName));
+        var paths = Files.walk(archive.getPath(""))) {
+      for (Path path : paths.skip(1).toList()) {
+        Files.copy(path, directory.resolve(path.toString()));
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"cluster-0.1.0.zip, 400, 0, 0", "cluster-98c91eca.zip, 69, 6, 19"})
   @Timeout(120)
@@ -42,13 +53,7 @@ class ReleasedDataTest {
       long confirmedVersion,
       @TempDir Path directory)
       throws Exception {
-    try (FileSystem archive =
-            FileSystems.newFileSystem(Path.of("src/test/resources", archiveName));
-        var paths = Files.walk(archive.getPath(""))) {
-      for (Path path : paths.skip(1).toList()) {
-        Files.copy(path, directory.resolve(path.toString()));
-      }
-    }
+    extractArchive(archiveName, directory);
     List<Member> members = new ArrayList<>();
     for (String name : List.of("planner1", "planner2", "planner3")) {
       members.add(new Member(name, "127.0.0.1", ReservedPorts.reservePort()));

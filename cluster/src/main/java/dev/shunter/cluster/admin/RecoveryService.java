@@ -1,0 +1,196 @@
+package dev.shunter.cluster.admin;
+
+import dev.shunter.cluster.ModelMachine;
+import dev.shunter.cluster.admin.AdminRequest.ForceRecovery;
+import dev.shunter.cluster.protocol.ForcedRecovery;
+import dev.shunter.cluster.protocol.ForeignNodes;
+import dev.shunter.cluster.protocol.Message.Status;
+import dev.shunter.cluster.protocol.ReplicaStatus;
+import dev.shunter.cluster.runtime.Supervisor;
+import dev.shunter.cluster.state.AppliedState;
+import dev.shunter.cluster.state.ClusterId;
+import dev.shunter.cluster.state.Codec;
+import dev.shunter.cluster.state.Command.SetRivals;
+import dev.shunter.cluster.state.ControlState;
+import dev.shunter.cluster.state.RecoveryId;
+import dev.shunter.cluster.state.View;
+import dev.shunter.cluster.storage.Checkpoint;
+import dev.shunter.cluster.transport.Calls;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries out the commands that create a cluster id, or move nodes between related clusters. */
+final class RecoveryService<M> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryService.class);
+  private static final String MOVE_SERVICE = "cluster.move";
+  private static final Codec<MoveRequest> CODEC = new Codec<>(MoveRequest.class);
+
+  private final String localName;
+  private final Supervisor<M> supervisor;
+  private final ModelMachine<M> machine;
+
+  /**
+   * Tells a node to discard its Raft state, and to join the cluster of {@code view}. The other
+   * components are what the sender knew of that node, so that a delayed request has no effect.
+   */
+  record MoveRequest(View view, ClusterId previousClusterId, long processId, boolean hasMajority) {}
+
+  RecoveryService(String localName, Supervisor<M> supervisor, ModelMachine<M> machine) {
+    this.localName = localName;
+    this.supervisor = supervisor;
+    this.machine = machine;
+    supervisor
+        .getCalls()
+        .registerService(MOVE_SERVICE, supervisor.getExecutor(), this::handleMoveRequest);
+  }
+
+  /** Passes the request on, unless this node is the coordinator. */
+  void forceRecovery(ForceRecovery request) throws IOException {
+    ReplicaStatus status = getStatus();
+    ForcedRecovery plan;
+    try {
+      plan =
+          ForcedRecovery.createPlan(
+              localName,
+              status,
+              request.lostNames(),
+              RecoveryId.createFromRandom(new SecureRandom().nextLong()),
+              request.aboveVersion(),
+              Instant.now());
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(String.valueOf(e.getMessage()));
+    }
+    if (plan.coordinator().equals(localName)) {
+      LOGGER.warn("An operator forces a recovery without {}", request.lostNames());
+      AppliedState<M> state =
+          supervisor.getIncarnation().getRaftLog().computeFinalState().beginCluster(plan.view());
+      supervisor.changeCluster(
+          plan.view(), new Checkpoint(state.control(), state.encodeModel(machine)));
+      moveNodes(status.reachableMembers(), plan.view());
+      return;
+    }
+    byte[] response =
+        supervisor
+            .getCalls()
+            .callService(
+                plan.coordinator(),
+                AdminRequest.SERVICE,
+                AdminRequest.CODEC.encode(request),
+                Supervisor.CHANGE_TIMEOUT.multipliedBy(2));
+    if (AdminResponse.CODEC.decode(response).refusal() instanceof String refusal) {
+      throw new RefusedException(refusal);
+    }
+  }
+
+  /** On the leader, moves a node without a majority from a related cluster to this one. */
+  void moveForeignNode(String name, Status heartbeat) throws IOException {
+    if (heartbeat.hasMajority() || getStatus().isContested()) {
+      throw new RefusedException(
+          "node %s and node %s belong to two clusters; choose one with \"shunter cluster keep NAME\""
+              .formatted(name, localName));
+    }
+    moveForeignNodes(Map.of(name, heartbeat));
+  }
+
+  /** On the leader, ends a conflict: moves every reachable node of related clusters to this one. */
+  void keepCluster() throws IOException {
+    ReplicaStatus status = getStatus();
+    if (!status.hasMajority()) {
+      throw new RefusedException(
+          "only a cluster with a majority can be kept, but " + status.refusal());
+    }
+    if (status.isContested()
+        || status.foreignHeartbeats().values().stream().anyMatch(Status::hasMajority)) {
+      LOGGER.warn(
+          "An operator keeps this cluster, and moves {} to it",
+          status.foreignHeartbeats().keySet());
+      moveForeignNodes(status.foreignHeartbeats());
+      setRivals(Set.of(), 0);
+    }
+  }
+
+  /** The clients and the process claims of those nodes must find no lower version or epoch here. */
+  private void moveForeignNodes(Map<String, Status> heartbeats) throws IOException {
+    for (Map.Entry<String, Status> node : heartbeats.entrySet()) {
+      if (!node.getValue().readableFormats().hasCatalogProtocol()) {
+        throw new RefusedException(
+            "node %s runs an earlier release; upgrade it first".formatted(node.getKey()));
+      }
+    }
+    View view = getStatus().view();
+    if (heartbeats.values().stream()
+        .anyMatch(
+            node -> node.epoch() >= view.epoch() || node.appliedVersion() >= view.version())) {
+      setRivals(view.rivalNames(), ForeignNodes.computeHigherCounter(heartbeats.values()));
+    }
+    moveNodes(heartbeats, getControlState().view());
+  }
+
+  private void setRivals(Set<String> names, long minimumCounter) throws IOException {
+    if (!getControlState().formats().hasCatalogProtocol()) {
+      return;
+    }
+    var change = new SetRivals(getControlState().view().epoch(), names, minimumCounter);
+    Calls.waitForResult(
+        supervisor.getIncarnation().getRaftLog().appendCommand(change), "the commit");
+    View view = getControlState().view();
+    if (!view.rivalNames().equals(names) || view.epoch() < minimumCounter) {
+      throw new IOException("the change was interrupted by another view");
+    }
+  }
+
+  private void moveNodes(Map<String, Status> heartbeats, View view) throws IOException {
+    Map<String, CompletableFuture<byte[]>> calls = new TreeMap<>();
+    heartbeats.forEach(
+        (name, node) -> {
+          var request =
+              new MoveRequest(view, node.getClusterId(), node.getProcessId(), node.hasMajority());
+          calls.put(
+              name,
+              supervisor
+                  .getCalls()
+                  .startCall(name, MOVE_SERVICE, CODEC.encode(request), Supervisor.CHANGE_TIMEOUT));
+        });
+    for (Map.Entry<String, CompletableFuture<byte[]>> call : calls.entrySet()) {
+      try {
+        Calls.waitForResult(call.getValue(), "the request");
+      } catch (IOException e) {
+        throw new IOException(
+            "node %s has not moved to the cluster of %s, and needs \"shunter cluster add\": %s"
+                .formatted(call.getKey(), localName, e.getMessage()),
+            e);
+      }
+    }
+  }
+
+  private synchronized byte[] handleMoveRequest(byte[] payload) throws IOException {
+    MoveRequest request = CODEC.decode(payload);
+    ReplicaStatus status = getStatus();
+    ClusterId clusterId = status.view().getClusterId();
+    if (clusterId.equals(request.view().getClusterId())) {
+      return new byte[0];
+    }
+    if (request.processId() != supervisor.getProcessId()
+        || !request.previousClusterId().equals(clusterId)
+        || (status.hasMajority() && !request.hasMajority())) {
+      throw new IOException("it has restarted or found a majority during the command");
+    }
+    supervisor.changeCluster(request.view(), null);
+    return new byte[0];
+  }
+
+  private ControlState getControlState() {
+    return supervisor.getIncarnation().getRaftLog().getAppliedState().control();
+  }
+
+  private ReplicaStatus getStatus() {
+    return supervisor.getIncarnation().getReplica().getStatus();
+  }
+}

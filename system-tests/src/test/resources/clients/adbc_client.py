@@ -40,10 +40,11 @@ class Adbc(unittest.TestCase):
             self.assertEqual(cursor.fetch_arrow_table().to_pylist(), [{"i": {"invoice_id": 1, "stage": "open"}}])
 
     def test_reads_the_schema_of_a_table(self) -> None:
+        """The driver's query has no ORDER BY."""
         actual, expected = (
             connection.adbc_get_table_schema("modifiers", db_schema_filter="sales") for connection in self.connections
         )
-        self.assertEqual(actual, expected)
+        self.assertCountEqual(list(actual), list(expected))
 
 
 unittest.main()

@@ -2,6 +2,8 @@
 
 ## Where users live
 
+Superseded by [replicated-accounts](replicated-accounts.md).
+
 Users could be replicated through the cluster's log and managed with SQL, or kept in a file on each
 planner. The file was chosen: it works before a cluster exists and while it has no majority, it fits
 the tools that already distribute the configuration and TLS keys, and it keeps credentials out of

@@ -18,3 +18,5 @@ an edit: a new password may reach the file before the backend. So the reload is 
 candidate whose first discovery is still running is kept for that repeat; otherwise a backend with a
 slow discovery could never be changed. A failed one is closed, since its health checks would try a wrong
 password twice a second.
+
+Since [ADM35](bugs/ADM35-half-written-file.md) the operator repeats the reload, since an unrequested read can meet a partial file.

@@ -1,4 +1,4 @@
-# ADM100: a restarted peer adopted a removal that was about to be reverted (partly open)
+# ADM100: a restarted peer adopted a removal that was about to be reverted
 
 **Found by** independent testing of accounts. The fix of [ADM17](ADM17-reused-user-name.md) caused it.
 
@@ -22,3 +22,6 @@ No peer can confirm the successor for that time, so it loses its records. Revert
 `AccountSimulationTest.keepsTheRecordsOfASuccessorWithAWitness` is an expected failure; the case was not run on real processes.
 
 **Test.** `AccountSimulationTest.keepsTheRecordsOfAnAccountWithAWitness`, and `deniesAccessAfterARemovalThatThePlannersLoadAtDifferentTimes` for the leak.
+
+**Verdict:** fixed. Planners no longer merge histories, and after the import a file removes nobody. Test: `AccountIdentityTest.keepsAnAccountThatTheFileLacksAtARestart`.
+[Replicated accounts](../replicated-accounts.md) replaced the mechanism and the tests that the text above names.

@@ -1,4 +1,4 @@
-# ADM120: a peer's old disk made a planner give a removed account's records to its successor (partly open)
+# ADM120: a peer's old disk made a planner give a removed account's records to its successor
 
 **Found by** independent testing of accounts. The fix of [ADM98](ADM98-name-histories-of-peers.md) caused it.
 
@@ -17,3 +17,6 @@ It then ends at the first contact with such a peer only if the addition precedes
 
 **Test.** `AccountSimulationTest.deniesAccessAfterAPeerStartsWithADiskFromBeforeTheUpgrade`.
 `deniesAccessOnANewDiskThatReachesOnlyAnOldDisk` is an expected failure for the remainder.
+
+**Verdict:** refused. A planner with an empty disk gives a hand-written account no earlier record, until an import that has heard every member adopts it. Test: `ReleasedAccountsTest.refusesTheRecordsOfANameOnAnEmptyDiskUntilTheirAdoption`.
+[Replicated accounts](../replicated-accounts.md) replaced the mechanism and the tests that the text above names.

@@ -1,4 +1,4 @@
-# ADM121: an entry that returns with the same `created_at` can lose its records (open)
+# ADM121: an entry that returns with the same `created_at` can lose its records
 
 **Found by** independent testing of accounts.
 
@@ -11,3 +11,6 @@ After the entry's return, it lacked the views and history that 98c91eca had stor
 An exact fix needs the removed account's id in the peers' replies.
 
 **Test.** `AccountSimulationTest.keepsTheRecordsOfAnEntryThatReturnsWithItsCreationTime` is an expected failure.
+
+**Verdict:** fixed. Any import binds by `created_at`, whatever files the planners loaded. Tests: `EarlierNamesTest.bindsByCreationTimeAlthoughThePlannersFileLacksTheEntry` and `ReleasedAccountsTest.losesNoRecordsOfEntriesThatAllFilesLackAtTheUpgradeAndTheImport`.
+[Replicated accounts](../replicated-accounts.md) replaced the mechanism and the tests that the text above names.

@@ -1,4 +1,4 @@
-# ADM124: a password change makes a pending removal final (open)
+# ADM124: a password change makes a pending removal final
 
 **Found by** independent testing of accounts.
 
@@ -11,3 +11,6 @@ The account lost its views and history there, and on all planners after a rollin
 It fails if the peers load the new password during the partition, since a reply has only the current verifiers. An exact fix needs the earlier ones in the replies.
 
 **Test.** `AccountSimulationTest.keepsTheRecordsAfterAPasswordChangeDuringAPendingRemoval` is an expected failure.
+
+**Verdict:** fixed. After the import a file removes nobody, and `user adopt` restores the records that 38670cd3 lost. Tests: `AccountIdentityTest.keepsAnAccountThatTheFileLacksAtARestart` and `ReleasedAccountsTest.servesTheFileUntilTheImportAndThenOnlyAdoptedRecords`.
+[Replicated accounts](../replicated-accounts.md) replaced the mechanism and the tests that the text above names.

@@ -22,3 +22,6 @@ A planner sees only the files, and a verifier does not tell who knows its passwo
 **Test.** `AccountIdentityTest.givesANewAccountNeitherViewsNorHistory`, `givesAHandWrittenAccountNoHistory`,
 `givesAHandWrittenAccountNoViews` and `NameHistoryTest`.
 `AccountIdentityTest.givesANameThatOneEditReassignsNoHistory` is an expected failure, and `keepsTheHistoryOfAHandWrittenAccountWithANewPassword` makes the same edit with the opposite assertion.
+
+**Verdict:** fixed. `user password` keeps the id, and `user remove` with `user add` creates another. An import refuses a new verifier of a hand-written entry, which can mean either. Tests: `AccountIdentityTest.keepsRecordsAcrossANewPasswordButNotARemoval` and `refusesAnEditThatMayReassignAName`.
+[Replicated accounts](../replicated-accounts.md) replaced the mechanism and the tests that the text above names.

@@ -21,3 +21,6 @@ and leases and `/proc` need the owner's user, while docs/deployment.md gives the
 **Test.** `ReloadTest.ignoresAFileThatIsStillBeingWritten` and `ignoresARecreatedConfigurationUntilItIsClosed`.
 `loadsAFileThatWasTouchedWhileAReaderHasItOpen` covers the reader. `ignoresTheFileOfAWriterThatDied` is an expected failure,
 and `loadsTheFileOfAWriterThatFinished` writes the same bytes with the opposite assertion.
+
+**Verdict:** fixed. A file is read only at a start, on SIGHUP and by `pg_reload_conf()`; the log and `cluster status` report an edit that is not loaded. Test: `ReloadTest.reportsPartialFilesWithoutLoadingThem`.
+[Replicated accounts](../replicated-accounts.md) replaced the mechanism and the tests that the text above names.

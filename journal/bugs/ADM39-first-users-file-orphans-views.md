@@ -14,3 +14,6 @@ Cost: none.
 **Test.** `AccountIdentityTest.givesTheViewsOfAPlannerWithoutUsersToTheFirstAccountOfTheirOwner`.
 `keepsTheViewsOfAPlannerThatGetsItsFirstUsersFileWithItsUpgrade` is an expected failure. It deletes `user-names.json` in place
 of running 98c91eca.
+
+**Verdict:** fixed. A new cluster's first import adopts such views, and `user import --adopt` does on a directory of 98c91eca. Tests: `AccountIdentityTest.givesTheViewsOfAPlannerWithoutUsersToTheFirstAccountOfTheirOwner` and `EarlierNamesTest.adoptsAViewThatPrecedesItsAccountOnlyOnRequest`.
+[Replicated accounts](../replicated-accounts.md) replaced the mechanism and the tests that the text above names.

@@ -12,3 +12,6 @@ Cost: such a view fails there for about a second more.
 
 **Test.** `NameHistoryTest.disownsAViewBetweenARemovalAndAReuse` and `keepsAViewThatFollowsTheReuseOnAPeer`.
 `LdapNameHistoryTest.disownsAViewThatPrecedesTheRemovalOnAPeer` is an expected failure for the case with LDAP.
+
+**Verdict:** fixed. A view stores its owner's id, for an LDAP user that of its entry. Tests: `LdapTest.keepsTheViewsOfAnLdapUserApartFromThoseOfAnAccountOfItsName` and `followsARenamedEntryAndGivesItsSuccessorNothing`.
+[Replicated accounts](../replicated-accounts.md) replaced the mechanism and the tests that the text above names.

@@ -12,3 +12,6 @@ the removal stays if every peer restarts before the name returns.
 **Cost.** One more small file, written when a name leaves or returns.
 
 **Test.** `AccountContinuityTest.restoresAnAccountThatReturnsWithARestart`; `restoresAnAccountThatReturnsAfterEveryPeerHasRestarted` is expected to fail.
+
+**Verdict:** fixed. After the import a file removes nobody, and `user adopt` restores what a file cost before it. Tests: `AccountIdentityTest.keepsAnAccountThatTheFileLacksAtARestart` and `UsersImportTest.foundsAClusterOnlyWithEqualFiles`.
+[Replicated accounts](../replicated-accounts.md) replaced the mechanism and the tests that the text above names.

@@ -1,4 +1,4 @@
-# ADM96: a name that was removed before the upgrade passed its views and history to a new account (partly open)
+# ADM96: a name that was removed before the upgrade passed its views and history to a new account
 
 **Found by.** Independent testing of accounts.
 
@@ -17,3 +17,6 @@ The same holds if the name is reused while any member runs 98c91eca, which does 
 
 **Test.** `AccountContinuityTest.givesANameThatWasRemovedBeforeTheUpgradeNothing`, `keepsAnAccountThatIsAddedDuringTheUpgrade` and `keepsAnAccountThatAPeerHasHadSinceItsUpgrade`.
 `givesANameThatWasReusedBeforeTheUpgradeNothing` is an expected failure.
+
+**Verdict:** refused. After the import, a record with only a name gets 42501 until an administrator adopts it. Before it, a reuse that no planner recorded cannot be told from an account that always existed. Test: `ReleasedAccountsTest.servesTheFileUntilTheImportAndThenOnlyAdoptedRecords`.
+[Replicated accounts](../replicated-accounts.md) replaced the mechanism and the tests that the text above names.

@@ -72,11 +72,11 @@ final class Connection implements ClientConnection {
     try {
       socket.setTcpNoDelay(true);
       socket.setKeepAlive(true);
-      Map<String, String> parameters = new Handshake(server, socket, reader, writer).negotiate();
-      if (parameters != null) {
-        startupParameters = parameters;
+      Handshake.Result client = new Handshake(server, socket, reader, writer).negotiate();
+      if (client != null) {
+        startupParameters = client.startupParameters();
         server.finishHandshake(this);
-        runSession();
+        runSession(client.login());
       }
     } catch (SqlException exception) {
       sendFatalError(exception);
@@ -93,7 +93,7 @@ final class Connection implements ClientConnection {
     }
   }
 
-  private void runSession() throws IOException {
+  private void runSession(Login login) throws IOException {
     if (!server.getSessionPermits().tryAcquire()) {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
@@ -102,7 +102,7 @@ final class Connection implements ClientConnection {
     MemoryBudget.Account readAheadAccount = server.getReadAheadBudget().openAccount(userName);
     reader.setAccounts(account, readAheadAccount);
     registry = new StatementRegistry(account);
-    try (Session session = server.getFactory().openSession(this)) {
+    try (Session session = login.openSession(this)) {
       synchronized (this) {
         closeDeadlineNanos = terminationReason == null ? NO_DEADLINE : closeDeadlineNanos;
       }

@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -36,6 +35,9 @@ final class Handshake {
   private final MessageWriter writer;
   private @Nullable X509Certificate serverCertificate;
 
+  /** An authenticated client. */
+  record Result(Map<String, String> startupParameters, Login login) {}
+
   Handshake(PgServer server, Socket socket, MessageReader reader, MessageWriter writer) {
     this.server = server;
     this.socket = socket;
@@ -43,8 +45,8 @@ final class Handshake {
     this.writer = writer;
   }
 
-  /** Returns the authenticated client's startup parameters, or null after a CancelRequest. */
-  @Nullable Map<String, String> negotiate() throws IOException {
+  /** Returns null after a CancelRequest. */
+  @Nullable Result negotiate() throws IOException {
     attachStreams(socket);
     boolean isSslRequested = false;
     boolean isGssRequested = false;
@@ -66,8 +68,7 @@ final class Handshake {
         return null;
       } else {
         Map<String, String> parameters = readParameters(code, message);
-        authenticateUser(parameters.getOrDefault("user", ""));
-        return parameters;
+        return new Result(parameters, authenticateUser(parameters.getOrDefault("user", "")));
       }
     }
   }
@@ -119,7 +120,7 @@ final class Handshake {
     return Collections.unmodifiableMap(parameters);
   }
 
-  private void authenticateUser(String user) throws IOException {
+  private Login authenticateUser(String user) throws IOException {
     if (user.isEmpty()) {
       throw new SqlException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
@@ -130,7 +131,8 @@ final class Handshake {
               SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS")
           .withHint("Connect with sslmode=require, verify-ca or verify-full.");
     }
-    if (server.getFactory().isPasswordRequired() && !verifyAccount(user)) {
+    Login login = server.getFactory().beginLogin(user);
+    if (login.isPasswordRequired() && !verifyPassword(user, login)) {
       LOGGER
           .atWarn()
           .addKeyValue("user", user)
@@ -140,20 +142,14 @@ final class Handshake {
           SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
     }
     writer.begin('R').writeInt32(0).end();
+    return login;
   }
 
-  /** A client can delay the exchange until its user name belongs to another account. */
-  private boolean verifyAccount(String user) throws IOException {
-    String accountId = server.getFactory().findAccountId(user);
-    return verifyPassword(user)
-        && Objects.equals(accountId, server.getFactory().findAccountId(user));
-  }
-
-  private boolean verifyPassword(String user) throws IOException {
-    Predicate<String> cleartextCheck = server.getFactory().findCleartextCheck(user);
+  private boolean verifyPassword(String user, Login login) throws IOException {
+    Predicate<String> cleartextCheck = login.findCleartextCheck();
     if (cleartextCheck == null) {
       return new ScramExchange(reader, writer, serverCertificate)
-          .verifyUser(user, server.getFactory().findVerifier(user));
+          .verifyUser(user, login.findVerifier());
     }
     if (serverCertificate == null && !socket.getInetAddress().isLoopbackAddress()) {
       throw new SqlException(

@@ -36,6 +36,11 @@ public final class ScramVerifier {
   public static ScramVerifier createFromPassword(String password) {
     byte[] salt = new byte[SALT_BYTE_COUNT];
     RANDOM.nextBytes(salt);
+    return createFromPassword(password, salt);
+  }
+
+  /** Derives a reproducible verifier. A fixed {@code salt} suits only a random password. */
+  public static ScramVerifier createFromPassword(String password, byte[] salt) {
     return derive(password, salt, DEFAULT_ITERATION_COUNT);
   }
 
@@ -73,6 +78,22 @@ public final class ScramVerifier {
   public boolean matchesPassword(String password) {
     return !password.isEmpty()
         && MessageDigest.isEqual(storedKey, derive(password, salt, iterationCount).storedKey);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof ScramVerifier verifier && format().equals(verifier.format());
+  }
+
+  @Override
+  public int hashCode() {
+    return format().hashCode();
+  }
+
+  /** Omits the keys. */
+  @Override
+  public String toString() {
+    return MECHANISM.getName();
   }
 
   private static ScramVerifier derive(String password, byte[] salt, int iterationCount) {

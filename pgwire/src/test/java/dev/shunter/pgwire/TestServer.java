@@ -50,18 +50,23 @@ final class TestServer implements SessionFactory, AutoCloseable {
   }
 
   @Override
-  public Session openSession(ClientConnection connection) {
-    return new ScriptedSession(probe);
-  }
+  public Login beginLogin(String userName) {
+    return new Login() {
+      @Override
+      public Session openSession(ClientConnection connection) {
+        return new ScriptedSession(probe);
+      }
 
-  @Override
-  public boolean isPasswordRequired() {
-    return !verifiers.isEmpty();
-  }
+      @Override
+      public boolean isPasswordRequired() {
+        return !verifiers.isEmpty();
+      }
 
-  @Override
-  public ScramVerifier findVerifier(String user) {
-    return verifiers.get(user);
+      @Override
+      public ScramVerifier findVerifier() {
+        return verifiers.get(userName);
+      }
+    };
   }
 
   @Override

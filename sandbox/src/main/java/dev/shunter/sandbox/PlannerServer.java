@@ -12,6 +12,7 @@ import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.sandbox.support.Tasks;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -70,11 +71,13 @@ final class PlannerServer extends ManagedServer {
   void writeConfiguration(List<PlannerServer> members, Map<String, Map<String, Object>> backends)
       throws IOException {
     Path usersFile = LocalFiles.createDirectories(address.directory()).resolve("users.yaml");
+    // A new cluster imports its users file only if all planners have the same one.
+    byte[] salt = "shunter-sandbox!".getBytes(StandardCharsets.UTF_8);
     ObjectNode users = YAML.createObjectNode().put("format_version", 1);
     users
         .putObject("users")
         .putObject(SandboxSecrets.ADMINISTRATOR)
-        .put("password", ScramVerifier.createFromPassword(secrets.readPassword()).format())
+        .put("password", ScramVerifier.createFromPassword(secrets.readPassword(), salt).format())
         .put("administrator", true);
     YAML.writeValue(usersFile.toFile(), users);
 

@@ -8,71 +8,84 @@ import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.configuration.RecordBinder;
 import dev.shunter.server.configuration.ServerConfiguration;
 import dev.shunter.server.security.LdapSettings;
-import dev.shunter.server.security.LdapUsers;
-import dev.shunter.server.security.UserDirectory;
+import dev.shunter.server.security.UsersFile;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The current configuration and users of a node, which follow their files. A file with a problem
- * changes nothing. The users file, the configuration and the LDAP groups are loaded independently,
- * so that access can be revoked whatever the others are waiting for.
+ * The configuration and the users file of a node, which are read only at its start and by {@link
+ * #reload}. A file with a problem changes nothing. The users file is loaded first and
+ * independently, so that it takes effect whatever the configuration is waiting for.
  */
-public final class LiveConfiguration implements AutoCloseable {
+public final class LiveConfiguration {
   private static final Logger LOGGER = LoggerFactory.getLogger(LiveConfiguration.class);
-
-  private static final Duration GROUP_REFRESH_INTERVAL = Duration.ofMinutes(1);
 
   private final ConfigurationLoader loader;
   private final ServerConfiguration startConfiguration;
+  private final @Nullable UsersFile startUsersFile;
   private final List<Consumer<ServerConfiguration>> configurationListeners =
       new CopyOnWriteArrayList<>();
-  private final List<Runnable> userListeners = new CopyOnWriteArrayList<>();
-  private final PeriodicTask groupTask = new PeriodicTask("ldap-groups");
-  private final AtomicBoolean isGroupRefreshQueued = new AtomicBoolean();
-  private final FileWatcher configurationWatcher;
-  private final FileWatcher usersWatcher;
-  private final @Nullable LdapUsers ldapUsers;
+  private final List<Consumer<UsersFile>> usersListeners = new CopyOnWriteArrayList<>();
+  private final List<Runnable> reloadListeners = new CopyOnWriteArrayList<>();
+  private final LoadedFiles configurationFiles = new LoadedFiles("configuration");
+  private final LoadedFiles usersFiles = new LoadedFiles("users");
   private volatile ServerConfiguration configuration;
-  private volatile UserDirectory users;
+  private volatile @Nullable LdapSettings ldapSettings;
 
   /** Reads both files, or throws {@link ConfigurationException}. */
   public LiveConfiguration(ConfigurationLoader loader) {
     this.loader = loader;
-    configurationWatcher = new FileWatcher("configuration", this::reloadConfiguration);
-    configurationWatcher.addFile(loader.getFile());
-    startConfiguration = loader.loadConfiguration(configurationWatcher::addFile);
+    startConfiguration = readConfiguration();
     configuration = startConfiguration;
-    usersWatcher = new FileWatcher("users", this::reloadUsers);
-    LdapConfiguration ldap = startConfiguration.security().ldap();
-    ldapUsers = ldap == null ? null : new LdapUsers(ldap);
-    users = loadUsers();
+    ServerConfiguration.Security security = startConfiguration.security();
+    ldapSettings =
+        security.ldap() instanceof LdapConfiguration ldap ? LdapSettings.load(ldap) : null;
+    startUsersFile = security.usersFile() instanceof Path file ? readUsers(file) : null;
   }
 
   public ServerConfiguration getConfiguration() {
     return configuration;
   }
 
-  public UserDirectory getUsers() {
-    return users;
+  /** Returns null without {@code security.users_file}. */
+  public @Nullable UsersFile getStartUsersFile() {
+    return startUsersFile;
   }
 
   /** Returns null without {@code security.ldap}. */
-  @Nullable LdapUsers getLdapUsers() {
-    return ldapUsers;
+  public @Nullable LdapSettings getLdapSettings() {
+    return ldapSettings;
   }
 
   /** Returns the problems that the last reload found, or null if there were none. */
   public @Nullable String getReloadError() {
-    return joinProblems(usersWatcher.getProblem(), configurationWatcher.getProblem());
+    return joinProblems(usersFiles.getProblem(), configurationFiles.getProblem());
+  }
+
+  /** Describes each edit of a file that is not in effect. */
+  public List<String> listWarnings() {
+    List<String> warnings = new ArrayList<>();
+    for (Path file : configurationFiles.findChangedFiles()) {
+      warnings.add(file + " has changed, but is not loaded; send SIGHUP or call pg_reload_conf()");
+    }
+    for (Path file : usersFiles.findChangedFiles()) {
+      warnings.add(
+          file
+              + " has changed, but is not loaded; run \"shunter user import\" if the cluster holds the accounts, and send SIGHUP or call pg_reload_conf()");
+    }
+    Stream.of(usersFiles.getProblem(), configurationFiles.getProblem())
+        .filter(Objects::nonNull)
+        .forEach(warnings::add);
+    return warnings;
   }
 
   /** Calls {@code listener} now, and with every valid configuration that is loaded later. */
@@ -81,26 +94,25 @@ public final class LiveConfiguration implements AutoCloseable {
     configurationListeners.add(listener);
   }
 
-  /** Calls {@code listener} after each reload of the users. */
-  public void addUserListener(Runnable listener) {
-    userListeners.add(listener);
+  /** Calls {@code listener} with each reloaded users file; it reports a problem by throwing. */
+  public void addUsersListener(Consumer<UsersFile> listener) {
+    usersListeners.add(listener);
   }
 
-  /** Reloads the users if their file has changed, and from then on whenever it changes. */
-  public void startWatchingUsers() throws InterruptedException {
-    usersWatcher.startWatching();
-    groupTask.start(GROUP_REFRESH_INTERVAL, this::refreshGroups);
+  /** Calls {@code listener} at the end of each reload, whatever its outcome. */
+  public void addReloadListener(Runnable listener) {
+    reloadListeners.add(listener);
   }
 
-  /** As {@link #startWatchingUsers}, for the configuration file. */
-  public void startWatchingConfiguration() throws InterruptedException {
-    configurationWatcher.startWatching();
-  }
-
-  /** Reads both files and the LDAP groups again, and returns the files' problems or null. */
+  /** Reads both files again, and returns their problems or null. */
   public @Nullable String reload() {
-    String problems = joinProblems(usersWatcher.loadFiles(), configurationWatcher.loadFiles());
-    refreshGroups();
+    String usersProblem =
+        startConfiguration.security().usersFile() instanceof Path file
+            ? usersFiles.reloadFiles(() -> reloadUsers(file))
+            : null;
+    String problems =
+        joinProblems(usersProblem, configurationFiles.reloadFiles(this::reloadConfiguration));
+    reloadListeners.forEach(Runnable::run);
     return problems;
   }
 
@@ -108,56 +120,37 @@ public final class LiveConfiguration implements AutoCloseable {
     return Strings.emptyToNull(Joiner.on('\n').skipNulls().join(first, second));
   }
 
-  private UserDirectory loadUsers() {
-    Path usersFile = startConfiguration.security().usersFile();
-    if (usersFile == null) {
-      return UserDirectory.load(null, null);
-    }
-    usersWatcher.addFile(usersFile);
-    return UserDirectory.load(new RecordBinder(usersFile, usersWatcher::addFile), ldapUsers);
+  private UsersFile readUsers(Path file) {
+    usersFiles.addFile(file);
+    return UsersFile.read(new RecordBinder(file, usersFiles::addFile));
   }
 
-  private void reloadUsers() {
-    UserDirectory next = loadUsers();
-    usersWatcher.requireCompleteFiles();
-    users = next;
-    userListeners.forEach(Runnable::run);
-    requestGroupRefresh();
+  private void reloadUsers(Path file) {
+    UsersFile users = readUsers(file);
+    usersListeners.forEach(listener -> listener.accept(users));
   }
 
-  private void requestGroupRefresh() {
-    if (!isGroupRefreshQueued.getAndSet(true)) {
-      Thread.startVirtualThread(this::refreshGroups);
-    }
-  }
-
-  private synchronized void refreshGroups() {
-    isGroupRefreshQueued.set(false);
-    if (ldapUsers != null) {
-      ldapUsers.refreshMemberships();
-      userListeners.forEach(Runnable::run);
-    }
+  private ServerConfiguration readConfiguration() {
+    configurationFiles.addFile(loader.getFile());
+    return loader.loadConfiguration(configurationFiles::addFile);
   }
 
   private void reloadConfiguration() {
-    ServerConfiguration next = loader.loadConfiguration(configurationWatcher::addFile);
-    configurationWatcher.requireCompleteFiles();
+    ServerConfiguration next = readConfiguration();
     if (!getRestartOnlyValues(next).equals(getRestartOnlyValues(startConfiguration))) {
       LOGGER.warn(
           "Only backends, views, exploration (except row_cap), limits.statement_timeout and the keys within security.ldap are"
               + " reloaded; the other changes take effect at the next start");
     }
-    LdapConfiguration ldap = next.security().ldap();
-    LdapSettings ldapSettings = ldap == null ? null : LdapSettings.load(ldap);
-    if (ldapUsers != null && ldapSettings != null) {
-      ldapUsers.getSettings().verifyReplacement(ldapSettings);
+    LdapSettings nextLdapSettings = ldapSettings;
+    if (ldapSettings instanceof LdapSettings current
+        && next.security().ldap() instanceof LdapConfiguration ldap) {
+      nextLdapSettings = LdapSettings.load(ldap);
+      current.verifyReplacement(nextLdapSettings);
     }
     configurationListeners.forEach(listener -> listener.accept(next));
     configuration = next;
-    if (ldapUsers != null && ldapSettings != null) {
-      ldapUsers.setSettings(ldapSettings);
-      requestGroupRefresh();
-    }
+    ldapSettings = nextLdapSettings;
   }
 
   private static List<@Nullable Object> getRestartOnlyValues(ServerConfiguration root) {
@@ -173,12 +166,5 @@ public final class LiveConfiguration implements AutoCloseable {
         root.limits().spillSize(),
         root.limits().queryMemory(),
         root.exploration().rowCap());
-  }
-
-  @Override
-  public void close() {
-    usersWatcher.close();
-    configurationWatcher.close();
-    groupTask.close();
   }
 }

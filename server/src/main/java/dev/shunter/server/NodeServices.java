@@ -3,7 +3,7 @@ package dev.shunter.server;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Model;
-import dev.shunter.server.account.AccountRegistry;
+import dev.shunter.server.account.AccountService;
 import dev.shunter.server.activity.ClusterQueries;
 import dev.shunter.server.backend.BackendRegistry;
 import dev.shunter.server.query.QueryEngine;
@@ -17,7 +17,7 @@ public record NodeServices(
     String nodeName,
     Instant startTime,
     LiveConfiguration configuration,
-    AccountRegistry accounts,
+    AccountService accounts,
     BackendRegistry backends,
     ClusterNode<Model> cluster,
     CatalogStore catalogStore,

@@ -9,7 +9,8 @@ import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Model;
 import dev.shunter.pgwire.PgServer;
 import dev.shunter.pgwire.PgServerOptions;
-import dev.shunter.server.account.AccountRegistry;
+import dev.shunter.server.account.AccountService;
+import dev.shunter.server.account.UserSource;
 import dev.shunter.server.activity.ClusterQueries;
 import dev.shunter.server.activity.NodeQueries;
 import dev.shunter.server.backend.BackendRegistry;
@@ -20,8 +21,10 @@ import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.configuration.ServerConfiguration;
 import dev.shunter.server.console.ConsoleServer;
 import dev.shunter.server.distribution.ClusterDistributor;
+import dev.shunter.server.membership.MemberWarnings;
 import dev.shunter.server.monitoring.AuditLog;
 import dev.shunter.server.monitoring.NodeMetrics;
+import dev.shunter.server.monitoring.WarningLog;
 import dev.shunter.server.query.EngineOptions;
 import dev.shunter.server.query.ModelAdapter;
 import dev.shunter.server.query.QueryEngine;
@@ -29,14 +32,12 @@ import dev.shunter.server.query.report.BackendMetrics;
 import dev.shunter.server.query.report.QueryIds;
 import dev.shunter.server.query.report.QueryLog;
 import dev.shunter.server.security.GrantCheck;
-import dev.shunter.server.security.LdapUsers;
 import dev.shunter.server.security.TlsContexts;
 import dev.shunter.server.session.SessionManager;
 import dev.shunter.server.session.StatementOutcome;
 import dev.shunter.server.store.CatalogStore;
 import dev.shunter.server.system.SystemConnector;
 import dev.shunter.server.system.SystemFunctions;
-import dev.shunter.server.view.ViewOwnerGroups;
 import dev.shunter.server.warmup.WarmUp;
 import dev.shunter.sql.StatementAnalyzer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -44,16 +45,17 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -105,18 +107,20 @@ public final class PlannerNode implements AutoCloseable {
         .setCreatedViews(
             sessions::listCreatedViews,
             (template, catalog) ->
-                GrantCheck.requireOwnerGrants(template, catalog, live.getUsers()));
-    if (live.getLdapUsers() instanceof LdapUsers ldapUsers) {
-      Path file = root.node().dataDirectory().resolve("view-owner-groups.json");
-      own(new ViewOwnerGroups(file, ldapUsers, services, sessions::listCreatedViews));
-    }
+                GrantCheck.requireOwnerGrants(template, catalog, services.accounts().getUsers()));
+    Supplier<List<String>> warnings =
+        () ->
+            Stream.concat(live.listWarnings().stream(), services.accounts().listWarnings().stream())
+                .distinct()
+                .toList();
+    own(new WarningLog(warnings));
+    MemberWarnings.serveWarnings(services.cluster(), warnings);
     if (root.cluster().tls() instanceof TlsFiles memberTls) {
       logMemberTlsProblem(memberTls);
       own(new PeriodicTask("member-certificate"))
           .start(CERTIFICATE_CHECK_INTERVAL, () -> logMemberTlsProblem(memberTls));
     }
 
-    own(live).startWatchingUsers();
     InetSocketAddress consoleAddress = root.console().getAddress();
     console =
         own(
@@ -129,8 +133,7 @@ public final class PlannerNode implements AutoCloseable {
         .runQueries();
     services.cluster().waitUntilReady(READINESS_TIMEOUT);
     services.backends().loadInferredSchemas();
-    services.accounts().waitForPeerHistories();
-    live.startWatchingConfiguration();
+    services.accounts().importFoundingFileAsLeader();
     PgServerOptions options = createSqlOptions(root.listen(), tlsContext);
     sqlServer = own(bindPort("listen", options.address(), () -> PgServer.start(options, sessions)));
     sessions.receiveCancelRequests(sqlServer::cancelStatement);
@@ -182,13 +185,9 @@ public final class PlannerNode implements AutoCloseable {
   private NodeServices startServices(LiveConfiguration live) throws IOException {
     ServerConfiguration root = live.getConfiguration();
     ClusterOptions options = ConfigurationLoader.createClusterOptions(root);
-    boolean hasNewDisk = Files.notExists(options.dataDirectory());
-    // Without a users file, every local user is an administrator anyway.
+    UserSource.recordStart(live);
     ClusterNode<Model> cluster =
-        own(
-            ClusterNode.start(
-                root.security().usersFile() == null ? options : options.restrictToOwnUser(),
-                new ModelAdapter()));
+        own(ClusterNode.start(options.restrictToOwnUser(), new ModelAdapter()));
     CatalogStore catalogStore = new CatalogStore(cluster.getDefinitionStore());
     ClusterState clusterState =
         new ClusterState(
@@ -219,10 +218,8 @@ public final class PlannerNode implements AutoCloseable {
         own(
             new QueryEngine(
                 cluster, executor, backends, engineOptions, log, new BackendMetrics(meters)));
-    Path namesFile = root.node().dataDirectory().resolve("user-names.json");
-    AccountRegistry accounts =
-        own(new AccountRegistry(namesFile, hasNewDisk, live::getUsers, cluster, nodeName));
-    live.addUserListener(accounts::applyUsers);
+    AccountService accounts =
+        own(new AccountService(live, cluster, catalogStore, engine::readModelVersion));
     return new NodeServices(
         root.node().name(),
         Instant.now(),

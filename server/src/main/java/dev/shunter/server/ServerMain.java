@@ -1,10 +1,10 @@
 package dev.shunter.server;
 
+import dev.shunter.server.account.RoleCommand;
+import dev.shunter.server.account.UserCommand;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.FileErrors;
 import dev.shunter.server.membership.ClusterCommand;
-import dev.shunter.server.security.RoleCommand;
-import dev.shunter.server.security.UserCommand;
 import java.io.IOException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;

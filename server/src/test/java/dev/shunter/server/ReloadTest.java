@@ -7,23 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.shunter.server.configuration.ConfigurationLoader;
-import dev.shunter.testing.KnownBug;
-import java.io.Writer;
+import dev.shunter.server.security.UsersFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The automatic reload of the users file and the configuration. */
+/** The reload of the users file and the configuration. */
 class ReloadTest {
   @TempDir Path directory;
   private Path configurationFile;
@@ -31,26 +29,19 @@ class ReloadTest {
   private LiveConfiguration live;
 
   @BeforeEach
-  void startWatching() throws Exception {
+  void loadFiles() throws Exception {
     configurationFile = Files.writeString(directory.resolve("shunter.yaml"), BASE_CONFIGURATION);
     usersFile = Files.writeString(directory.resolve("users.yaml"), BASE_USERS);
     live =
         new LiveConfiguration(
             new ConfigurationLoader(configurationFile, List.of(new MemoryBackend())));
-    live.startWatchingUsers();
-    live.startWatchingConfiguration();
-  }
-
-  @AfterEach
-  void stopWatching() {
-    live.close();
   }
 
   /** ADM101, ADM110. A second read of the pipe would block, since it has no second writer. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void readsASecretInANamedPipeOnce(boolean isUsersFile) throws Exception {
-    live.close();
+
     Path pipe = directory.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     Files.writeString(directory.resolve("suffix"), "ts");
@@ -69,8 +60,6 @@ class ReloadTest {
           live =
               new LiveConfiguration(
                   new ConfigurationLoader(configurationFile, List.of(new MemoryBackend())));
-          live.startWatchingUsers();
-          live.startWatchingConfiguration();
         });
     assertThat(live.getReloadError()).isNull();
   }
@@ -89,39 +78,31 @@ class ReloadTest {
         });
     try {
       Files.writeString(configurationFile, BASE_CONFIGURATION + "  archive: {type: memory}\n");
+      Thread.startVirtualThread(live::reload);
       reloadStart.join();
+      CompletableFuture<UsersFile> loadedUsers = new CompletableFuture<>();
+      live.addUsersListener(loadedUsers::complete);
       Files.writeString(usersFile, BASE_USERS.replace("ana:", "bob:"));
-      waitUntil(() -> assertThat(live.getUsers().findUser("ana")).isNull());
+      Thread.startVirtualThread(live::reload);
+
+      assertThat(loadedUsers.get(60, TimeUnit.SECONDS).users()).containsOnlyKeys("admin", "bob");
     } finally {
       reloadEnd.complete(true);
     }
   }
 
-  /**
-   * ADM5. File modes do not restrict root, so this repairs the content, and leaves what {@code
-   * chmod} leaves: the inode, the size and the modification time.
-   */
+  /** ADM5, ADM29. */
   @Test
-  void noticesARepairThatChangesOnlyTheStatusTime() throws Exception {
-    String users = BASE_USERS.replace("ana:", "bob:");
-    Files.writeString(usersFile, users.replace("format_version: 1", "format_version: 9"));
-    waitUntil(() -> assertThat(live.getReloadError()).contains("format_version"));
-    FileTime modificationTime = Files.getLastModifiedTime(usersFile);
-    Files.setLastModifiedTime(Files.writeString(usersFile, users), modificationTime);
-    waitUntil(() -> assertThat(live.getUsers().findUser("ana")).isNull());
-  }
+  void reportsAChangedSecretFileAndLoadsItsRepair() throws Exception {
+    Path secretFile = Files.writeString(directory.resolve("flag"), "perhaps");
+    Files.writeString(usersFile, BASE_USERS.replace("true", "'${file:flag}'"));
+    assertThat(live.reload()).contains("users.admin.administrator");
 
-  /** ADM29. */
-  @Test
-  void watchesTheSecretFilesOfTheUsersFile() throws Exception {
-    Path secretFile = Files.writeString(directory.resolve("flag"), "true");
-    Files.writeString(
-        usersFile, BASE_USERS.replace("true", "'${file:flag}'").replace("ana:", "bob:"));
-    waitUntil(() -> assertThat(live.getUsers().findUser("ana")).isNull());
-    // The first poll after a load finds the new file of the set, and loads once more.
-    Thread.sleep(2000);
     Files.writeString(secretFile, "false");
-    waitUntil(() -> assertThat(live.getUsers().findUser("admin").isAdministrator()).isFalse());
+
+    assertThat(live.listWarnings()).anyMatch(warning -> warning.contains("flag has changed"));
+    assertThat(live.reload()).isNull();
+    assertThat(live.listWarnings()).isEmpty();
   }
 
   @Test
@@ -140,92 +121,38 @@ class ReloadTest {
     MemoryBackend backend = new MemoryBackend();
     String configuration =
         BASE_CONFIGURATION.replace("backend-secret", "a, authority_file: ../authority.crt");
-    try (TestNode _ = new TestNode(directory.resolve("node"), configuration, backend)) {
+    try (TestNode node = new TestNode(directory.resolve("node"), configuration, backend);
+        var session = node.connect("admin")) {
       assertThat(backend.connectorCount).hasValue(1);
       Files.writeString(authorityFile, "second");
+      TestNode.runSql(session, "SELECT pg_reload_conf()");
       waitUntil(() -> assertThat(backend.connectorCount).hasValue(2));
     }
   }
 
-  /** ADM35. */
+  /** ADM35. The writer of each file dies before the part that limits the access. */
   @Test
-  void ignoresAFileThatIsStillBeingWritten() throws Exception {
-    try (Writer writer = Files.newBufferedWriter(usersFile)) {
-      writer.write(BASE_USERS.replace("ana: {", "ana: &ana {"));
-      writer.write("  bob:\n    <<: *ana\n    grants:\n    - sales");
-      writer.flush();
-      Thread.sleep(3000);
-      assertThat(live.getUsers().findUser("bob")).as("truncated grant").isNull();
-      assertThat(live.reload()).contains("is still being written");
-      writer.write(".orders\n");
-    }
-    waitUntil(() -> assertThat(live.getUsers().findUser("bob")).isNotNull());
-  }
+  void reportsPartialFilesWithoutLoadingThem() throws Exception {
+    String partialConfiguration = BASE_CONFIGURATION + "  archive:\n    type: memory\n";
+    try (TestNode node = new TestNode(directory.resolve("node"));
+        var administrator = node.connect("admin");
+        var analyst = node.connect("ana")) {
+      node.runCommands("user list");
+      node.writeConfiguration(partialConfiguration);
+      node.writeUsers(BASE_USERS.replace("sales.orders", "sales"));
+      // Exceeds the interval at which the files' states are compared.
+      Thread.sleep(1500);
 
-  /** Writes a grant on "sales" in place, and then ends the writer's input or kills it. */
-  private void writeSchemaGrant(boolean isKilled) throws Exception {
-    String text =
-        BASE_USERS.replace("ana: {", "ana: &ana {")
-            + "  bob:\n    <<: *ana\n    grants:\n    - sales";
-    Process writer =
-        new ProcessBuilder("sh", "-c", "exec cat > users.yaml")
-            .directory(directory.toFile())
-            .start();
-    try {
-      writer.outputWriter().append(text).flush();
-      waitUntil(() -> assertThat(usersFile).hasContent(text));
-      if (!isKilled) {
-        writer.outputWriter().close();
-        assertThat(writer.waitFor()).isZero();
-      }
-    } finally {
-      writer.destroyForcibly().waitFor();
-    }
-  }
+      assertThat(node.runCommands("cluster status"))
+          .contains("shunter.yaml has changed, but is not loaded", "users.yaml has changed");
+      assertThat(TestNode.catchState(administrator, "TABLE archive.salaries")).isEqualTo("42P01");
+      assertThat(TestNode.catchState(analyst, "TABLE sales.salaries")).isEqualTo("42501");
 
-  /** ADM35. The content and the file events are those of a writer that died. */
-  @Test
-  void loadsTheFileOfAWriterThatFinished() throws Exception {
-    writeSchemaGrant(false);
-    waitUntil(() -> assertThat(live.getUsers().findUser("bob")).isNotNull());
-  }
-
-  /** The writer is killed before it has written the rest of "sales.orders". */
-  @Test
-  @KnownBug(id = "ADM35", symptom = "truncated grant")
-  void ignoresTheFileOfAWriterThatDied() throws Exception {
-    writeSchemaGrant(true);
-    // The notification of the closed file is asynchronous.
-    for (int index = 0; index < 100; index++) {
-      var _ = live.reload();
-      assertThat(live.getUsers().findUser("bob")).as("truncated grant").isNull();
-      Thread.sleep(100);
+      node.writeConfiguration(partialConfiguration + "    exclude: [salaries]\n");
+      node.writeUsers(BASE_USERS);
+      assertThat(TestNode.runSql(administrator, "SELECT pg_reload_conf()", "TABLE archive.orders"))
+          .hasSize(10);
+      assertThat(node.runCommands("cluster status")).doesNotContain("warning");
     }
-  }
-
-  /** ADM35. */
-  @Test
-  void ignoresARecreatedConfigurationUntilItIsClosed() throws Exception {
-    Files.delete(configurationFile);
-    try (Writer writer = Files.newBufferedWriter(configurationFile)) {
-      writer.write(BASE_CONFIGURATION + "  archive:\n    type: memory\n");
-      writer.flush();
-      assertThat(live.reload()).contains("is still being written");
-      assertThat(live.getConfiguration().backends()).doesNotContainKey("archive");
-      writer.write("    exclude: [salaries]\n");
-    }
-    waitUntil(() -> assertThat(live.getConfiguration().backends()).containsKey("archive"));
-  }
-
-  /** ADM35. A change of the modification time looks like a write to inotify. */
-  @Test
-  void loadsAFileThatWasTouchedWhileAReaderHasItOpen() throws Exception {
-    assertThat(live.reload()).isNull();
-    try (var _ = Files.newInputStream(usersFile)) {
-      assertThat(new ProcessBuilder("touch", "-c", "-m", usersFile.toString()).start().waitFor())
-          .isZero();
-      assertThat(live.reload()).isNull();
-    }
-    assertThat(live.reload()).isNull();
   }
 }

@@ -7,6 +7,7 @@ import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
@@ -77,7 +79,9 @@ public final class TestNode implements AutoCloseable {
     this.directory = Files.createDirectories(directory);
     this.backend = backend;
     writeConfiguration(configuration);
-    writeUsers(BASE_USERS);
+    if (Files.notExists(directory.resolve("users.yaml"))) {
+      writeUsers(BASE_USERS);
+    }
     ConfigurationLoader loader =
         new ConfigurationLoader(
             directory.resolve("shunter.yaml"), Lists.asList(backend, otherBackends));
@@ -90,6 +94,42 @@ public final class TestNode implements AutoCloseable {
 
   public void writeUsers(String text) throws IOException {
     Files.writeString(directory.resolve("users.yaml"), text);
+  }
+
+  /** Stops this node, and returns a new one with the files that its directory has now. */
+  public TestNode restart() throws Exception {
+    close();
+    return new TestNode(
+        directory, Files.readString(directory.resolve("shunter.yaml")), new MemoryBackend());
+  }
+
+  /** Runs operators' commands on this node's cluster. Returns their output, or throws it. */
+  public String runCommands(String... commands) throws IOException {
+    return runCommandsWithInput(PASSWORD, commands);
+  }
+
+  public String runCommandsWithInput(String input, String... commands) throws IOException {
+    // The commands do not know the backend types of tests.
+    String keys =
+        Files.readAllLines(directory.resolve("shunter.yaml")).stream()
+            .filter(line -> line.matches("(node|cluster):.*"))
+            .collect(Collectors.joining("\n", "backends: {lake: {type: lake, location: .}}\n", ""));
+    Path file = Files.writeString(directory.resolve("operator.yaml"), keys);
+    StringWriter output = new StringWriter();
+    for (String command : commands) {
+      List<String> arguments = new ArrayList<>(List.of(command.split(" ")));
+      arguments.addAll(List.of("--config", file.toString()));
+      if (TestCommands.runCommand(output, input, arguments) != 0) {
+        throw new IOException(command + " failed: " + output);
+      }
+    }
+    return output.toString();
+  }
+
+  /** Runs {@code user import} with this node's users file. */
+  public String importUsers(String... options) throws IOException {
+    return runCommands(
+        "user import " + directory.resolve("users.yaml") + " " + String.join(" ", options));
   }
 
   public Connection connect(String user) throws SQLException {

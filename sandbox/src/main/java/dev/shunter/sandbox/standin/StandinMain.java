@@ -22,7 +22,7 @@ public final class StandinMain {
     StatementClassifier classifier = new StatementClassifier(database);
     PgServer.start(
         new PgServerOptions(new InetSocketAddress(arguments[1], port)),
-        _ -> new StandinSession(database, classifier, runtime));
+        _ -> _ -> new StandinSession(database, classifier, runtime));
     runtime.startControlServer(
         new InetSocketAddress(arguments[1], port + 1),
         () -> database.publishCapabilities(runtime.getProfile().capabilities()),

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bindDn the account that searches for users and groups; anonymous if omitted
  * @param baseDn the subtree that holds the users and the groups
- * @param roles the distinguished name of the group for each role of the users file
+ * @param idAttribute identifies a user's entry across renames, and is never reused
+ * @param roles the distinguished name of the group for each role
  */
 public record LdapConfiguration(
     URI url,
@@ -23,6 +24,7 @@ public record LdapConfiguration(
     String baseDn,
     @Default("uid") String userAttribute,
     @Default("member") String memberAttribute,
+    @Nullable String idAttribute,
     Map<String, String> roles,
     @Nullable String administratorGroup) {
   public LdapConfiguration {
@@ -47,6 +49,11 @@ public record LdapConfiguration(
   /** Returns the distinguished names of the groups of all roles and of the administrators. */
   public List<String> listGroups() {
     return Stream.concat(roles.values().stream(), Stream.ofNullable(administratorGroup)).toList();
+  }
+
+  /** Returns the attributes that may identify an entry, in the order of preference. */
+  public List<String> listIdAttributes() {
+    return idAttribute == null ? List.of("entryUUID", "objectGUID") : List.of(idAttribute);
   }
 
   /** Omits the password. */

@@ -3,14 +3,14 @@ package dev.shunter.server.console;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsExchange;
 import dev.shunter.pgwire.ScramVerifier;
-import dev.shunter.server.LiveConfiguration;
+import dev.shunter.server.account.AccountService;
 import dev.shunter.server.security.User;
+import dev.shunter.server.security.UserDirectory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may read the console, with HTTP Basic authentication. */
@@ -18,14 +18,17 @@ final class ConsoleAccess {
   private static final String LOOPBACK_HOST_PATTERN =
       "(?i)(localhost|127(\\.[0-9]{1,3}){3}|\\[::1])(:[0-9]+)?";
 
+  /** The other paths hold no users' data, and are needed most while there is no majority. */
+  private static final String QUERY_DATA_PATTERN = "(?s)/api/(?!(status|nodes)\\z).*";
+
   /** Checked for an unknown user, so that the response time does not reveal which users exist. */
   private static final ScramVerifier DECOY_VERIFIER =
       ScramVerifier.createFromPassword(UUID.randomUUID().toString());
 
-  private final LiveConfiguration configuration;
+  private final AccountService accounts;
 
-  ConsoleAccess(LiveConfiguration configuration) {
-    this.configuration = configuration;
+  ConsoleAccess(AccountService accounts) {
+    this.accounts = accounts;
   }
 
   /** Answers the request of an authenticated user. */
@@ -38,11 +41,18 @@ final class ConsoleAccess {
   Response handleRequest(
       HttpExchange exchange, boolean isAdministratorRequired, RequestHandler handler)
       throws IOException {
-    if (!configuration.getUsers().isPasswordRequired()) {
+    UserDirectory users = accounts.getUsers();
+    if (users.isPasswordRequired()) {
+      users =
+          exchange.getRequestURI().getPath().matches(QUERY_DATA_PATTERN)
+              ? accounts.readCurrentUsers()
+              : accounts.readLastKnownUsers();
+    }
+    if (!users.isPasswordRequired()) {
       // A web page can reach a loopback port through a DNS name that it rebinds.
       String host = exchange.getRequestHeaders().getFirst("Host");
       return host != null && host.matches(LOOPBACK_HOST_PATTERN)
-          ? handler.createResponse(Objects.requireNonNull(configuration.getUsers().findUser("")))
+          ? handler.createResponse(Objects.requireNonNull(users.findUser("")))
           : Response.createText(403, "Without a users file, open the console as localhost.");
     }
     if (!(exchange instanceof HttpsExchange)
@@ -50,7 +60,7 @@ final class ConsoleAccess {
       return Response.createText(
           403, "Passwords are accepted only over TLS or from loopback. Set listen.tls.");
     }
-    User user = authenticateUser(exchange.getRequestHeaders().getFirst("Authorization"));
+    User user = authenticateUser(users, exchange.getRequestHeaders().getFirst("Authorization"));
     if (user == null) {
       exchange
           .getResponseHeaders()
@@ -62,18 +72,15 @@ final class ConsoleAccess {
         : Response.createText(403, "Only administrators may use the console.");
   }
 
-  private @Nullable User authenticateUser(@Nullable String authorization) {
+  private @Nullable User authenticateUser(UserDirectory users, @Nullable String authorization) {
     String[] credentials = decodeCredentials(authorization);
     if (credentials.length != 2) {
       return null;
     }
-    Predicate<String> ldapCheck = configuration.getUsers().findLdapCheck(credentials[0]);
-    if (ldapCheck != null) {
-      return ldapCheck.test(credentials[1])
-          ? configuration.getUsers().findUser(credentials[0])
-          : null;
+    if (users.isLdapName(credentials[0])) {
+      return accounts.signInWithLdap(credentials[0], credentials[1]);
     }
-    User user = configuration.getUsers().findUser(credentials[0]);
+    User user = users.findUser(credentials[0]);
     ScramVerifier verifier = user == null ? null : user.verifier();
     return (verifier != null ? verifier : DECOY_VERIFIER).matchesPassword(credentials[1])
         ? user

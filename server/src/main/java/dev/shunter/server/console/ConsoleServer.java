@@ -60,7 +60,7 @@ public final class ConsoleServer implements AutoCloseable {
       throws IOException {
     this.services = services;
     this.metrics = metrics;
-    access = new ConsoleAccess(services.configuration());
+    access = new ConsoleAccess(services.accounts());
     api = new ConsoleApi(services, metrics);
     if (tlsContext == null) {
       server = HttpServer.create(address, 0);

@@ -3,36 +3,48 @@ package dev.shunter.server.peer;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import dev.shunter.pgwire.ScramVerifier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The JSON form of records in peer messages, the query archive and the console. */
 public final class Json {
   /** Ignores unknown properties, so that a later release can add some. */
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
+          .setAnnotationIntrospector(new SealedTypeIntrospector())
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .registerModule(createTextModule(Instant.class, Instant::toString, Instant::parse))
+          .registerModule(createTextModule(Duration.class, Duration::toString, Duration::parse))
           .registerModule(
-              new SimpleModule()
-                  .addSerializer(Instant.class, ToStringSerializer.instance)
-                  .addDeserializer(
-                      Instant.class,
-                      new FromStringDeserializer<Instant>(Instant.class) {
-                        @Override
-                        protected Instant _deserialize(
-                            String text, DeserializationContext context) {
-                          return Instant.parse(text);
-                        }
-                      }));
+              createTextModule(ScramVerifier.class, ScramVerifier::format, ScramVerifier::parse));
+
+  /** Finds the subtypes of a sealed type, for its {@code JsonTypeInfo}. */
+  private static final class SealedTypeIntrospector extends JacksonAnnotationIntrospector {
+    @Override
+    public List<NamedType> findSubtypes(Annotated type) {
+      return type.getRawType().isSealed()
+          ? Stream.of(type.getRawType().getPermittedSubclasses()).map(NamedType::new).toList()
+          : super.findSubtypes(type);
+    }
+  }
 
   private Json() {}
 
@@ -67,5 +79,27 @@ public final class Json {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  private static <T> SimpleModule createTextModule(
+      Class<T> type, Function<T, String> formatter, Function<String, T> parser) {
+    return new SimpleModule(type.getName())
+        .addSerializer(
+            type,
+            new JsonSerializer<T>() {
+              @Override
+              public void serialize(T value, JsonGenerator output, SerializerProvider provider)
+                  throws IOException {
+                output.writeString(formatter.apply(value));
+              }
+            })
+        .addDeserializer(
+            type,
+            new FromStringDeserializer<T>(type) {
+              @Override
+              protected T _deserialize(String text, DeserializationContext context) {
+                return parser.apply(text);
+              }
+            });
   }
 }

@@ -20,7 +20,7 @@ public final class GrantCheck {
       User user, QueryTemplate template, CatalogSnapshot catalog, UserDirectory users) {
     for (RelationUse use : template.getRelationUses()) {
       String ownerId = use.viewOwner();
-      if (ownerId == null || ownerId.equals(user.getAccountId())) {
+      if (ownerId == null || ownerId.equals(user.accountId())) {
         requireGrant(user, use, catalog, "");
       } else {
         requireOwnerGrant(ownerId, use, catalog, users);
@@ -65,10 +65,20 @@ public final class GrantCheck {
   private static void requireOwnerGrant(
       String ownerId, RelationUse use, CatalogSnapshot catalog, UserDirectory users) {
     if (!(users.findViewOwner(ownerId) instanceof User owner)) {
+      String name = AccountId.getUserName(ownerId);
+      boolean isUnadopted = ownerId.equals(AccountId.formatUnadoptedId(name));
       throw new SqlException(
               SqlState.INSUFFICIENT_PRIVILEGE,
-              "view owner \"" + AccountId.getUserName(ownerId) + "\" no longer exists")
-          .withHint("An administrator can take the view over with CREATE OR REPLACE VIEW.");
+              "view owner \""
+                  + name
+                  + (isUnadopted
+                      ? "\" may be an earlier account of that name"
+                      : "\" no longer exists"))
+          .withHint(
+              "An administrator can take the view over with CREATE OR REPLACE VIEW"
+                  + (isUnadopted
+                      ? ", or give it to the present account with \"shunter user adopt\"."
+                      : "."));
     }
     requireGrant(
         owner.withOwnedViews(catalog), use, catalog, " to view owner \"" + owner.name() + "\"");

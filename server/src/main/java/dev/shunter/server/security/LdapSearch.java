@@ -10,13 +10,13 @@ import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
 import dev.shunter.server.configuration.LdapConfiguration;
-import dev.shunter.server.security.LdapUsers.Membership;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The searches for users and groups, on one connection. */
@@ -36,27 +36,57 @@ final class LdapSearch {
   }
 
   /** LDAP ignores case and spaces, but limits and the audit log need one name per user. */
-  @Nullable String searchUser(String userName) throws LDAPException {
-    String attribute = keys.userAttribute();
+  @Nullable SearchResultEntry searchUser(String userName) throws LDAPException {
+    SearchResultEntry entry =
+        searchEntry(Filter.createEqualityFilter(keys.userAttribute(), userName));
+    return entry != null && getUserName(entry).equals(userName) ? entry : null;
+  }
+
+  /** Returns the account of {@code entry}. Without an id attribute, its name identifies it. */
+  LdapAccount readAccount(SearchResultEntry entry) throws LDAPException {
+    String idAttribute =
+        keys.listIdAttributes().stream()
+            .filter(entry::hasAttribute)
+            .findFirst()
+            .orElse(keys.userAttribute());
+    return new LdapAccount(
+        getUserName(entry),
+        idAttribute,
+        Base64.getEncoder().encodeToString(entry.getAttributeValueBytes(idAttribute)),
+        searchGroups(entry.getDN()).stream().map(LdapAccount::hashGroup).sorted().toList());
+  }
+
+  /** Reads {@code account} again. It has no groups if its entry was deleted. */
+  LdapAccount refreshAccount(LdapAccount account) throws LDAPException {
+    // The name has an index on every server, so the id is searched only for a renamed entry.
+    for (Filter filter :
+        List.of(
+            Filter.createEqualityFilter(keys.userAttribute(), account.name()),
+            Filter.createEqualityFilter(
+                account.idAttribute(), Base64.getDecoder().decode(account.entryId())))) {
+      if (searchEntry(filter) instanceof SearchResultEntry entry) {
+        LdapAccount current = readAccount(entry);
+        if (current.entryId().equals(account.entryId())) {
+          return current;
+        }
+      }
+    }
+    return new LdapAccount(account.name(), account.idAttribute(), account.entryId(), List.of());
+  }
+
+  private @Nullable SearchResultEntry searchEntry(Filter filter) throws LDAPException {
+    String[] attributes =
+        Stream.concat(Stream.of(keys.userAttribute()), keys.listIdAttributes().stream())
+            .toArray(String[]::new);
     List<SearchResultEntry> entries =
-        connection
-            .search(
-                keys.baseDn(),
-                SearchScope.SUB,
-                Filter.createEqualityFilter(attribute, userName),
-                attribute)
-            .getSearchEntries();
-    return entries.size() == 1
-            && entries.getFirst().getAttributeValue(attribute) instanceof String value
-            && value.toLowerCase(Locale.ROOT).equals(userName)
-        ? entries.getFirst().getDN()
+        connection.search(keys.baseDn(), SearchScope.SUB, filter, attributes).getSearchEntries();
+    return entries.size() == 1 && entries.getFirst().hasAttribute(keys.userAttribute())
+        ? entries.getFirst()
         : null;
   }
 
-  Membership searchMembership(@Nullable String userDn) throws LDAPException {
-    Instant readAt = Instant.now();
-    Set<DN> groups = userDn == null ? Set.of() : searchGroups(userDn);
-    return new Membership(groups.stream().map(DN::toNormalizedString).sorted().toList(), readAt);
+  private String getUserName(SearchResultEntry entry) {
+    return entry.getAttributeValue(keys.userAttribute()).toLowerCase(Locale.ROOT);
   }
 
   /** Takes one search, or one per configured group if that exceeds a limit of the server. */

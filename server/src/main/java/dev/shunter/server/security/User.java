@@ -2,26 +2,25 @@ package dev.shunter.server.security;
 
 import dev.shunter.core.catalog.View;
 import dev.shunter.pgwire.ScramVerifier;
-import dev.shunter.server.catalog.AccountId;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.sql.RelationName;
-import java.time.Instant;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A user, with the grants of its roles included.
  *
- * @param verifier null on a node without a users file
- * @param createdAt when {@code user add} created the account; null for any other account
+ * @param accountId what its views and queries store
+ * @param accountKey identifies the account across its import, which can change {@code accountId}
+ * @param verifier null for an LDAP user, and on a node without accounts
  * @param grants each is {@code SCHEMA}, {@code SCHEMA.RELATION}, {@code SCHEMA.TABLE(COLUMN)} or
  *     {@code SCHEMA:create}
  */
 public record User(
     String name,
+    String accountId,
+    String accountKey,
     @Nullable ScramVerifier verifier,
-    @Nullable Instant createdAt,
     boolean isAdministrator,
     Set<String> roles,
     Set<String> grants,
@@ -43,13 +42,14 @@ public record User(
 
   /** Returns this user with the views that it owns in {@code catalog}. */
   public User withOwnedViews(CatalogSnapshot catalog) {
-    Set<RelationName> views = catalog.getOwnedViews(getAccountId());
+    Set<RelationName> views = catalog.getOwnedViews(accountId);
     return views.isEmpty()
         ? this
         : new User(
             name,
+            accountId,
+            accountKey,
             verifier,
-            createdAt,
             isAdministrator,
             roles,
             grants,
@@ -58,20 +58,15 @@ public record User(
             views);
   }
 
-  /** See {@link AccountId}. */
-  public String getAccountId() {
-    return AccountId.formatId(name, createdAt);
+  /** Returns what is left of this user after the removal of its account. */
+  public User withoutRights() {
+    return new User(
+        name, accountId, accountKey, verifier, false, Set.of(), Set.of(), 0, limits, Set.of());
   }
 
   /** Tests the account id of a record of this name; a record of an earlier release has none. */
-  public boolean matchesAccountId(@Nullable String accountId) {
-    return accountId == null || accountId.equals(getAccountId());
-  }
-
-  /** Tests whether {@code other}, which has this name, is a later state of this account. */
-  public boolean isSameAccount(User other) {
-    return Objects.equals(createdAt, other.createdAt)
-        && (verifier == null) == (other.verifier == null);
+  public boolean matchesAccountId(@Nullable String recordedId) {
+    return recordedId == null || recordedId.equals(accountId);
   }
 
   public boolean canCreateIn(String schema) {

@@ -1,131 +1,218 @@
 package dev.shunter.server.security;
 
+import com.google.common.collect.Maps;
 import dev.shunter.server.catalog.AccountId;
-import dev.shunter.server.configuration.RecordBinder;
+import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.security.UsersFile.RoleEntry;
 import dev.shunter.server.security.UsersFile.UserEntry;
+import java.time.Instant;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable set of users. Without a users file, every name is a trusted administrator. */
+/** The immutable users of one state of the accounts. */
 public final class UserDirectory {
-  private final boolean isPasswordRequired;
-  private final @Nullable LdapUsers ldapUsers;
-  private final Map<String, RoleEntry> roles;
-  private final Map<String, User> users = new LinkedHashMap<>();
+  /** Has no accounts, so every name is a trusted administrator. */
+  public static final UserDirectory UNAUTHENTICATED =
+      new UserDirectory(
+          new AccountSet(false, Map.of(), Map.of(), List.of(), _ -> null), null, _ -> null);
 
-  private UserDirectory(
-      boolean isPasswordRequired, UsersFile content, @Nullable LdapUsers ldapUsers) {
-    this.isPasswordRequired = isPasswordRequired;
-    this.ldapUsers = ldapUsers;
-    roles = content.roles();
-    content.users().forEach((name, entry) -> users.put(name, createUser(name, entry)));
-  }
+  private final AccountSet source;
+  private final boolean hasLdap;
+  private final Function<String, @Nullable User> ldapSearch;
 
-  /** Reads the users file of {@code binder}, or throws {@code ConfigurationException}. */
-  public static UserDirectory load(@Nullable RecordBinder binder, @Nullable LdapUsers ldapUsers) {
-    return binder == null
-        ? new UserDirectory(
-            false, new UsersFile(UsersFile.FORMAT_VERSION, Map.of(), Map.of()), null)
-        : new UserDirectory(true, UsersFile.read(binder), ldapUsers);
+  private final Map<String, User> usersByName = new HashMap<>();
+  private final Map<String, User> usersById = new HashMap<>();
+  private final Map<String, User> usersByKey = new HashMap<>();
+
+  /** {@code ldapSearch} finds a view's owner whom an uncommitted {@code source} lacks, by name. */
+  public UserDirectory(
+      AccountSet source,
+      @Nullable LdapConfiguration ldap,
+      Function<String, @Nullable User> ldapSearch) {
+    this.source = source;
+    this.ldapSearch = ldapSearch;
+    hasLdap = ldap != null;
+    source
+        .accounts()
+        .forEach(
+            (name, account) -> {
+              UserEntry entry = account.entry();
+              addUser(name, account.id(), entry, entry.administrator(), entry.roles());
+            });
+    if (ldap != null) {
+      addLdapUsers(ldap);
+    }
   }
 
   public boolean isPasswordRequired() {
-    return isPasswordRequired;
+    return this != UNAUTHENTICATED;
   }
 
-  public boolean hasLdap() {
-    return ldapUsers != null;
-  }
-
-  /** Finds a user of the file, or else one who has signed in through LDAP. */
-  public @Nullable User findUser(String name) {
-    if (!isPasswordRequired) {
-      return new User(
-          name,
-          null,
-          null,
-          true,
-          Set.of(),
-          Set.of(),
-          Integer.MAX_VALUE,
-          collectLimits(List.of()),
-          Set.of());
-    }
-    if (!users.containsKey(name)
-        && ldapUsers != null
-        && ldapUsers.findRights(name) instanceof LdapUsers.Rights rights) {
-      List<String> roleNames = rights.roles().stream().filter(roles::containsKey).toList();
-      return new User(
-          name,
-          null,
-          null,
-          rights.isAdministrator(),
-          Set.copyOf(roleNames),
-          collectGrants(List.of(), roleNames),
-          Integer.MAX_VALUE,
-          collectLimits(roleNames),
-          Set.of());
-    }
-    return users.get(name);
-  }
-
-  /** Finds the user with an {@link AccountId}, but not a later account of that name. */
-  @Nullable User findAccount(String accountId) {
-    User user = findUser(AccountId.getUserName(accountId));
-    return user != null && (!isPasswordRequired || user.getAccountId().equals(accountId))
-        ? user
-        : null;
-  }
-
-  /** As {@link #findAccount}, but asks LDAP for an owner who has not signed in on this planner. */
-  public @Nullable User findViewOwner(String accountId) {
-    if (ldapUsers != null
-        && AccountId.getUserName(accountId).equals(accountId)
-        && findUser(accountId) == null) {
-      ldapUsers.loadMembership(accountId);
-    }
-    return findAccount(accountId);
-  }
-
-  /** Returns the test of a password by LDAP, or null if the users file decides for {@code name}. */
-  public @Nullable Predicate<String> findLdapCheck(String name) {
-    LdapUsers ldap = ldapUsers;
-    return ldap == null || users.containsKey(name) ? null : password -> ldap.signIn(name, password);
+  /** Returns false until the cluster has imported a users file. */
+  public boolean isCommitted() {
+    return source.isCommitted();
   }
 
   public Collection<User> getUsers() {
-    return users.values();
+    return Collections.unmodifiableCollection(usersByName.values());
   }
 
-  private User createUser(String name, UserEntry entry) {
+  public Map<String, RoleEntry> getRoles() {
+    return source.roles();
+  }
+
+  /** Tests whether LDAP checks the password of {@code name}. */
+  public boolean isLdapName(String name) {
+    return hasLdap && !source.accounts().containsKey(name) && AccountId.isPlainName(name);
+  }
+
+  /** Finds a user with a password, or else one who has signed in through LDAP. */
+  public @Nullable User findUser(String name) {
+    return isPasswordRequired()
+        ? usersByName.get(name)
+        : createUser(name, name, name, null, true, List.of());
+  }
+
+  /** Returns the current state of {@code user}, or null if its sessions must end. */
+  public @Nullable User findSuccessor(User user) {
+    if (!isPasswordRequired()) {
+      return user;
+    }
+    User current = usersById.getOrDefault(user.accountId(), usersByKey.get(user.accountKey()));
+    return current != null && current.name().equals(user.name()) ? current : null;
+  }
+
+  /**
+   * Finds the user of a result of {@link #resolveOwner}, or of a view that a session has held since
+   * before the import.
+   */
+  public @Nullable User findAccount(String accountId) {
+    if (!isPasswordRequired()) {
+      return findUser(AccountId.getUserName(accountId));
+    }
+    User user = usersById.get(accountId);
+    return user == null && isCommitted() && AccountId.isPlainName(accountId)
+        ? usersByName.get(accountId)
+        : user;
+  }
+
+  /** As {@link #findAccount}, but before the import it asks LDAP for an unknown owner. */
+  public @Nullable User findViewOwner(String accountId) {
+    User user = findAccount(accountId);
+    return user == null && !isCommitted() && isLdapName(accountId)
+        ? ldapSearch.apply(accountId)
+        : user;
+  }
+
+  /**
+   * Returns the account id of a view or a query from {@code time} that stores {@code owner}.
+   *
+   * @param isExact see {@link Adoption}
+   */
+  public String resolveOwner(String owner, boolean isExact, Instant time) {
+    if (!isPasswordRequired()) {
+      return owner;
+    }
+    String accountId = owner;
+    if (AccountId.isPlainName(owner)) {
+      accountId =
+          source.adoptions().apply(owner) instanceof Adoption adoption
+                  && adoption.includesRecord(isExact, time)
+              ? adoption.accountId()
+              : AccountId.formatUnadoptedId(owner);
+    }
+    return !AccountId.isPlainName(accountId)
+            && usersByKey.get(AccountId.getKey(accountId)) instanceof User user
+        ? user.accountId()
+        : accountId;
+  }
+
+  /**
+   * Tests whether {@code user} may see a query of its name that ended at {@code finishedAt}.
+   *
+   * @param accountId the account that ran the query, or null if its record lacks that
+   */
+  public boolean canSeeQuery(
+      User user, @Nullable String accountId, Instant finishedAt, double elapsedMs) {
+    Instant startedAt = finishedAt.minusNanos((long) (elapsedMs * 1e6));
+    return user.isAdministrator()
+        || resolveOwner(
+                Objects.requireNonNullElse(accountId, user.name()), accountId != null, startedAt)
+            .equals(user.accountId());
+  }
+
+  private void addLdapUsers(LdapConfiguration ldap) {
+    Map<String, String> hashesByGroup = Maps.toMap(ldap.listGroups(), LdapAccount::hashGroup);
+    for (LdapAccount account : source.ldapAccounts()) {
+      Predicate<String> isMember =
+          group -> account.groupHashes().contains(hashesByGroup.get(group));
+      boolean isAdministrator =
+          ldap.administratorGroup() instanceof String group && isMember.test(group);
+      List<String> roleNames =
+          List.copyOf(Maps.filterValues(ldap.roles(), isMember::test).keySet());
+      if (isLdapName(account.name()) && (isAdministrator || !roleNames.isEmpty())) {
+        addUser(
+            account.name(),
+            account.formatId(),
+            null,
+            isAdministrator,
+            roleNames.stream().filter(source.roles()::containsKey).toList());
+      }
+    }
+  }
+
+  private void addUser(
+      String name,
+      String id,
+      @Nullable UserEntry entry,
+      boolean isAdministrator,
+      List<String> roleNames) {
+    // Until the import, an account keeps the id by which a planner of an earlier release knows it.
+    String currentId =
+        !isCommitted() && source.adoptions().apply(name) instanceof Adoption adoption
+            ? adoption.accountId()
+            : id;
+    User user =
+        createUser(name, currentId, AccountId.getKey(id), entry, isAdministrator, roleNames);
+
+    usersByName.put(name, user);
+    usersById.put(currentId, user);
+    usersByKey.put(user.accountKey(), user);
+  }
+
+  private User createUser(
+      String name,
+      String id,
+      String key,
+      @Nullable UserEntry entry,
+      boolean isAdministrator,
+      List<String> roleNames) {
+    List<RoleEntry> roles =
+        roleNames.stream().map(role -> Objects.requireNonNull(source.roles().get(role))).toList();
+    Set<String> grants = new HashSet<>(User.PUBLIC_GRANTS);
+    grants.addAll(entry == null ? List.of() : entry.grants());
+    roles.forEach(role -> grants.addAll(role.grants()));
     return new User(
         name,
-        entry.password(),
-        entry.findCreationTime(),
-        entry.administrator(),
-        Set.copyOf(entry.roles()),
-        collectGrants(entry.listEffectiveGrants(), entry.roles()),
-        Objects.requireNonNullElse(entry.connectionLimit(), Integer.MAX_VALUE),
-        collectLimits(entry.roles()),
+        id,
+        key,
+        entry == null ? null : entry.password(),
+        isAdministrator,
+        Set.copyOf(roleNames),
+        Set.copyOf(grants),
+        entry != null && entry.connectionLimit() instanceof Integer limit
+            ? limit
+            : Integer.MAX_VALUE,
+        QueryLimits.combineRoles(roles),
         Set.of());
-  }
-
-  private Set<String> collectGrants(List<String> ownGrants, List<String> roleNames) {
-    Set<String> grants = new HashSet<>(User.PUBLIC_GRANTS);
-    grants.addAll(ownGrants);
-    roleNames.forEach(name -> grants.addAll(Objects.requireNonNull(roles.get(name)).grants()));
-    return Set.copyOf(grants);
-  }
-
-  private QueryLimits collectLimits(List<String> roleNames) {
-    return QueryLimits.combineRoles(roleNames.stream().map(roles::get).toList());
   }
 }

@@ -44,13 +44,17 @@ public record UsersFile(
       @Range(minimum = 0) @Nullable Integer connectionLimit) {
     static final String CREATION_PREFIX = "created_at=";
 
+    UserEntry withGrants(List<String> newGrants) {
+      return new UserEntry(password, administrator, roles, newGrants, connectionLimit);
+    }
+
     /** Returns {@code grants} without the time of creation. */
     public List<String> listEffectiveGrants() {
       return grants.stream().filter(grant -> !grant.startsWith(CREATION_PREFIX)).toList();
     }
 
     /** Returns the latest time of creation in {@code grants}, or null if there is none. */
-    @Nullable Instant findCreationTime() {
+    public @Nullable Instant findCreationTime() {
       return grants.stream()
           .filter(grant -> grant.startsWith(CREATION_PREFIX))
           .map(grant -> Instant.parse(grant.substring(CREATION_PREFIX.length())))
@@ -72,7 +76,7 @@ public record UsersFile(
     return read(new RecordBinder(file));
   }
 
-  static UsersFile read(RecordBinder binder) {
+  public static UsersFile read(RecordBinder binder) {
     UsersFile content = binder.bindFile(UsersFile.class);
     if (content.formatVersion != FORMAT_VERSION) {
       binder.addProblem("format_version", "this release reads only version " + FORMAT_VERSION);
@@ -89,6 +93,13 @@ public record UsersFile(
     content.roles.forEach((name, role) -> checkGrants(binder, "roles." + name, role.grants));
     binder.throwIfInvalid();
     return content;
+  }
+
+  /** Returns the accounts by name. */
+  public Map<String, Account> convertUsers() {
+    Map<String, Account> accounts = new LinkedHashMap<>();
+    users.forEach((name, entry) -> accounts.put(name, Account.convertFileEntry(name, entry)));
+    return accounts;
   }
 
   private static void checkUserGrants(RecordBinder binder, String path, UserEntry user) {

@@ -1,6 +1,5 @@
 package dev.shunter.server.security;
 
-import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.RecordBinder;
 import dev.shunter.server.security.UsersFile.RoleEntry;
 import dev.shunter.server.security.UsersFile.UserEntry;
@@ -10,26 +9,17 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import picocli.CommandLine.Option;
 
-/** The {@code --file} option of the user and role commands, and the update of that file. */
-final class UsersFileEditor {
-  @Option(names = "--file", required = true, paramLabel = "FILE", description = "The users file.")
-  @SuppressWarnings("NullAway.Init")
-  private Path file;
+/** Changes a users file. */
+public final class UsersFileEditor {
+  private UsersFileEditor() {}
 
-  UsersFile readFile() {
-    return UsersFile.read(file);
-  }
-
-  /** Applies {@code edit} under a lock, so that concurrent commands lose no change. */
-  void updateFile(BiConsumer<Map<String, UserEntry>, Map<String, RoleEntry>> edit)
-      throws IOException {
+  /** Applies {@code change} under a lock, so that concurrent commands lose no change. */
+  public static void updateFile(Path file, AccountChange change) throws IOException {
     Path target = Files.exists(file) ? file.toRealPath() : file;
     Path lockFile = target.resolveSibling("." + target.getFileName() + ".lock");
     try (FileChannel channel =
@@ -42,43 +32,17 @@ final class UsersFileEditor {
               : new UsersFile(UsersFile.FORMAT_VERSION, Map.of(), Map.of());
       Map<String, UserEntry> users = new LinkedHashMap<>(previous.users());
       Map<String, RoleEntry> roles = new LinkedHashMap<>(previous.roles());
-      edit.accept(users, roles);
-      users.forEach(
-          (name, user) -> {
-            for (String role : user.roles()) {
-              if (!roles.containsKey(role)) {
-                throw new ConfigurationException(
-                    "user \"%s\" needs the role \"%s\", which would not exist"
-                        .formatted(name, role));
-              }
-            }
-          });
+      change.applyTo(users, roles);
+      users.replaceAll(
+          (name, user) -> previous.users().containsKey(name) ? user : addCreationTime(user));
       new UsersFile(UsersFile.FORMAT_VERSION, users, roles)
           .write(target, previous, new SecretReferences(binder.getReferenceTexts()));
     }
   }
 
-  /**
-   * Returns {@code values} with {@code additions} and without {@code removals}, which it must have.
-   */
-  static List<String> editList(List<String> values, List<String> additions, List<String> removals) {
-    for (String removal : removals) {
-      if (!values.contains(removal)) {
-        throw new ConfigurationException(
-            "cannot remove \"" + removal + "\": it is not in " + values);
-      }
-    }
-    return Stream.concat(values.stream(), additions.stream())
-        .distinct()
-        .filter(value -> !removals.contains(value))
-        .toList();
-  }
-
-  static <T> T requireEntry(Map<String, T> entries, String kind, String name) {
-    T entry = entries.get(name);
-    if (entry == null) {
-      throw new ConfigurationException(kind + " \"" + name + "\" does not exist");
-    }
-    return entry;
+  private static UserEntry addCreationTime(UserEntry user) {
+    return user.withGrants(
+        Stream.concat(Stream.of(UserEntry.CREATION_PREFIX + Instant.now()), user.grants().stream())
+            .toList());
   }
 }

@@ -29,6 +29,7 @@ import dev.shunter.server.query.QueryResult;
 import dev.shunter.server.query.execution.SessionProfile;
 import dev.shunter.server.security.GrantCheck;
 import dev.shunter.server.security.User;
+import dev.shunter.server.security.UserDirectory;
 import dev.shunter.server.settings.SessionSettings;
 import dev.shunter.server.settings.Setting;
 import dev.shunter.server.settings.SettingDefinitions;
@@ -61,11 +62,11 @@ final class ClientSession implements Session, SessionContext {
   final ActivityTracker activity;
   final SessionAnalysis analysis;
   final SessionProfile profile;
+  final SessionUser user;
 
   private final SessionManager manager;
   private final NodeServices services;
   private final Queue<String> pendingWarnings = new ConcurrentLinkedQueue<>();
-  private volatile User user;
   private volatile CancellationToken cancellation = new CancellationToken();
   private volatile String lastObservationId = "";
   private volatile @Nullable StatementRecorder recorder;
@@ -83,15 +84,15 @@ final class ClientSession implements Session, SessionContext {
       SessionManager manager,
       NodeServices services,
       ClientConnection connection,
-      User user,
+      User firstUser,
       SettingValues defaults) {
     this.manager = manager;
     this.services = services;
     this.connection = connection;
-    this.user = user;
-    profile = new SessionProfile(user.getAccountId());
-    views = new SessionViews(manager.viewStore);
-    settings = new SessionSettings(defaults, connection.getStartupParameters(), user);
+    user = new SessionUser(services.accounts(), connection, firstUser);
+    profile = new SessionProfile(() -> user.getUser().accountId());
+    views = new SessionViews(manager.viewStore, user::requireAccount);
+    settings = new SessionSettings(defaults, connection.getStartupParameters(), firstUser);
     transaction = new Transaction(settings, views, connection);
     activity = new ActivityTracker(services.nodeName(), connection, settings, transaction);
     analysis = new SessionAnalysis(this, services);
@@ -193,7 +194,7 @@ final class ClientSession implements Session, SessionContext {
     queries.addActiveStatement(
         new ActiveStatement(
             getProcessId(),
-            user.name(),
+            user.getUser().name(),
             profile.getAccountId(),
             statement.getText(),
             Instant.now(),
@@ -201,6 +202,7 @@ final class ClientSession implements Session, SessionContext {
             current.progress));
     StatementResult result;
     try {
+      user.requireAccount();
       requireUsableTransaction(statement.getStatement());
       result = runMetered(token, () -> statement.run(parameters, token));
     } catch (RuntimeException | Error failure) {
@@ -258,7 +260,8 @@ final class ClientSession implements Session, SessionContext {
         values.getSearchPath(),
         values.getTimeZone(),
         parameterTypes,
-        template -> GrantCheck.hasHiddenRows(user, template, services.configuration().getUsers()));
+        template ->
+            GrantCheck.hasHiddenRows(user.getUser(), template, services.accounts().getUsers()));
   }
 
   void recordResult(QueryResult result) {
@@ -286,7 +289,7 @@ final class ClientSession implements Session, SessionContext {
 
   private void reportSettings() {
     SettingValues values = settings.getValues();
-    boolean isAdministrator = user.isAdministrator();
+    boolean isAdministrator = user.getUser().isAdministrator();
     if (!values.equals(reportedValues) || isAdministrator != isReportedAdministrator) {
       reportedValues = values;
       isReportedAdministrator = isAdministrator;
@@ -305,8 +308,10 @@ final class ClientSession implements Session, SessionContext {
     pendingWarnings.add(message);
   }
 
-  void setUser(User newUser) {
-    user = newUser;
+  @Override
+  public UserDirectory readUsers() {
+    analysis.updateViews();
+    return services.accounts().getUsers();
   }
 
   @Override
@@ -373,7 +378,7 @@ final class ClientSession implements Session, SessionContext {
   public User getUser() {
     AtomicReference<@Nullable CatalogSnapshot> pin = pinnedCatalog;
     CatalogSnapshot catalog = pin == null ? null : pin.get();
-    return user.withOwnedViews(catalog == null ? views.getCatalog() : catalog);
+    return user.getUser().withOwnedViews(catalog == null ? views.getCatalog() : catalog);
   }
 
   /** A function or system table sees every change of views that preceded its statement. */
@@ -425,7 +430,7 @@ final class ClientSession implements Session, SessionContext {
     return switch (setting == null ? "" : setting.name()) {
       case MODEL_VERSION -> Long.toString(services.engine().readModelVersion());
       case LAST_OBSERVATION_ID -> lastObservationId;
-      case IS_SUPERUSER -> user.isAdministrator() ? "on" : "off";
+      case IS_SUPERUSER -> user.getUser().isAdministrator() ? "on" : "off";
       case ISOLATION -> transaction.getIsolationLevel();
       default -> settings.getValues().findValue(name);
     };
@@ -437,7 +442,7 @@ final class ClientSession implements Session, SessionContext {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "parameter \"" + ISOLATION + "\" cannot be reset");
     }
-    settings.setValue(name, value, isLocal, user);
+    settings.setValue(name, value, isLocal, user.getUser());
     if (name.equalsIgnoreCase(ISOLATION)) {
       transaction.setIsolationLevel(settings.getValues().getValue(ISOLATION));
     }

@@ -6,6 +6,7 @@ import dev.shunter.server.NodeServices;
 import dev.shunter.server.peer.Topic;
 import dev.shunter.server.security.User;
 import dev.shunter.server.system.ActivityDirectory;
+import dev.shunter.server.system.ActivityDirectory.Action;
 import dev.shunter.server.system.SessionActivity;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,7 +65,7 @@ final class ClusterSessions implements ActivityDirectory {
             UUID.randomUUID(),
             services.nodeName(),
             user.name(),
-            user.getAccountId(),
+            user.accountId(),
             user.isAdministrator(),
             action,
             processId);

@@ -113,8 +113,8 @@ final class QueryHandle {
   StatementResult.Rows execute(List<@Nullable Object> parameters, CancellationToken cancellation) {
     long viewRevision = session.getViewRevision();
     updateQuery();
-    // A lagging planner learns of an earlier change of views only when the query finishes, and a
-    // volatile query must not run twice.
+    // A lagging planner learns of an earlier change of views or grants only when the query
+    // finishes, and a volatile query must not run twice.
     boolean isRepeatable = !PlanProperties.isVolatile(query.getTemplate().getPlan());
     if (!isRepeatable) {
       session.analysis.updateViews();
@@ -391,7 +391,7 @@ final class QueryHandle {
         session.getUser(),
         template,
         session.views.getCatalog(),
-        session.getServices().configuration().getUsers());
+        session.getServices().accounts().getUsers());
   }
 
   private void registerBackendReads() {

@@ -10,6 +10,7 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.catalog.Relation;
+import dev.shunter.server.security.UserDirectory;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
@@ -63,12 +64,13 @@ final class SessionAnalysis {
   }
 
   /**
-   * Activates every change of views that returned on any planner before the statement began, or
-   * throws 57P03. Returns the model version. Callable from any thread.
+   * Activates every change of views and accounts that returned on any planner before the statement
+   * began, or throws 57P03. Returns the model version. Callable from any thread.
    */
   long updateViews() {
     AtomicLong version = new AtomicLong();
     WorkMeter.getCurrent().runBlocking(() -> version.set(modelVersion.get()));
+    session.user.requireAccount();
     return version.get();
   }
 
@@ -90,6 +92,7 @@ final class SessionAnalysis {
   <T> T runWithCurrentCatalog(String text, Supplier<T> action) {
     Set<ErrorKey> errorKeys = new HashSet<>(0);
     while (true) {
+      UserDirectory users = services.accounts().getUsers();
       long catalogVersion = session.views.getCatalog().getVersion();
       try {
         return action.get();
@@ -102,7 +105,8 @@ final class SessionAnalysis {
         } else if (error instanceof BackendUnavailableException) {
           services.backends().waitForFirstDiscoveries(findMentionedBackends(text));
         }
-        if (session.views.getCatalog().getVersion() == catalogVersion) {
+        if (session.views.getCatalog().getVersion() == catalogVersion
+            && users.equals(services.accounts().getUsers())) {
           throw error;
         }
       }

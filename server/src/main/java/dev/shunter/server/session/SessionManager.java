@@ -5,7 +5,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.executor.queue.ClientLoad;
 import dev.shunter.pgwire.ClientConnection;
-import dev.shunter.pgwire.ScramVerifier;
+import dev.shunter.pgwire.Login;
 import dev.shunter.pgwire.Session;
 import dev.shunter.pgwire.SessionFactory;
 import dev.shunter.server.NodeServices;
@@ -19,12 +19,12 @@ import dev.shunter.server.system.ActivityDirectory;
 import dev.shunter.server.view.ViewStore;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,19 +40,23 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   private final ClientLoad clients;
   private final ClusterSessions clusterSessions;
   private final CancelForwarder cancelForwarder;
-  private final PeriodicTask scheduler = new PeriodicTask("session-timeouts");
+  private final PeriodicTask scheduler = new PeriodicTask("sessions");
+  private @Nullable UserDirectory appliedUsers;
 
   public SessionManager(NodeServices services, Consumer<StatementOutcome> outcomeListener) {
     this.services = services;
     viewStore =
         new ViewStore(
-            services.catalogStore(), services.backends()::getCatalog, services.accounts());
+            services.catalogStore(),
+            services.backends()::getCatalog,
+            services.accounts(),
+            services.cluster()::getWriteFormat);
     clients = services.executor().getClientLoad();
     nodeConnectionLimit = services.configuration().getConfiguration().listen().maxConnections();
     this.outcomeListener = outcomeListener;
     clusterSessions = new ClusterSessions(services, sessions);
     cancelForwarder = new CancelForwarder(services, sessions);
-    services.configuration().addUserListener(this::applyUsers);
+    scheduler.start(Duration.ofMillis(100), this::applyUsers);
     scheduler.start(Duration.ofSeconds(1), this::terminateIdleTransactions);
   }
 
@@ -70,25 +74,8 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   }
 
   @Override
-  public boolean isPasswordRequired() {
-    return getUsers().isPasswordRequired();
-  }
-
-  @Override
-  public @Nullable ScramVerifier findVerifier(String userName) {
-    User user = getUsers().findUser(userName);
-    return user == null ? null : user.verifier();
-  }
-
-  @Override
-  public @Nullable String findAccountId(String userName) {
-    User user = getUsers().findUser(userName);
-    return user == null || user.verifier() == null ? null : user.getAccountId();
-  }
-
-  @Override
-  public @Nullable Predicate<String> findCleartextCheck(String userName) {
-    return getUsers().findLdapCheck(userName);
+  public Login beginLogin(String userName) {
+    return new AccountLogin(this, services.accounts(), userName);
   }
 
   @Override
@@ -97,17 +84,13 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   }
 
   /** A node that cannot answer refuses the connection, so that the client tries its next host. */
-  @Override
-  public synchronized Session openSession(ClientConnection connection) {
+  synchronized Session openSession(ClientConnection connection, Supplier<User> currentUser) {
     Optional<String> refusal = services.cluster().findConnectionRefusal();
     if (refusal.isPresent()) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, refusal.get());
     }
-    String userName = connection.getStartupParameters().getOrDefault("user", "");
-    User user = getUsers().findUser(userName);
-    if (user == null) {
-      throw createRemovedUserError(userName);
-    }
+    User user = currentUser.get();
+    String userName = user.name();
     int sessionCount = clients.getConnectionCount(userName);
     if (sessionCount >= computeConnectionLimit(user, sessions.size() - sessionCount)) {
       throw new SqlException(
@@ -164,10 +147,6 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     scheduler.close();
   }
 
-  private UserDirectory getUsers() {
-    return services.configuration().getUsers();
-  }
-
   private SettingValues createDefaultSettings(User user) {
     Duration timeout = services.configuration().getConfiguration().limits().statementTimeout();
     return new SettingValues(
@@ -177,17 +156,33 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
             SettingDefinitions.STATEMENT_TIMEOUT, Durations.format(timeout)));
   }
 
-  /** Gives open sessions their user's current grants, and ends those of removed users. */
-  private synchronized void applyUsers() {
-    for (ClientSession session : sessions.values()) {
-      String userName = session.getUser().name();
-      User user = getUsers().findUser(userName);
-      if (user == null || !user.isSameAccount(session.getUser())) {
-        session.connection.terminate(createRemovedUserError(userName));
-      } else {
-        session.setUser(user);
-        clients.setShare(userName, user.limits().queueShare());
+  /** Ends the sessions of removed users, and gives the others their current queue shares. */
+  private void applyUsers() {
+    UserDirectory users = services.accounts().getUsers();
+    if (users.equals(appliedUsers)) {
+      return;
+    }
+    for (ClientSession session : listSessions()) {
+      try {
+        session.user.requireAccount();
+        setQueueShare(session);
+      } catch (SqlException error) {
+        if (error.getState() == SqlState.CANNOT_CONNECT_NOW) {
+          return;
+        }
       }
+    }
+    appliedUsers = users;
+  }
+
+  private synchronized List<ClientSession> listSessions() {
+    return List.copyOf(sessions.values());
+  }
+
+  private synchronized void setQueueShare(ClientSession session) {
+    if (sessions.containsKey(session.getProcessId())) {
+      User user = session.user.getUser();
+      clients.setShare(user.name(), user.limits().queueShare());
     }
   }
 
@@ -200,10 +195,5 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
                 "terminating connection due to idle-in-transaction timeout"));
       }
     }
-  }
-
-  private static SqlException createRemovedUserError(String userName) {
-    return new SqlException(
-        SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"" + userName + "\" was removed");
   }
 }

@@ -10,7 +10,6 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.catalog.Relation;
-import dev.shunter.server.security.User;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -225,9 +224,9 @@ final class CatalogFunctions {
       return ServerTables.OWNER_NAME;
     }
     return Stream.concat(
-            ServerTables.listVisibleUsers(session).stream().map(User::name),
+            RoleTables.listVisibleNames(session).stream(),
             RelationTables.listRelations(session).map(Relation::findOwner).filter(Objects::nonNull))
-        .filter(name -> ServerTables.getRoleOid(name) == oid)
+        .filter(name -> RoleTables.getRoleOid(name) == oid)
         .findFirst()
         .orElse("unknown (OID=" + oid + ")");
   }

@@ -3,8 +3,6 @@ package dev.shunter.server.system;
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.server.catalog.Relation;
@@ -46,12 +44,7 @@ final class PrivilegeFunctions {
     defineOverloads(stable, "has_schema_privilege", "", "usage", PrivilegeFunctions::canUseSchema);
     defineOverloads(stable, "has_database_privilege", "", "connect", (_, _, _) -> true);
     defineOverloads(stable, "has_function_privilege", "", "execute", (_, _, _) -> true);
-    defineOverloads(
-        stable,
-        "pg_has_role",
-        "",
-        "usage|member",
-        (_, user, role) -> user.isAdministrator() || isRoleOf(user, role));
+    defineOverloads(stable, "pg_has_role", "", "usage|member", RoleTables::hasRole);
   }
 
   /** Defines the forms with and without a user, and with an object's name or OID. */
@@ -68,7 +61,9 @@ final class PrivilegeFunctions {
             names + "(" + userParameter + objectParameter + columnParameter + "text) bool",
             (session, arguments) -> {
               boolean hasUser = !userParameter.isEmpty();
-              User user = hasUser ? getUser(session, getArgument(arguments, 0)) : session.getUser();
+              User user =
+                  RoleTables.getUser(
+                      session, hasUser ? getArgument(arguments, 0) : session.getUser().name());
               Object object = getArgument(arguments, hasUser ? 1 : 0);
               Boolean canAccess = test.canAccess(session, user, object);
               if (!columnParameter.isEmpty() && Boolean.TRUE.equals(canAccess)) {
@@ -98,21 +93,6 @@ final class PrivilegeFunctions {
   private static boolean containsAny(String privileges, String pattern) {
     return Stream.of(privileges.toLowerCase(Locale.ROOT).split(","))
         .anyMatch(privilege -> privilege.strip().matches(pattern));
-  }
-
-  private static User getUser(SessionContext session, String name) {
-    return ServerTables.listVisibleUsers(session).stream()
-        .filter(user -> user.name().equals(name))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
-  }
-
-  private static boolean isRoleOf(User user, Object role) {
-    return Stream.concat(Stream.of(user.name()), user.roles().stream())
-        .anyMatch(name -> role.equals(name) || role.equals(ServerTables.getRoleOid(name)));
   }
 
   private static AccessTest createRelationTest(BiPredicate<User, Relation> test) {

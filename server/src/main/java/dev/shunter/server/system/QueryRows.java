@@ -3,6 +3,7 @@ package dev.shunter.server.system;
 import dev.shunter.server.activity.RunningQuery;
 import dev.shunter.server.query.report.QueryRecord;
 import dev.shunter.server.security.User;
+import dev.shunter.server.security.UserDirectory;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -33,14 +34,12 @@ final class QueryRows {
   private QueryRows() {}
 
   static Stream<Row> createFinishedRows(SessionContext session, List<QueryRecord> queries) {
+    UserDirectory users = session.readUsers();
     User user = session.getUser();
     return queries.stream()
         .filter(
             query ->
-                session
-                    .getServices()
-                    .accounts()
-                    .canSeeQuery(user, query.accountId(), query.finishedAt(), query.elapsedMs()))
+                users.canSeeQuery(user, query.accountId(), query.finishedAt(), query.elapsedMs()))
         .filter(
             query ->
                 user.isAdministrator()

@@ -35,7 +35,7 @@ final class RelationTables {
 
   static long getOwnerOid(Relation relation) {
     return relation.findOwner() instanceof String owner
-        ? ServerTables.getRoleOid(owner)
+        ? RoleTables.getRoleOid(owner)
         : ServerTables.OWNER_OID;
   }
 

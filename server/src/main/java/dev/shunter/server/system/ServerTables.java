@@ -3,14 +3,11 @@ package dev.shunter.server.system;
 import dev.shunter.core.datetime.DateTimes;
 import dev.shunter.core.datetime.TimeZones;
 import dev.shunter.core.type.Interval;
-import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.configuration.Durations;
-import dev.shunter.server.security.User;
 import dev.shunter.server.settings.SettingDefinitions;
 import dev.shunter.server.system.SystemTable.RowSource;
 import java.time.ZoneId;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -35,8 +32,9 @@ final class ServerTables {
             session -> Stream.of(new Row().set("datname", session.getDatabaseName()))),
         createEntry("pg_tablespace", _ -> Stream.of(new Row())),
         createEntry("pg_language", _ -> Stream.of(new Row())),
-        createEntry("pg_roles", ServerTables::listRoles),
-        createEntry("pg_user", ServerTables::listLoginRoles),
+        createEntry("pg_roles", RoleTables::listRoles),
+        createEntry("pg_auth_members", RoleTables::listMemberships),
+        createEntry("pg_user", RoleTables::listLoginRoles),
         createEntry("pg_settings", ServerTables::listSettings),
         createEntry("pg_stat_activity", ServerTables::listActivity),
         createEntry("pg_timezone_names", _ -> listTimeZones()),
@@ -69,48 +67,6 @@ final class ServerTables {
         .set("is_dst", TimeZones.isDaylightSaving(instant, zone));
   }
 
-  static long getRoleOid(String name) {
-    return CatalogSnapshot.hashToOid("role " + name);
-  }
-
-  /** Returns all users to an administrator, and otherwise the session's own. */
-  static List<User> listVisibleUsers(SessionContext session) {
-    User self = session.getUser();
-    Stream<User> others =
-        session.getServices().configuration().getUsers().getUsers().stream()
-            .filter(user -> self.isAdministrator() && !user.name().equals(self.name()));
-    return Stream.concat(Stream.of(self), others).toList();
-  }
-
-  private static Stream<Row> listRoles(SessionContext session) {
-    Row owner =
-        new Row().set("oid", OWNER_OID).set("rolname", OWNER_NAME).set("rolcanlogin", false);
-    Stream<Row> users =
-        listVisibleUsers(session).stream()
-            .map(
-                user ->
-                    new Row()
-                        .set("oid", getRoleOid(user.name()))
-                        .set("rolname", user.name())
-                        .set("rolsuper", user.isAdministrator())
-                        .set(
-                            "rolconnlimit",
-                            user.connectionLimit() == Integer.MAX_VALUE
-                                ? -1
-                                : user.connectionLimit()));
-    return Stream.concat(Stream.of(owner), users);
-  }
-
-  private static Stream<Row> listLoginRoles(SessionContext session) {
-    return listVisibleUsers(session).stream()
-        .map(
-            user ->
-                new Row()
-                    .set("usesysid", getRoleOid(user.name()))
-                    .set("usename", user.name())
-                    .set("usesuper", user.isAdministrator()));
-  }
-
   private static Stream<Row> listSettings(SessionContext session) {
     return SettingDefinitions.getAll().stream()
         .map(
@@ -137,7 +93,7 @@ final class ServerTables {
         .map(
             row ->
                 Row.createFromRecord(row)
-                    .set("usesysid", getRoleOid(row.usename()))
+                    .set("usesysid", RoleTables.getRoleOid(row.usename()))
                     .set("backend_type", "client backend"));
   }
 }

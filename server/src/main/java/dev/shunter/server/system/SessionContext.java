@@ -15,6 +15,7 @@ import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.security.User;
+import dev.shunter.server.security.UserDirectory;
 import dev.shunter.server.settings.SessionSettings;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +43,9 @@ public interface SessionContext extends ObjectNameResolver {
   StatementRegistry getRegistry();
 
   User getUser();
+
+  /** Returns the users with every change that preceded the running statement. */
+  UserDirectory readUsers();
 
   int getProcessId();
 

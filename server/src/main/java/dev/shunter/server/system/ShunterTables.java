@@ -66,8 +66,7 @@ final class ShunterTables {
                     .filter(
                         query ->
                             session
-                                .getServices()
-                                .accounts()
+                                .readUsers()
                                 .canSeeQuery(
                                     session.getUser(),
                                     query.accountId(),

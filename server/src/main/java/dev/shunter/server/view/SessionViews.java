@@ -47,10 +47,13 @@ public final class SessionViews {
   private record CachedCatalog(CatalogSnapshot shared, State state, CatalogSnapshot catalog) {}
 
   private final ViewStore store;
+  private final Runnable accountCheck;
   private volatile State state = new State(Map.of(), Map.of(), Set.of(), 0, 0);
   private volatile @Nullable CachedCatalog cache;
 
-  public SessionViews(ViewStore store) {
+  /** {@code accountCheck} throws if the session's account was removed. */
+  public SessionViews(ViewStore store, Runnable accountCheck) {
+    this.accountCheck = accountCheck;
     this.store = store;
   }
 
@@ -147,6 +150,7 @@ public final class SessionViews {
   }
 
   private void checkConflicts(Map<RelationName, View> sharedViews) {
+    accountCheck.run();
     Stream<RelationName> changedViews =
         state.expectedViews().entrySet().stream()
             .filter(

@@ -52,9 +52,9 @@ public final class ViewCommands {
     RelationName name =
         new RelationName(chooseSchema(command, dependencies), command.name().name());
     requireCreatePrivilege(name.schema());
-    UserDirectory users = session.getServices().configuration().getUsers();
+    UserDirectory users = session.readUsers();
     GrantCheck.requireGrants(session.getUser(), template, session.getCatalog(), users);
-    String owner = session.getUser().getAccountId();
+    String owner = session.getUser().accountId();
     List<String> previousNames = List.of();
     List<TableColumn> previousColumns = List.of();
     if (session.getCatalog().findRelation(name.schema(), name.name())
@@ -202,7 +202,10 @@ public final class ViewCommands {
           "view \"" + name + "\" is defined in the configuration file");
     }
     String owner = view.creation().owner();
-    if (!session.getUser().isAdministrator() && !session.getUser().getAccountId().equals(owner)) {
+    User user = session.getUser();
+    if (!user.isAdministrator()
+        && !(session.readUsers().findAccount(owner) instanceof User found
+            && found.accountId().equals(user.accountId()))) {
       throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "must be owner of view " + name);
     }
     return owner;

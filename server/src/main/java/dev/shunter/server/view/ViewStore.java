@@ -4,10 +4,10 @@ import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Quoting;
-import dev.shunter.server.account.AccountRegistry;
+import dev.shunter.server.account.AccountService;
 import dev.shunter.server.account.StoredView;
 import dev.shunter.server.catalog.CatalogSnapshot;
-import dev.shunter.server.store.CatalogSection;
+import dev.shunter.server.security.UserDirectory;
 import dev.shunter.server.store.CatalogStore;
 import dev.shunter.sql.RelationName;
 import java.util.Collection;
@@ -15,36 +15,39 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** The created views of the cluster, and the catalog that includes them. Thread-safe. */
 public final class ViewStore {
-  public static final CatalogSection<StoredView> SECTION =
-      new CatalogSection<>(CatalogSection.VIEWS_NAME, StoredView.class, 8 << 20);
-
   /** The resolved {@code entries}, and {@code catalog} as derived from them and {@code base}. */
   record Snapshot(
       Map<String, StoredView> entries,
-      long accountRevision,
+      UserDirectory users,
       Map<RelationName, View> views,
       CatalogSnapshot base,
       CatalogSnapshot catalog) {}
 
   private final CatalogStore store;
   private final Supplier<CatalogSnapshot> baseCatalog;
-  private final AccountRegistry accounts;
+  private final AccountService accounts;
+  private final IntSupplier writeFormat;
   private volatile Snapshot snapshot;
 
   public ViewStore(
-      CatalogStore store, Supplier<CatalogSnapshot> baseCatalog, AccountRegistry accounts) {
+      CatalogStore store,
+      Supplier<CatalogSnapshot> baseCatalog,
+      AccountService accounts,
+      IntSupplier writeFormat) {
+    this.writeFormat = writeFormat;
     this.accounts = accounts;
     this.store = store;
     this.baseCatalog = baseCatalog;
     CatalogSnapshot base = baseCatalog.get();
-    snapshot = new Snapshot(Map.of(), 0, Map.of(), base, base);
+    snapshot = new Snapshot(Map.of(), accounts.getUsers(), Map.of(), base, base);
   }
 
-  /** Returns a number that changes with the views. */
+  /** Returns a number that changes with the views and the accounts. */
   public long getRevision() {
     return store.getRevision();
   }
@@ -59,7 +62,7 @@ public final class ViewStore {
   }
 
   void requireWritable() {
-    if (!store.isWritable(SECTION)) {
+    if (!store.isWritable(StoredView.SECTION)) {
       throw new SqlException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
               "cannot store views while a planner of the cluster runs release 0.1.0")
@@ -75,7 +78,8 @@ public final class ViewStore {
       Map<RelationName, Optional<View>> changes, Consumer<Map<RelationName, View>> check) {
     store.commitChanges(
         transaction -> {
-          check.accept(resolveViews(transaction.getEntries(SECTION)));
+          UserDirectory users = accounts.getUsers();
+          check.accept(resolveViews(transaction.getEntries(StoredView.SECTION), users));
           changes.forEach(
               (name, view) -> {
                 String key =
@@ -83,37 +87,46 @@ public final class ViewStore {
                         + "."
                         + Quoting.quoteIdentifier(name.name());
                 if (view.isPresent()) {
-                  transaction.putEntry(SECTION, key, accounts.convertForStorage(view.get()));
+                  transaction.putEntry(
+                      StoredView.SECTION,
+                      key,
+                      StoredView.convertView(view.get(), users, writeFormat.getAsInt()));
                 } else {
-                  transaction.removeEntry(SECTION, key);
+                  transaction.removeEntry(StoredView.SECTION, key);
                 }
               });
         });
   }
 
-  private Map<RelationName, View> resolveViews(Map<String, StoredView> entries) {
+  private static Map<RelationName, View> resolveViews(
+      Map<String, StoredView> entries, UserDirectory users) {
     Map<RelationName, View> views = new HashMap<>();
     for (StoredView stored : entries.values()) {
-      views.put(new RelationName(stored.schema(), stored.name()), accounts.resolveOwner(stored));
+      views.put(new RelationName(stored.schema(), stored.name()), stored.resolveView(users));
     }
     return views;
   }
 
   private boolean isCurrent(Snapshot candidate) {
-    return candidate.entries().equals(store.getEntries(SECTION))
-        && candidate.accountRevision() == accounts.getRevision()
+    return candidate.entries().equals(store.getEntries(StoredView.SECTION))
+        && candidate.users().equals(accounts.getUsers())
         && candidate.base().equals(baseCatalog.get());
   }
 
   private synchronized Snapshot refreshSnapshot() {
     if (!isCurrent(snapshot)) {
-      long accountRevision = accounts.getRevision();
-      Map<String, StoredView> entries = store.getEntries(SECTION);
-      Map<RelationName, View> views = resolveViews(entries);
+      UserDirectory users = accounts.getUsers();
+      Map<String, StoredView> entries = store.getEntries(StoredView.SECTION);
+      Map<RelationName, View> views = resolveViews(entries, users);
       CatalogSnapshot base = baseCatalog.get();
+      boolean isSameCatalog = views.equals(snapshot.views()) && base.equals(snapshot.base());
       snapshot =
           new Snapshot(
-              entries, accountRevision, views, base, base.withCreatedViews(views.values()));
+              entries,
+              users,
+              views,
+              base,
+              isSameCatalog ? snapshot.catalog() : base.withCreatedViews(views.values()));
     }
     return snapshot;
   }

@@ -99,7 +99,7 @@ class BackendChangeTest {
       node.writeConfiguration(
           BASE_CONFIGURATION + "  archive: {type: memory, max_connections: 7}\n");
       String join = "SELECT count(*) FROM sales.orders JOIN archive.orders USING (id)";
-      waitUntil(() -> assertThat(runSql(connection, join)).containsExactly("10"));
+      assertThat(runSql(connection, "SELECT pg_reload_conf()", join)).containsExactly("10");
       waitUntil(
           () ->
               assertThat(runSql(connection, "SELECT name, connection_limit FROM shunter.backends"))

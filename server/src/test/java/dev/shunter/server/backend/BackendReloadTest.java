@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a reload or a start must keep working. */
 class BackendReloadTest {
@@ -54,14 +54,12 @@ class BackendReloadTest {
 
   /** ADM90. */
   @ParameterizedTest
-  @CsvSource({"'  ana:', '  ben:'", "'sales.orders, ', ''"})
-  void excludesTheTableOfAViewWhoseOwnerCannotReadIt(String oldText, String newText)
-      throws Exception {
-    String users = TestNode.BASE_USERS.replace("reports]", "'team:create']");
+  @ValueSource(strings = {"user remove ana", "role set analysts --revoke sales.orders"})
+  void excludesTheTableOfAViewWhoseOwnerCannotReadIt(String revocation) throws Exception {
+
     try (TestNode node = new TestNode(directory);
         Connection admin = node.connect("admin")) {
-      node.writeUsers(users);
-      runSql(admin, "SELECT pg_reload_conf()");
+      node.runCommands("user alter ana --grant team:create");
       try (Connection owner = node.connect("ana")) {
         runSql(owner, "CREATE VIEW team.orders AS TABLE sales.orders");
       }
@@ -69,7 +67,7 @@ class BackendReloadTest {
       assertThatThrownBy(() -> runSql(admin, "SELECT pg_reload_conf()"))
           .hasMessageContaining("created view team.orders");
 
-      node.writeUsers(users.replace(oldText, newText));
+      node.runCommands(revocation);
       runSql(admin, "SELECT pg_reload_conf()");
       assertThat(catchState(admin, "TABLE sales.orders")).isEqualTo("42P01");
     }
@@ -97,7 +95,7 @@ class BackendReloadTest {
 
   /** HIST50. */
   @Test
-  void appliesFilesThatChangedDuringTheStartBeforeItListens() throws Exception {
+  void reportsFilesThatChangedDuringTheStart() throws Exception {
     Path configurationFile = directory.resolve("shunter.yaml");
     Path usersFile = directory.resolve("users.yaml");
     Files.writeString(configurationFile, BASE_CONFIGURATION);
@@ -109,14 +107,14 @@ class BackendReloadTest {
     Files.writeString(usersFile, TestNode.BASE_USERS.replace("  ana:", "  other:"));
 
     try (var _ = PlannerNode.start(live, Instant.now())) {
-      assertThat(live.getUsers().findUser("ana")).isNull();
-      assertThat(live.getConfiguration().backends()).containsKey("archive");
+      assertThat(live.listWarnings().toString())
+          .contains("shunter.yaml has changed", "users.yaml has changed");
     }
   }
 
   /** ADM97. The loader asks the factory for its settings after it has read the file. */
   @Test
-  void appliesAConfigurationThatChangedDuringItsFirstLoad() throws Exception {
+  void reportsAConfigurationThatChangedDuringItsFirstLoad() throws Exception {
     Path file = Files.writeString(directory.resolve("shunter.yaml"), BASE_CONFIGURATION);
     Files.writeString(directory.resolve("users.yaml"), TestNode.BASE_USERS);
     Path replacement =
@@ -136,7 +134,10 @@ class BackendReloadTest {
     assertThat(replacement).doesNotExist();
 
     try (var _ = PlannerNode.start(live, Instant.now())) {
-      assertThat(live.getConfiguration().backends()).containsKey("archive");
+      assertThat(live.listWarnings())
+          .singleElement()
+          .asString()
+          .contains("shunter.yaml has changed");
     }
   }
 

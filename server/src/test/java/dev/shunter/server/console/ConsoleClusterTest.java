@@ -21,23 +21,27 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The console's figures over two planners. */
+/** The console's figures over several planners. */
 class ConsoleClusterTest {
   @TempDir Path directory;
   private TestNode observer;
   private TestNode worker;
+  private TestNode spare;
 
   @BeforeEach
   void startCluster() throws Exception {
     List<TestNode> nodes =
-        TestCluster.startNodes(directory, TestNode.BASE_CONFIGURATION, "observer", "worker");
+        TestCluster.startNodes(
+            directory, TestNode.BASE_CONFIGURATION, "observer", "spare", "worker");
     observer = nodes.getFirst();
+    spare = nodes.get(1);
     worker = nodes.getLast();
   }
 
   @AfterEach
   void stopCluster() {
     worker.close();
+    spare.close();
     observer.close();
   }
 
@@ -86,6 +90,17 @@ class ConsoleClusterTest {
         () ->
             assertThat(openResource("queries").getHeaderFields().values().toString())
                 .contains("node worker is unreachable"));
+  }
+
+  /** The other planners may have removed the account meanwhile. */
+  @Test
+  void showsTheNodesButNoQueriesWithoutAMajority() throws Exception {
+    observer.connect("admin").close();
+    worker.close();
+    spare.close();
+
+    assertThat(openResource("queries").getHeaderField(0)).contains("503");
+    assertThat(openResource("nodes").getHeaderField(0)).contains("200");
   }
 
   private URLConnection openResource(String path) throws Exception {

@@ -234,22 +234,25 @@ class AccessControlTest {
     try (Connection connection = node.connect("ana", "prepareThreshold=1");
         PreparedStatement statement = connection.prepareStatement("TABLE sales.orders")) {
       assertThat(readRows(statement.executeQuery())).hasSize(10);
-      node.writeUsers(BASE_USERS.replace("sales.orders, ", ""));
-      waitUntil(() -> assertThat(catchState(statement::executeQuery)).isEqualTo("42501"));
+      applyUsers(BASE_USERS.replace("sales.orders, ", ""));
+      assertThat(catchState(statement::executeQuery)).isEqualTo("42501");
     }
   }
 
   @Test
   void closesTheConnectionsOfARemovedUser() throws Exception {
-    applyUsers(BASE_USERS.replace("ana:", "bob:"));
-    assertThat(analyst.isValid(10)).isFalse();
-    assertThat(catchState(() -> node.connect("ana"))).isEqualTo("28P01");
-    node.connect("bob").close();
+    node.runCommands("user add bob");
+    try (Connection session = node.connect("bob")) {
+      node.runCommands("user remove bob");
+      assertThat(session.isValid(10)).isFalse();
+    }
+    assertThat(catchState(() -> node.connect("bob"))).isEqualTo("28P01");
   }
 
   @Test
   void keepsTheUsersWhenTheirFileBecomesInvalid() throws Exception {
-    assertThat(catchState(() -> applyUsers("users: ["))).isEqualTo("F0000");
+    node.writeUsers("users: [");
+    assertThat(catchState(administrator, "SELECT pg_reload_conf()")).isEqualTo("F0000");
     node.connect("ana").close();
   }
 
@@ -277,6 +280,6 @@ class AccessControlTest {
 
   private void applyUsers(String text) throws Exception {
     node.writeUsers(text);
-    runSql(administrator, "SELECT pg_reload_conf()");
+    node.importUsers();
   }
 }

@@ -1,18 +1,15 @@
 package dev.shunter.server.security;
 
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
-import static dev.shunter.server.TestNode.BASE_USERS;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.util.regex.Matcher;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,11 +23,8 @@ class DocumentedDefaultsTest {
   @Test
   void keepsSessionsButRefusesTheOldPasswordAfterAChange() throws Exception {
     try (TestNode node = new TestNode(directory);
-        Connection analyst = node.connect("ana");
-        Connection administrator = node.connect("admin")) {
-      String verifier = ScramVerifier.createFromPassword("another").format();
-      node.writeUsers(BASE_USERS.replaceAll("SCRAM[^\"]+", Matcher.quoteReplacement(verifier)));
-      runSql(administrator, "SELECT pg_reload_conf()");
+        Connection analyst = node.connect("ana")) {
+      node.runCommandsWithInput("another", "user password ana");
       assertThat(runSql(analyst, "TABLE sales.orders")).hasSize(10);
       assertThat(catchState(() -> node.connect("ana").close())).isEqualTo("28P01");
     }

@@ -179,7 +179,7 @@ class HiddenRowsTest {
 
   private void addGrant(String grant) throws Exception {
     node.writeUsers(BASE_USERS.replace("reports]", "reports, " + grant + "]"));
-    runSql(administrator, "SELECT pg_reload_conf()");
+    node.importUsers();
   }
 
   private String fetchMetrics(String user) throws Exception {

@@ -31,7 +31,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -152,10 +151,7 @@ class LdapTest {
         assertThat(catchState(predecessor, "SELECT 'confidential'::int")).isEqualTo("22P02");
       }
     }
-    node.writeUsers(TestNode.BASE_USERS.replace("ana:", "bea:"));
-    try (Connection administrator = node.connect("admin")) {
-      runSql(administrator, "SELECT pg_reload_conf()");
-    }
+    node.runCommands("user remove ana", "user add bea");
     for (String name : List.of("ana", "bea")) {
       try (Connection successor = node.connect(name)) {
         assertThat(runSql(successor, "SELECT text FROM shunter.query_history")).as(name).isEmpty();
@@ -177,9 +173,9 @@ class LdapTest {
 
   /** ADM31. */
   @Test
-  void closesASessionWhoseNameEntersTheUsersFile() throws Exception {
+  void closesASessionWhoseNameGetsAPassword() throws Exception {
     try (Connection analyst = node.connect("bea")) {
-      node.writeUsers(TestNode.BASE_USERS.replace("admin:", "bea:"));
+      node.runCommands("user add bea --administrator");
       waitUntil(() -> assertThat(analyst.isValid(10)).isFalse());
     }
   }
@@ -196,7 +192,8 @@ class LdapTest {
             new MemoryBackend());
     assertThat(catchSignInState("bea", PASSWORD)).isEqualTo("57P03");
     node.writeConfiguration(configuration);
-    waitUntil(() -> assertThat(catchSignInState("bea", PASSWORD)).isNull());
+    reloadNode();
+    assertThat(catchSignInState("bea", PASSWORD)).isNull();
   }
 
   /** USER16. */
@@ -257,7 +254,7 @@ class LdapTest {
       node = new TestNode(directory, configuration, new MemoryBackend());
       try (Connection fileUser = node.connect("ana");
           Connection administrator = node.connect("admin", "socketTimeout=60")) {
-        node.writeUsers(TestNode.BASE_USERS.replace("ana:", "bob:"));
+        node.runCommands("user remove ana");
         assertThat(runSql(administrator, "SELECT pg_reload_conf()")).containsExactly("t");
         assertThat(fileUser.isValid(10)).isFalse();
         assertThat(catchSignInState("bea", PASSWORD)).isEqualTo("57P03");
@@ -340,13 +337,15 @@ class LdapTest {
       roles.put("team" + index, "cn=team" + index + ",dc=example");
     }
     URI url = URI.create("ldap://127.0.0.1:" + server.getListenPort());
-    LdapUsers users =
-        new LdapUsers(
-            new LdapConfiguration(
-                url, null, null, null, "dc=example", "uid", "member", roles, null));
-    assertThat(users.signIn("bea", PASSWORD)).isTrue();
+    LdapClient client =
+        new LdapClient(
+            LdapSettings.load(
+                new LdapConfiguration(
+                    url, null, null, null, "dc=example", "uid", "member", null, roles, null)));
+    LdapAccount account = client.signIn("bea", PASSWORD);
     searchCount.set(0);
-    users.refreshMemberships();
+
+    assertThat(client.refreshAccounts(List.of(account))).containsExactly(account);
     assertThat(searchCount).hasValue(2);
   }
 
@@ -425,9 +424,6 @@ class LdapTest {
       try (TestNode third = new TestNode(thirdDirectory, thirdConfiguration, new MemoryBackend());
           Connection reader = third.connect("ana")) {
         assertThat(runSql(reader, "TABLE reports.copy")).hasSize(10);
-        // The planner compares its record with the peers' again within a second of its start.
-        Thread.sleep(1500);
-        assertThat(runSql(reader, "TABLE reports.copy")).hasSize(10);
       }
     }
   }
@@ -437,22 +433,19 @@ class LdapTest {
     return catchState(() -> DriverManager.getConnection(url, user, password).close());
   }
 
-  /** ADM51. */
+  /** ADM51, ADM55. */
   @Test
-  void keepsTheViewsOfAnLdapUserAfterTemporaryEntriesInTheUsersFile() throws Exception {
-    try (Connection administrator = node.connect("admin");
-        Connection analyst = node.connect("ana")) {
+  void keepsTheViewsOfAnLdapUserApartFromThoseOfAnAccountOfItsName() throws Exception {
+    try (Connection analyst = node.connect("ana")) {
       for (String view : List.of("reports.first", "reports.second")) {
         try (Connection owner = node.connect("root")) {
           runSql(owner, "CREATE VIEW " + view + " AS TABLE sales.salaries");
         }
-        node.writeUsers(TestNode.BASE_USERS.replaceFirst("(?m)^( +)admin:(.*)$", "$0\n$1root:$2"));
-        runSql(administrator, "SELECT pg_reload_conf()");
+        node.runCommands("user add root --administrator");
         try (Connection fileUser = node.connect("root")) {
           runSql(fileUser, "CREATE VIEW " + view + "_of_entry AS TABLE sales.salaries");
         }
-        node.writeUsers(TestNode.BASE_USERS);
-        runSql(administrator, "SELECT pg_reload_conf()");
+        node.runCommands("user remove root");
       }
       for (String view : List.of("reports.first", "reports.second")) {
         assertThat(runSql(analyst, "TABLE " + view)).hasSize(10);
@@ -461,24 +454,73 @@ class LdapTest {
     }
   }
 
-  /** ADM50. */
+  /** ADM55. */
   @Test
-  void ignoresStoredGroupsThatLackAProperty() throws Exception {
-    try (Connection administrator = node.connect("root")) {
-      runSql(administrator, "CREATE VIEW reports.pay AS TABLE sales.salaries");
+  void followsARenamedEntryAndGivesItsSuccessorNothing() throws Exception {
+    node.runCommands("role set analysts --grant team:create");
+    try (Connection owner = node.connect("bea")) {
+      runSql(owner, "CREATE VIEW team.sums AS TABLE sales.orders");
+      catchState(owner, "SELECT 'confidential'::int");
     }
-    server.shutDown(true);
+
+    server.modifyDN("uid=bea,dc=example", "uid=beatrix", true);
+    server.modify(
+        ANALYSTS, new Modification(ModificationType.ADD, "member", "uid=beatrix,dc=example"));
+    server.add("dn: uid=bea,dc=example", "uid: bea", "userPassword: " + PASSWORD);
+    reloadNode();
+
+    try (Connection successor = node.connect("bea");
+        Connection administrator = node.connect("admin")) {
+      assertThat(runSql(successor, "SELECT text FROM shunter.query_history")).isEmpty();
+      assertThat(catchState(successor, "TABLE team.sums")).isEqualTo("42501");
+      assertThat(runSql(administrator, "TABLE team.sums")).hasSize(10);
+      assertThat(runSql(administrator, "SELECT viewowner FROM pg_views WHERE viewname = 'sums'"))
+          .containsExactly("beatrix");
+
+      server.delete("uid=beatrix,dc=example");
+      reloadNode();
+      assertThat(catchState(administrator, "TABLE team.sums")).isEqualTo("42501");
+    }
+  }
+
+  @Test
+  void refusesAnEntryWithoutItsIdAttribute() throws Exception {
+    node.runCommands("user list");
+    String configuration = Files.readString(directory.resolve("shunter.yaml"));
+    node.writeConfiguration(configuration.replace("bind_dn:", "id_attribute: absent, bind_dn:"));
+    node = node.restart();
+    assertThatThrownBy(() -> node.connect("bea"))
+        .hasMessageContainingAll("no readable attribute absent", "security.ldap.id_attribute");
+
+    node.writeConfiguration(configuration.replace("bind_dn:", "id_attribute: uid, bind_dn:"));
+    reloadNode();
+    assertThat(catchSignInState("bea", PASSWORD)).isNull();
+  }
+
+  /** ADM96. A directory that an earlier release has used founds no cluster. */
+  @Test
+  void keepsSessionsAcrossTheImportAndAdoptsViewsOnRequest() throws Exception {
     node.close();
-    try (Stream<Path> paths = Files.walk(directory)) {
-      Files.writeString(
-          paths.filter(path -> path.endsWith("view-owner-groups.json")).findFirst().orElseThrow(),
-          "{\"memberships\": {\"root\": {\"roles\": []}}}");
+    Files.move(directory.resolve("shunter-data"), directory.resolve("unused"));
+    Files.createDirectories(directory.resolve("shunter-data/cluster"));
+    node = node.restart();
+    try (Connection owner = node.connect("root")) {
+      runSql(owner, "CREATE VIEW reports.pay AS TABLE sales.salaries");
     }
-    node =
-        new TestNode(
-            directory, Files.readString(directory.resolve("shunter.yaml")), new MemoryBackend());
-    try (Connection analyst = node.connect("ana")) {
-      assertThat(catchState(analyst, "TABLE reports.pay")).isEqualTo("57P03");
+    node = node.restart();
+
+    try (Connection analyst = node.connect("bea")) {
+      assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10);
+      assertThat(node.importUsers()).contains("view reports.pay cannot be read");
+      assertThat(catchState(analyst, "TABLE reports.pay")).isEqualTo("42501");
+      node.importUsers("--adopt");
+      assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10);
+    }
+  }
+
+  private void reloadNode() throws Exception {
+    try (Connection administrator = node.connect("admin")) {
+      runSql(administrator, "SELECT pg_reload_conf()");
     }
   }
 }

@@ -1,15 +1,10 @@
 package dev.shunter.server.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.pgwire.ScramVerifier;
-import dev.shunter.server.ServerMain;
-import dev.shunter.server.configuration.RecordBinder;
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
-import java.io.PrintWriter;
+import dev.shunter.server.TestCommands;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +36,7 @@ class UserCommandTest {
     assertThat(runCommand("", "role", "set", "analysts", "--revoke", "sales")).isZero();
     assertThat(runCommand("zwëi\r\n", "user", "password", "no")).isZero();
 
-    User user = UserDirectory.load(new RecordBinder(getFile()), null).findUser("no");
+    User user = loadUsers().findUser("no");
     assertThat(user.verifier().matchesPassword("zwëi")).isTrue();
     assertThat(user.verifier().matchesPassword("first")).isFalse();
     assertThat(user.canReadRelation("lake", "invoices")).isTrue();
@@ -74,14 +69,9 @@ class UserCommandTest {
     runCommand("secret\n", "user", "add", "ana", "--role", "analysts", "--role", "dashboards");
     assertThat(runCommand("", "role", "set", "dashboards", "--queue-share", "0")).isNotZero();
     assertThat(output.toString())
-        .contains("--queue-share must be between 1 and 1000, but is 0")
+        .contains("the queue share must be between 1 and 1000, but is 0")
         .doesNotContain("Exception");
-    assertThat(
-            UserDirectory.load(new RecordBinder(getFile()), null)
-                .findUser("ana")
-                .limits()
-                .queueShare())
-        .isEqualTo(20);
+    assertThat(loadUsers().findUser("ana").limits().queueShare()).isEqualTo(20);
   }
 
   @Test
@@ -103,21 +93,18 @@ class UserCommandTest {
   }
 
   private int runCommand(String input, String... arguments) {
-    return runCommand(getFile(), output, input, arguments);
+    return TestCommands.runCommand(
+        output,
+        input,
+        Stream.concat(Stream.of(arguments), Stream.of("--file", getFile().toString())).toList());
   }
 
-  static int runCommand(Path file, StringWriter output, String input, String... arguments) {
-    InputStream standardInput = System.in;
-    System.setIn(new ByteArrayInputStream(input.getBytes(UTF_8)));
-    try {
-      return ServerMain.createCommandLine()
-          .setErr(new PrintWriter(output, true))
-          .execute(
-              Stream.concat(Stream.of(arguments), Stream.of("--file", file.toString()))
-                  .toArray(String[]::new));
-    } finally {
-      System.setIn(standardInput);
-    }
+  private UserDirectory loadUsers() {
+    UsersFile file = UsersFile.read(getFile());
+    return new UserDirectory(
+        new AccountSet(false, file.convertUsers(), file.roles(), List.of(), _ -> null),
+        null,
+        _ -> null);
   }
 
   /** USER19 = ADM16. */
@@ -149,7 +136,7 @@ class UserCommandTest {
     String grants =
         "hr:create,lake.sales (2024) v1.2,lake.prices(net (EUR)),lake.survey(1) name),lake.2) b";
     assertThat(runCommand("secret\n", "user", "add", "ana", "--grant", grants)).isZero();
-    User user = UserDirectory.load(new RecordBinder(getFile()), null).findUser("ana");
+    User user = loadUsers().findUser("ana");
     assertThat(user.canCreateIn("hr")).isTrue();
     assertThat(user.canReadRelation("lake", "sales (2024) v1.2")).isTrue();
     assertThat(user.canReadColumn("lake", "prices", "net (EUR)")).isTrue();

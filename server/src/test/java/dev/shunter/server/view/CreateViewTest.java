@@ -89,16 +89,8 @@ class CreateViewTest {
   }
 
   private void applyGrants(String grants) throws Exception {
-    applyUsers(TestNode.BASE_USERS.replace("sales.orders, reports", grants));
-  }
-
-  private void applyUsers(String text) throws Exception {
-    for (TestNode node : nodes) {
-      node.writeUsers(text);
-      try (Connection connection = node.connect("admin")) {
-        runSql(connection, "SELECT pg_reload_conf()");
-      }
-    }
+    nodes[0].writeUsers(TestNode.BASE_USERS.replace("sales.orders, reports", grants));
+    nodes[0].importUsers();
   }
 
   /** CORE53. The view is replaced continuously, and {@code pg_sleep} separates the two calls. */
@@ -326,7 +318,7 @@ class CreateViewTest {
     assertThat(catchState(analyst, "TABLE t")).isEqualTo("42501");
     applyGrants("sales.orders(id)");
     assertThat(catchState(administrator, "TABLE team.a")).isEqualTo("42501");
-    applyUsers(TestNode.BASE_USERS.replace("ana:", "bea:"));
+    nodes[0].runCommands("user remove ana", "user add ana --role analysts");
     assertThat(catchState(administrator, "TABLE team.a")).isEqualTo("42501");
     assertThat(
             runSql(

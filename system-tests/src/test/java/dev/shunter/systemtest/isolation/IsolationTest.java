@@ -5,14 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.concurrent.ParallelTasks;
-import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.support.Http;
+import dev.shunter.systemtest.support.AccountCommands;
 import dev.shunter.systemtest.support.SharedFixtures;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -71,14 +68,7 @@ final class IsolationTest {
             .flatMap(server -> ProcessHandle.of(server.getProcess().getPid()).stream())
             .findFirst()
             .orElseThrow();
-    Files.writeString(
-        Path.of(planner.dataDirectory()).resolveSibling("users.yaml"),
-        "  analyst: {password: \"%s\"}\n"
-            .formatted(ScramVerifier.createFromPassword("secret").format()),
-        StandardOpenOption.APPEND);
-    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
-      readValue(connection, "SELECT pg_reload_conf()");
-    }
+    AccountCommands.runCommand(sandbox, "secret", "user add analyst");
   }
 
   @AfterAll

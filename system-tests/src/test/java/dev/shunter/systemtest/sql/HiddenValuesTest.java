@@ -4,19 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.systemtest.support.AccountCommands;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -875,20 +868,9 @@ class HiddenValuesTest {
   }
 
   /** Adds a user with the administrator's password and a grant on the views only. */
-  private static void addViewer() throws IOException {
-    Path file =
-        sandbox
-            .getDirectory()
-            .resolve(sandbox.getCluster().planners().getFirst().name())
-            .resolve("users.yaml");
-    ObjectMapper yaml = new YAMLMapper();
-    JsonNode root = yaml.readTree(file.toFile());
-    ObjectNode users = (ObjectNode) root.get("users");
-    String verifier = users.get(SandboxSecrets.ADMINISTRATOR).get("password").asText();
-    users.putObject("viewer").put("password", verifier).putArray("grants").add("reports");
-    Path replacement = file.resolveSibling("users.new");
-    yaml.writeValue(replacement.toFile(), root);
-    Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
+  private static void addViewer() {
+    AccountCommands.runCommand(
+        sandbox, sandbox.getSecrets().readPassword(), "user add viewer --grant reports");
   }
 
   private static Connection connectViewer() throws SQLException {

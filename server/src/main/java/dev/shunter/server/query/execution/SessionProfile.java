@@ -2,20 +2,21 @@ package dev.shunter.server.query.execution;
 
 import dev.shunter.model.Model;
 import dev.shunter.planner.Policy;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the query engine remembers between one session's queries. Used by one query at a time. */
 public final class SessionProfile {
-  private final String accountId;
+  private final Supplier<String> accountId;
   private @Nullable Model frozenModel;
 
-  public SessionProfile(String accountId) {
+  public SessionProfile(Supplier<String> accountId) {
     this.accountId = accountId;
   }
 
-  /** Returns the account of the session, which ends with that account. */
+  /** Returns the id of the session's account, which the import of the users can change. */
   public String getAccountId() {
-    return accountId;
+    return accountId.get();
   }
 
   /** Returns the model to plan with: under {@code frozen}, that of the first such query. */

@@ -1,6 +1,6 @@
-package dev.shunter.server.security;
+package dev.shunter.server.account;
 
-import dev.shunter.server.configuration.ConfigurationException;
+import dev.shunter.server.security.ListEdit;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -20,12 +20,7 @@ final class GrantOptions {
       description = "Removes these grants.")
   private List<String> removals = List.of();
 
-  List<String> applyTo(List<String> grants) {
-    for (String grant : additions) {
-      if (GrantSyntax.findProblem(grant) instanceof String problem) {
-        throw new ConfigurationException(problem);
-      }
-    }
-    return UsersFileEditor.editList(grants, additions, removals);
+  ListEdit createEdit() {
+    return new ListEdit(additions, removals);
   }
 }

@@ -1,24 +1,30 @@
-package dev.shunter.server.security;
+package dev.shunter.server.account;
 
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.Durations;
-import dev.shunter.server.security.UsersFile.RoleEntry;
+import dev.shunter.server.security.AccountChange;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
-/** Edits the roles of a users file. */
+/** Changes the roles of a cluster or of a users file. */
 @Command(name = "role", description = "Manages roles: named sets of grants.")
 public final class RoleCommand {
+  @Spec
+  @SuppressWarnings("NullAway.Init")
+  private CommandSpec specification;
+
   @Command(name = "set", description = "Creates a role, or changes its grants and limits.")
   void setRole(
       @Parameters(paramLabel = "NAME") String name,
-      @Mixin UsersFileEditor editor,
+      @ArgGroup(multiplicity = "1") AccountTarget target,
       @Mixin GrantOptions grants,
       @Option(
               names = "--statement-timeout",
@@ -36,26 +42,14 @@ public final class RoleCommand {
               description = "The number of ordinary users that one member counts as in the queues.")
           @Nullable Integer queueShare)
       throws IOException {
-    if (queryCount != null && queryCount < 0) {
-      throw new ConfigurationException(
-          "--concurrent-queries must not be negative, but is " + queryCount);
-    }
-    if (queueShare != null && (queueShare < 1 || queueShare > QueryLimits.MAXIMUM_QUEUE_SHARE)) {
-      throw new ConfigurationException(
-          "--queue-share must be between 1 and %d, but is %d"
-              .formatted(QueryLimits.MAXIMUM_QUEUE_SHARE, queueShare));
-    }
-    editor.updateFile(
-        (_, roles) -> {
-          RoleEntry role = roles.getOrDefault(name, new RoleEntry(List.of(), null, null, null));
-          roles.put(
-              name,
-              new RoleEntry(
-                  grants.applyTo(role.grants()),
-                  timeout == null ? role.statementTimeout() : parseTimeout(timeout),
-                  queryCount == null ? role.concurrentQueries() : queryCount,
-                  queueShare == null ? role.queueShare() : queueShare));
-        });
+    target.applyChange(
+        new AccountChange.SetRole(
+            name,
+            grants.createEdit(),
+            timeout == null ? null : parseTimeout(timeout),
+            queryCount,
+            queueShare),
+        specification);
   }
 
   private static Duration parseTimeout(String text) {
@@ -67,9 +61,10 @@ public final class RoleCommand {
   }
 
   @Command(name = "remove", description = "Removes a role that no user has.")
-  void removeRole(@Parameters(paramLabel = "NAME") String name, @Mixin UsersFileEditor editor)
+  void removeRole(
+      @Parameters(paramLabel = "NAME") String name,
+      @ArgGroup(multiplicity = "1") AccountTarget target)
       throws IOException {
-    editor.updateFile(
-        (_, roles) -> roles.remove(name, UsersFileEditor.requireEntry(roles, "role", name)));
+    target.applyChange(new AccountChange.RemoveRole(name), specification);
   }
 }

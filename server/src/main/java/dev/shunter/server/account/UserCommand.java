@@ -1,19 +1,21 @@
-package dev.shunter.server.security;
+package dev.shunter.server.account;
 
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.configuration.ConfigurationException;
-import dev.shunter.server.security.UsersFile.UserEntry;
+import dev.shunter.server.membership.ConnectionOptions;
+import dev.shunter.server.security.AccountChange;
+import dev.shunter.server.security.ListEdit;
+import dev.shunter.server.security.UsersFile;
 import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -21,8 +23,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Edits the users of a users file. Passwords never appear among a process's arguments. */
-@Command(name = "user", description = "Manages users. Running nodes apply a change within 2 s.")
+/**
+ * Changes the users of a cluster or of a users file. Passwords never appear among a process's
+ * arguments.
+ */
+@Command(name = "user", description = "Manages users.")
 public final class UserCommand {
   /** The options that change a user's attributes. */
   static final class AttributeOptions {
@@ -50,14 +55,12 @@ public final class UserCommand {
         description = "The user's connections per node; -1 for no limit.")
     private @Nullable Integer connectionLimit;
 
-    UserEntry applyTo(UserEntry user) {
-      Integer limit = connectionLimit != null ? connectionLimit : user.connectionLimit();
-      return new UserEntry(
-          user.password(),
-          Objects.requireNonNullElse(isAdministrator, user.administrator()),
-          UsersFileEditor.editList(user.roles(), addedRoles, removedRoles),
-          grants.applyTo(user.grants()),
-          limit == null || limit < 0 ? null : limit);
+    AccountChange.UserEdit createEdit() {
+      return new AccountChange.UserEdit(
+          isAdministrator,
+          new ListEdit(addedRoles, removedRoles),
+          grants.createEdit(),
+          connectionLimit);
     }
   }
 
@@ -68,82 +71,67 @@ public final class UserCommand {
   @Command(name = "add", description = "Adds a user, with a password from standard input.")
   void addUser(
       @Parameters(paramLabel = "NAME") String name,
-      @Mixin UsersFileEditor editor,
+      @ArgGroup(multiplicity = "1") AccountTarget target,
       @Mixin AttributeOptions attributes)
       throws IOException {
-    if (!name.matches("[^\\p{Cntrl}:]{1,63}")) {
-      throw new ConfigurationException(
-          "a user name must have 1 to 63 characters, without colons or control characters");
-    }
-    UserEntry user =
-        new UserEntry(
-            readPassword(),
-            false,
-            List.of(),
-            List.of(UserEntry.CREATION_PREFIX + Instant.now()),
-            null);
-    editor.updateFile(
-        (users, _) -> {
-          if (users.putIfAbsent(name, attributes.applyTo(user)) != null) {
-            throw new ConfigurationException("user \"" + name + "\" already exists");
-          }
-        });
+    target.applyChange(
+        new AccountChange.AddUser(name, readPassword(), attributes.createEdit()), specification);
   }
 
   @Command(name = "alter", description = "Changes a user's grants, roles or limits.")
   void alterUser(
       @Parameters(paramLabel = "NAME") String name,
-      @Mixin UsersFileEditor editor,
+      @ArgGroup(multiplicity = "1") AccountTarget target,
       @Mixin AttributeOptions attributes)
       throws IOException {
-    editor.updateFile(
-        (users, _) ->
-            users.put(name, attributes.applyTo(UsersFileEditor.requireEntry(users, "user", name))));
+    target.applyChange(new AccountChange.AlterUser(name, attributes.createEdit()), specification);
   }
 
   @Command(name = "password", description = "Sets a user's password from standard input.")
-  void setPassword(@Parameters(paramLabel = "NAME") String name, @Mixin UsersFileEditor editor)
+  void setPassword(
+      @Parameters(paramLabel = "NAME") String name,
+      @ArgGroup(multiplicity = "1") AccountTarget target)
       throws IOException {
-    ScramVerifier password = readPassword();
-    editor.updateFile(
-        (users, _) -> {
-          UserEntry user = UsersFileEditor.requireEntry(users, "user", name);
-          users.put(
-              name,
-              new UserEntry(
-                  password,
-                  user.administrator(),
-                  user.roles(),
-                  user.grants(),
-                  user.connectionLimit()));
-        });
+    target.applyChange(new AccountChange.SetPassword(name, readPassword()), specification);
   }
 
   @Command(name = "remove", description = "Removes a user, which closes its connections.")
-  void removeUser(@Parameters(paramLabel = "NAME") String name, @Mixin UsersFileEditor editor)
+  void removeUser(
+      @Parameters(paramLabel = "NAME") String name,
+      @ArgGroup(multiplicity = "1") AccountTarget target)
       throws IOException {
-    editor.updateFile(
-        (users, _) -> users.remove(name, UsersFileEditor.requireEntry(users, "user", name)));
+    target.applyChange(new AccountChange.RemoveUser(name), specification);
   }
 
   @Command(name = "list", description = "Lists the users and roles.")
-  void listUsers(@Mixin UsersFileEditor editor) {
-    PrintWriter output = specification.commandLine().getOut();
-    UsersFile content = editor.readFile();
-    content
-        .users()
-        .forEach(
-            (name, user) ->
-                output.printf(
-                    "user %s: administrator=%s roles=%s grants=%s connection_limit=%s%n",
-                    name,
-                    user.administrator(),
-                    user.roles(),
-                    user.listEffectiveGrants(),
-                    Objects.toString(user.connectionLimit(), "none")));
-    content
-        .roles()
-        .forEach((name, role) -> output.printf("role %s: grants=%s%n", name, role.grants()));
+  void listUsers(@ArgGroup(multiplicity = "1") AccountTarget target) throws IOException {
+    target.describeAccounts().forEach(specification.commandLine().getOut()::println);
+  }
+
+  @Command(
+      name = "import",
+      description = "Commits the new and edited entries of a users file to the cluster.")
+  void importUsers(
+      @Parameters(paramLabel = "USERS_FILE") Path file,
+      @Mixin ConnectionOptions connection,
+      @Option(
+              names = "--adopt",
+              description =
+                  "Gives each user the views and queries that store only its name, unless a planner knows that they are an earlier account's.")
+          boolean isAdopting)
+      throws IOException {
+    new AccountRequest.ImportFile(UsersFile.read(file), isAdopting)
+        .sendTo(connection)
+        .forEach(specification.commandLine().getOut()::println);
+  }
+
+  @Command(
+      name = "adopt",
+      description = "Gives a user all views and queries that store only its name.")
+  void adoptRecords(
+      @Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection)
+      throws IOException {
+    new AccountRequest.AdoptRecords(name).sendTo(connection);
   }
 
   private static ScramVerifier readPassword() throws IOException {

@@ -1,0 +1,122 @@
+package dev.shunter.server.account;
+
+import com.google.common.collect.Maps;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.server.security.Account;
+import dev.shunter.server.security.Adoption;
+import dev.shunter.server.security.LdapAccount;
+import dev.shunter.server.security.UsersFile;
+import dev.shunter.server.security.UsersFile.UserEntry;
+import dev.shunter.server.store.CatalogTransaction;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * One import of a users file. It applies the entries that were edited since the previous import, so
+ * an old file undoes no command.
+ *
+ * @param isAdopting whether hand-written and LDAP accounts get the records of their names
+ * @param ldapAccounts the LDAP users that the members serve, or that views name
+ */
+record UsersImport(
+    UsersFile file, boolean isAdopting, List<MemberUsers> members, List<LdapAccount> ldapAccounts) {
+
+  /** Adds the import to {@code transaction}, and returns a line for each changed entry. */
+  List<String> writeChanges(CatalogTransaction transaction) {
+    AccountCatalog catalog = AccountCatalog.read(transaction);
+    Map<String, Account> accounts = file.convertUsers();
+    EntryDigests edited = EntryDigests.compute(accounts, file.roles());
+    EntryDigests committed = EntryDigests.compute(catalog.accounts(), catalog.roles());
+    EntryDigests imported = Objects.requireNonNullElse(catalog.importedFile(), EntryDigests.EMPTY);
+    Set<String> labels = edited.findPendingEdits(imported, committed);
+
+    List<String> problems = new ArrayList<>();
+    if (catalog.importedFile() == null) {
+      problems.addAll(findOmittedEntries(edited));
+    }
+    Set<String> commandLabels = committed.findDifferences(imported);
+    for (String label : labels) {
+      if (!edited.hasEntry(label)) {
+        problems.add(
+            "the file lacks %s, but an import removes nothing: use the command \"remove\" first, or restore the entry"
+                .formatted(label));
+      } else if (committed.hasEntry(label) && commandLabels.contains(label)) {
+        problems.add(
+            "both the file and a command have changed %s: undo the edit of the file, and use a command"
+                .formatted(label));
+      }
+    }
+    accounts.forEach(
+        (name, account) -> {
+          String label = EntryDigests.formatUserLabel(name);
+          Account existing = catalog.accounts().get(name);
+          boolean isSameAccount = existing != null && existing.id().equals(account.id());
+          if (labels.contains(label) && existing != null && !isSameAccount) {
+            problems.add(
+                "the entry of %s may be another person's: use \"user password\" to keep the account, or first \"user remove\" to replace it"
+                    .formatted(label));
+          }
+          if (labels.contains(label)) {
+            transaction.putEntry(AccountCatalog.ACCOUNTS, name, account);
+          }
+          if (labels.contains(label) || isSameAccount) {
+            writeAdoption(transaction, name, account.id());
+          }
+        });
+    if (!problems.isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "nothing was imported:\n" + String.join("\n", problems));
+    }
+    Maps.filterKeys(file.roles(), name -> labels.contains(EntryDigests.formatRoleLabel(name)))
+        .forEach((name, role) -> transaction.putEntry(AccountCatalog.ROLES, name, role));
+    for (LdapAccount account : ldapAccounts) {
+      catalog.addLdapAccount(account, transaction);
+      writeAdoption(transaction, account.name(), account.formatId());
+    }
+    transaction.putEntry(AccountCatalog.IMPORTS, AccountCatalog.IMPORT_KEY, edited);
+    return labels.stream()
+        .map(label -> (committed.hasEntry(label) ? "changed " : "added ") + label)
+        .toList();
+  }
+
+  private List<String> findOmittedEntries(EntryDigests edited) {
+    List<String> problems = new ArrayList<>();
+    for (MemberUsers member : members) {
+      for (String label :
+          Objects.requireNonNullElse(member.digests(), EntryDigests.EMPTY)
+              .findDifferences(edited)) {
+        if (!edited.hasEntry(label)) {
+          problems.add(
+              "the file lacks %s, which %s serves: add the entry, or remove it from that planner's file and reload"
+                  .formatted(label, member.memberName()));
+        }
+      }
+    }
+    return problems;
+  }
+
+  /** Adopts the records of {@code name} that no member knows to be an earlier account's. */
+  private void writeAdoption(CatalogTransaction transaction, String name, String accountId) {
+    UserEntry entry = file.users().get(name);
+    Adoption existing = transaction.getEntries(AccountCatalog.ADOPTIONS).get(name);
+    if ((!isAdopting && (entry == null || entry.findCreationTime() == null))
+        || (existing != null && !existing.accountId().equals(accountId))) {
+      return;
+    }
+    Adoption adoption = new Adoption(accountId, Instant.EPOCH, Instant.EPOCH);
+    for (MemberUsers member : members) {
+      if (!(member.names().findAdoption(name, entry, isAdopting) instanceof Adoption allowed)) {
+        return;
+      }
+      adoption = adoption.intersectWith(allowed);
+    }
+    transaction.putEntry(
+        AccountCatalog.ADOPTIONS, name, existing == null ? adoption : adoption.uniteWith(existing));
+  }
+}

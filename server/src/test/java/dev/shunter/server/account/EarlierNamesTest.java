@@ -1,0 +1,61 @@
+package dev.shunter.server.account;
+
+import static dev.shunter.server.TestNode.BASE_USERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.catalog.AccountId;
+import dev.shunter.server.security.UserDirectory;
+import dev.shunter.server.security.UsersFile;
+import dev.shunter.server.store.CatalogStore;
+import dev.shunter.server.store.InMemoryDefinitionStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The import on a data directory of 98c91eca, whose views store a name for every account. */
+class EarlierNamesTest {
+  private static final Instant CREATED_AT = Instant.parse("2026-01-31T12:00:00Z");
+  private static final String USERS =
+      BASE_USERS.replace("[analysts]}", "[analysts], grants: ['created_at=" + CREATED_AT + "']}");
+
+  @TempDir Path directory;
+  private final CatalogStore store = new CatalogStore(new InMemoryDefinitionStore());
+
+  /** ADM39. The view was created before the planner had a users file. */
+  @Test
+  void adoptsAViewThatPrecedesItsAccountOnlyOnRequest() throws Exception {
+    UsersFile file = readUsers(USERS);
+    assertThat(importAndResolve(file, file, false, CREATED_AT.minusSeconds(1)))
+        .isEqualTo(AccountId.formatUnadoptedId("ana"));
+    assertThat(importAndResolve(file, file, true, CREATED_AT.minusSeconds(1)))
+        .isEqualTo("ana:" + CREATED_AT);
+  }
+
+  /** ADM121. */
+  @Test
+  void bindsByCreationTimeAlthoughThePlannersFileLacksTheEntry() throws Exception {
+    UsersFile loaded = readUsers(USERS.replaceAll("  ana:.*\n", ""));
+    assertThat(importAndResolve(loaded, readUsers(USERS), false, CREATED_AT.plusSeconds(1)))
+        .isEqualTo("ana:" + CREATED_AT);
+  }
+
+  private UsersFile readUsers(String text) throws IOException {
+    return UsersFile.read(Files.writeString(directory.resolve("users.yaml"), text));
+  }
+
+  private String importAndResolve(
+      UsersFile loaded, UsersFile imported, boolean isAdopting, Instant viewTime)
+      throws IOException {
+    Files.createDirectories(directory.resolve("cluster"));
+    LocalUsers local = LocalUsers.create(loaded, EarlierNames.read(directory));
+    var member = new MemberUsers("planner1", local.digests(), local.names(), List.of());
+    store.commitChanges(
+        new UsersImport(imported, isAdopting, List.of(member), List.of())::writeChanges);
+    return new UserDirectory(AccountCatalog.read(store).createAccountSet(), null, _ -> null)
+        .resolveOwner("ana", false, viewTime);
+  }
+}

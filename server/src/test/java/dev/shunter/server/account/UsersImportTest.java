@@ -1,0 +1,111 @@
+package dev.shunter.server.account;
+
+import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
+import static dev.shunter.server.TestNode.BASE_USERS;
+import static dev.shunter.server.TestNode.catchState;
+import static dev.shunter.server.TestNode.runSql;
+import static dev.shunter.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.server.MixedCluster;
+import dev.shunter.server.TestCluster;
+import dev.shunter.server.TestNode;
+import dev.shunter.server.peer.Json;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A users file beside a cluster that holds the accounts, or is about to. */
+class UsersImportTest {
+  private static final String USERS_WITH_EVE =
+      BASE_USERS.replace("ana: {", "ana: &ana {") + "  eve: *ana\n";
+
+  @TempDir Path directory;
+
+  @Test
+  void importsOnlyTheEditsOfAFile() throws Exception {
+    try (TestNode node = new TestNode(directory);
+        Connection administrator = node.connect("admin")) {
+      node.runCommands("role set analysts --revoke sales.orders", "user remove ana");
+      node.writeUsers("\uFEFF" + USERS_WITH_EVE.replace("\n", "\r\n"));
+      assertThat(node.runCommands("cluster status")).contains("users.yaml has changed");
+      assertThat(catchState(administrator, "SELECT pg_reload_conf()")).isEqualTo("F0000");
+
+      assertThat(node.importUsers()).contains("added user \"eve\"", "imported 1 ");
+
+      runSql(administrator, "SELECT pg_reload_conf()");
+      assertThat(node.runCommands("cluster status")).doesNotContain("warning");
+      assertThat(node.runCommands("user list")).doesNotContain("user ana", "sales.orders");
+      node.connect("eve").close();
+    }
+  }
+
+  @Test
+  void refusesAnImportThatRemovesAUserOrUndoesACommand() throws Exception {
+    try (TestNode node = new TestNode(directory);
+        Connection administrator = node.connect("admin")) {
+      String listing = node.runCommands("role set analysts --revoke sales.orders", "user list");
+      node.writeUsers(BASE_USERS.replace("ana:", "bob:").replace("reports", "hr"));
+
+      assertThatThrownBy(node::importUsers)
+          .hasMessageContainingAll(
+              "the file lacks user \"ana\"",
+              "both the file and a command have changed role \"analysts\"");
+
+      node.writeUsers("format_version: 1\n");
+      runSql(administrator, "SELECT pg_reload_conf()");
+      assertThat(node.runCommands("user list")).isEqualTo(listing);
+    }
+  }
+
+  /** ADM92. No planner's file decides for the others. */
+  @Test
+  void foundsAClusterOnlyWithEqualFiles() throws Exception {
+    Files.writeString(
+        Files.createDirectory(directory.resolve("second")).resolve("users.yaml"), USERS_WITH_EVE);
+    List<TestNode> nodes = TestCluster.startNodes(directory, BASE_CONFIGURATION, "first", "second");
+    try (TestNode first = nodes.getFirst();
+        TestNode second = nodes.getLast();
+        Connection administrator = first.connect("admin");
+        Connection session = second.connect("eve")) {
+      runSql(administrator, "CREATE VIEW reports.copy AS TABLE sales.salaries");
+      runSql(session, "CREATE TEMP VIEW own AS TABLE reports.copy");
+      assertThatThrownBy(() -> first.runCommands("user remove ana"))
+          .hasMessageContaining("the users file of ");
+      assertThatThrownBy(first::importUsers)
+          .hasMessageContaining("the file lacks user \"eve\", which second serves");
+
+      first.writeUsers(USERS_WITH_EVE);
+      runSql(administrator, "SELECT pg_reload_conf()");
+      first.runCommands("user remove ana");
+
+      assertThat(catchState(() -> second.connect("ana"))).isEqualTo("28P01");
+      assertThat(runSql(session, "TABLE own", "DROP VIEW own")).hasSize(10);
+    }
+  }
+
+  /** USER27. A planner of 98c91eca refuses a view whose stored owner is not a plain name. */
+  @Test
+  void storesAnOwnerThatAnEarlierReleaseFinds() throws Exception {
+    Files.createDirectories(directory.resolve("current/shunter-data/cluster"));
+    Files.writeString(
+        directory.resolve("current/users.yaml"),
+        BASE_USERS.replace("true}", "true, grants: ['created_at=2020-01-31T12:00:00Z']}"));
+    try (MixedCluster cluster = new MixedCluster(directory);
+        Connection session = cluster.current.connect("admin")) {
+      waitUntil(() -> runSql(session, "CREATE VIEW team.sums AS TABLE sales.orders"));
+      runSql(session, "CREATE OR REPLACE VIEW team.sums AS TABLE sales.orders");
+
+      assertThat(runSql(session, "TABLE team.sums")).hasSize(10);
+      waitUntil(
+          () ->
+              assertThat(cluster.earlier.getDefinitionStore().getDefinitions().values().values())
+                  .extracting(value -> Json.decodeValue(value, StoredView.class).creation().owner())
+                  .containsExactly("admin"));
+    }
+  }
+}

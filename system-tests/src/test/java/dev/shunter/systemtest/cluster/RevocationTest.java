@@ -1,0 +1,103 @@
+package dev.shunter.systemtest.cluster;
+
+import static dev.shunter.systemtest.support.Queries.readValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.systemtest.support.AccountCommands;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+/** Statements that reach a planner before it has learned of a change of the accounts. */
+class RevocationTest {
+  private static final String PASSWORD = "secret";
+
+  /** The planner is paused during the changes, and finds the requests queued when it resumes. */
+  @Test
+  void appliesEveryReturnedChangeOnAPlannerThatMissedIt() throws Exception {
+    try (Sandbox sandbox =
+            Sandbox.up(
+                SharedFixtures.createSandboxOptions("revocation").backends("sales").build());
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      runCommands(
+          sandbox,
+          "role set analysts --grant sales",
+          "user add ana --role analysts",
+          "user add bob",
+          "user add eve",
+          "user add root --administrator");
+      String url =
+          "jdbc:postgresql://127.0.0.1:"
+              + sandbox.getCluster().planners().getLast().port()
+              + "/shunter?sslmode=disable&preferQueryMode=simple";
+      record Check(String user, String text, String expectedOutcome) {}
+      String query = "SELECT count(*) > 0 FROM sales.carriers";
+      List<Check> checks =
+          List.of(
+              new Check("ana", query, "42501"),
+              new Check("ana", "EXPLAIN " + query, "42501"),
+              new Check("ana", "SELECT pg_has_role('analysts', 'member')", "f"),
+              new Check("root", "SELECT pg_reload_conf()", "42501"),
+              new Check("root", "SELECT count(DISTINCT usename) FROM pg_stat_activity", "1"),
+              new Check("bob", query, "t"));
+      List<Callable<String>> requests = new ArrayList<>();
+      for (Check check : checks) {
+        Connection connection = DriverManager.getConnection(url, check.user(), PASSWORD);
+        requests.add(() -> readValue(connection, check.text()));
+        assertThat(readOutcome(requests.getLast()))
+            .as(check.text())
+            .isNotEqualTo(check.expectedOutcome());
+      }
+      requests.add(
+          () -> readValue(DriverManager.getConnection(url, "eve", PASSWORD), "SHOW is_superuser"));
+
+      sandbox.pause("planner3");
+      runCommands(
+          sandbox,
+          "user alter ana --revoke-role analysts",
+          "user alter bob --role analysts",
+          "user remove eve",
+          "user alter root --no-administrator");
+      List<Future<String>> outcomes =
+          requests.stream().map(request -> threads.submit(() -> readOutcome(request))).toList();
+      sandbox.resume("planner3");
+
+      for (int index = 0; index < checks.size(); index++) {
+        Check check = checks.get(index);
+        assertThat(outcomes.get(index).get())
+            .as(check.toString())
+            .isEqualTo(check.expectedOutcome());
+      }
+      assertThat(outcomes.getLast().get()).isEqualTo("28P01");
+    }
+  }
+
+  private static void runCommands(Sandbox sandbox, String... commands) {
+    for (String command : commands) {
+      AccountCommands.runCommand(sandbox, PASSWORD, command);
+    }
+  }
+
+  /** Returns the value or the SQLSTATE of the first attempt that finds a majority. */
+  private static String readOutcome(Callable<String> request) throws Exception {
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(90).toNanos();
+    while (true) {
+      try {
+        return request.call();
+      } catch (SQLException error) {
+        if (!error.getSQLState().equals("57P03") || System.nanoTime() > deadlineNanos) {
+          return error.getSQLState();
+        }
+      }
+    }
+  }
+}

@@ -17,6 +17,8 @@ public final class InferredSchema {
     /** Returns null if the table's columns are declared. */
     @Nullable InferredColumns inferredColumns();
 
+    Handle withInferredColumns(InferredColumns newColumns);
+
     default @Nullable SchemaKey schemaKey() {
       return inferredColumns() instanceof InferredColumns columns ? columns.key() : null;
     }
@@ -79,7 +81,8 @@ public final class InferredSchema {
    * connector must then propose the other fields of the rows that it returns.
    */
   public static boolean readsAllFields(PlanNode.Scan scan) {
-    return isInferred(scan.table())
+    return findColumns(scan.table()) instanceof InferredColumns columns
+        && !columns.ignoresOtherFields()
         && Set.copyOf(scan.columnIndexes()).size() == scan.table().columns().size();
   }
 

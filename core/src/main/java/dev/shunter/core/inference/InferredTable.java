@@ -109,7 +109,7 @@ public record InferredTable(Map<String, String> pathsByName, List<Version> versi
         (path, typeName) ->
             columns.add(
                 new InferredColumn(Objects.requireNonNull(namesByPath.get(path)), path, typeName)));
-    return new InferredColumns(key, List.copyOf(columns), Map.copyOf(dormantPaths));
+    return new InferredColumns(key, List.copyOf(columns), Map.copyOf(dormantPaths), false);
   }
 
   /** Adds or widens types of {@code identity}, and names each new path and its parents. */

@@ -30,7 +30,10 @@ record SchemaAssumption(Table table, boolean dependsOnNewRows, Set<Integer> divi
         template.getPlan(),
         node -> {
           if (node instanceof Scan scan && needsNewRowSample(scan)) {
-            sampledTables.add(scan.table());
+            // The scan can have a variant of the catalog's table.
+            template.getTables().stream()
+                .filter(table -> table.getQualifiedName().equals(scan.table().getQualifiedName()))
+                .forEach(sampledTables::add);
           }
         });
     Map<Table, Set<Integer>> dividedIndexes = template.getDividedColumnIndexes();

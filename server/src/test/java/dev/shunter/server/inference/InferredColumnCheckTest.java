@@ -42,8 +42,14 @@ final class InferredColumnCheckTest {
           Stream.of("a", "b", "c").map(name -> new TableColumn(name, Type.BIGINT, true)).toList(),
           List.of(),
           List.of(),
-          (InferredSchema.Handle)
-              () -> new InferredColumns(new SchemaKey("t", ""), List.of(), Map.of()));
+          new TestHandle(new InferredColumns(new SchemaKey("t", ""), List.of(), Map.of(), false)));
+
+  private record TestHandle(InferredColumns inferredColumns) implements InferredSchema.Handle {
+    @Override
+    public TestHandle withInferredColumns(InferredColumns newColumns) {
+      return new TestHandle(newColumns);
+    }
+  }
 
   private static class TimedOutSearch implements InferredSchema.ColumnSearch {
     @Override
@@ -135,6 +141,9 @@ final class InferredColumnCheckTest {
   @Test
   void samplesNewRowsOnlyForAReadOfAllColumns() {
     assertThat(listAssumptions("SELECT a, b FROM t")).isEmpty();
+    assertThat(listAssumptions("SELECT a, b, c FROM t")).isEmpty();
+    assertThat(listAssumptions("SELECT to_jsonb(t) FROM t")).hasSize(1);
+    assertThat(listAssumptions("SELECT 1 FROM t NATURAL JOIN t other")).hasSize(1);
     assertThat(listAssumptions("SELECT * FROM t"))
         .containsExactly(new SchemaAssumption(TABLE, true, Set.of()));
   }

@@ -36,6 +36,7 @@ public final class PlanFactory {
   private int columnCount;
   private int relationCount;
   private int repeatedNodeCount;
+  private boolean hasImplicitColumns;
 
   public PlanFactory(FunctionRegistry functions, ParameterTable parameters, Laziness laziness) {
     this.laziness = laziness;
@@ -49,6 +50,15 @@ public final class PlanFactory {
 
   public ParameterTable getParameters() {
     return parameters;
+  }
+
+  /** Records a {@code *}, a whole row or a natural join. */
+  public void recordImplicitColumns() {
+    hasImplicitColumns = true;
+  }
+
+  public boolean hasImplicitColumns() {
+    return hasImplicitColumns;
   }
 
   public Laziness getLaziness() {

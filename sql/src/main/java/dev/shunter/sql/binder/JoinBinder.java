@@ -73,9 +73,13 @@ final class JoinBinder {
             markPadded(left, padsLeft),
             markPadded(right, type == JoinType.LEFT || type == JoinType.FULL),
             Nodes.ONE_ROW);
-    TermBinder terms =
-        new TermBinder(context, outer.enterBlock(block, left.combineWith(right, Nodes.ONE_ROW)));
+    Scope scope = outer.enterBlock(block, left.combineWith(right, Nodes.ONE_ROW));
+    TermBinder terms = new TermBinder(context, scope);
+    if (join.isNatural()) {
+      context.getFactory().recordImplicitColumns();
+    }
     if (join.isNatural() || !join.usingColumns().isEmpty()) {
+      new DormantNames(context, scope).recordExpansion(scope, null);
       return bindUsing(join, left, right, both, terms);
     }
     Expression condition =

@@ -78,6 +78,7 @@ final class NameResolver {
     Located located = qualifier.isEmpty() ? null : locateVariable(qualifier, offset);
     Scope level = located == null ? scope : located.level();
     List<Field> fields = located == null ? scope.source().fields() : located.variable().fields();
+    context.getFactory().recordImplicitColumns();
     new DormantNames(context, scope)
         .recordExpansion(level, located == null ? null : located.variable());
     return fields.stream()

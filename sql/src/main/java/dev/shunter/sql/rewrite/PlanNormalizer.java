@@ -1,5 +1,6 @@
 package dev.shunter.sql.rewrite;
 
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.sql.Laziness;
@@ -93,9 +94,17 @@ public final class PlanNormalizer {
             ? UnaryOperator.identity()
             : form -> ClosedViewReads.materializeViews(form, factory.getParameters());
     return new NormalForms(
-        materializer.apply(finishPlan(plan, false)),
-        Decorrelator.hasIndexSearch(plan) ? materializer.apply(finishPlan(plan, true)) : null,
+        materializer.apply(markScans(finishPlan(plan, false))),
+        Decorrelator.hasIndexSearch(plan)
+            ? materializer.apply(markScans(finishPlan(plan, true)))
+            : null,
         verdicts);
+  }
+
+  private PlanNode markScans(PlanNode plan) {
+    return factory.hasImplicitColumns() || !InferredSchema.containsScanOfAllFields(plan)
+        ? plan
+        : NamedColumnScans.markScans(plan);
   }
 
   /** Filters and limits go first, because a domain join copies the left input as it is then. */

@@ -607,6 +607,7 @@ final class InferredQueriesTest {
         "SELECT address FROM store.%s",
         "SELECT address FROM (SELECT * FROM store.%s) derived",
         "SELECT address FROM (store.%s CROSS JOIN (SELECT 1 AS n) one) joined",
+        "SELECT address FROM (store.%s JOIN (SELECT 'Rome' AS address_city) one USING (address_city)) joined",
         "WITH common AS MATERIALIZED (TABLE store.%s) SELECT address FROM common"
       })
   void bindsADormantNameWithinItsSubquery(String template) throws Exception {

@@ -414,8 +414,7 @@ final class MongoDocumentsTest {
   @Test
   void joinsOnObjectIdsWithoutMatchingNulls() {
     String id = "ObjectId('65a000000000000000000001')";
-    // A join over all columns of a collection would not be pushed.
-    insertDocuments("parents", "{_id: " + id + ", code: 1}", "{code: null}", "{unread: 1}");
+    insertDocuments("parents", "{_id: " + id + ", code: 1}", "{code: null}", "{}");
     insertDocuments("children", "{parent: " + id + ", code: 1}", "{code: null}");
     runCommand(database, "{createIndexes: 'parents', indexes: [{key: {code: 1}, name: 'code'}]}");
     try (ConnectorHarness harness = connect(Map.of())) {

@@ -51,6 +51,26 @@ public record CollectionHandle(
     implements Table.Indexable, Table.Stored, InferredSchema.Handle {
 
   @Override
+  public CollectionHandle withInferredColumns(InferredColumns newColumns) {
+    return new CollectionHandle(
+        name,
+        newColumns,
+        sourceNames,
+        transactionalSourceNames,
+        identities,
+        fields,
+        indexes,
+        uniquePaths,
+        trustedPaths,
+        indexNamesByFirstPath,
+        hasCollation,
+        isView,
+        timeField,
+        isReversible,
+        supportsSnapshots);
+  }
+
+  @Override
   public boolean isStored() {
     return !isView || timeField != null;
   }

@@ -52,6 +52,11 @@ public record GraphTable(
   }
 
   @Override
+  public GraphTable withInferredColumns(InferredColumns newColumns) {
+    return new GraphTable(declaration, columns, newColumns, uniqueKey);
+  }
+
+  @Override
   public boolean isStored() {
     return true;
   }

@@ -18,6 +18,8 @@ public final class Integers {
   private static final Pattern SYNTAX =
       Pattern.compile(
           "([+-]?)(?:0[xX]((?:_?\\p{XDigit})++)|0[oO]((?:_?[0-7])++)|0[bB]((?:_?[01])++)|(\\d(?:_?\\d)*+))");
+  private static final Pattern OID_SYNTAX =
+      Pattern.compile("([+-]?)(?:0[xX]\\p{XDigit}++|(0[0-7]*+)|[1-9]\\d*+)");
   private static final int[] RADIX_BY_GROUP = {0, 0, 16, 8, 2, 10};
   private static final long MAXIMUM_OID = 0xffff_ffffL;
 
@@ -75,8 +77,15 @@ public final class Integers {
     return group;
   }
 
+  /** Unlike an integer, an OID is octal if it starts with 0, and has no underscores. */
   public static long parseObjectIdentifier(String text) {
-    long value = parse(text, Type.OID);
+    Matcher matcher = OID_SYNTAX.matcher(Texts.trimWhitespace(text));
+    if (!matcher.matches()) {
+      throw Types.createSyntaxError(Type.OID, text);
+    }
+    long value =
+        parse(
+            matcher.group(2) == null ? text : matcher.group(1) + "0o" + matcher.group(2), Type.OID);
     return convertToObjectIdentifier(
         value, value == (int) value ? TypeKind.INTEGER : TypeKind.BIGINT);
   }

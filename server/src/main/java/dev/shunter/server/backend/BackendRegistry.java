@@ -218,35 +218,48 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
       ManagedBackend managed = backends.get(name);
       if (managed == null || managed.discovery.infersSchema()) {
         refreshTables(List.of(name));
-        continue;
-      }
-      waitInStatement(managed.discovery.requestRunUntilOutage());
-      if (managed.discovery.getFailureReason() instanceof String failure) {
-        throw new BackendUnavailableException(name, failure, null);
+      } else {
+        requireDiscovery(managed);
       }
     }
   }
 
+  private static void requireDiscovery(ManagedBackend managed) {
+    waitInStatement(managed.discovery.requestRunUntilOutage());
+    if (managed.discovery.getFailureReason() instanceof String failure) {
+      throw new BackendUnavailableException(managed.backend.getName(), failure, null);
+    }
+  }
+
   /**
-   * Discovers those of {@code names}, which the catalog lacks, that a reachable backend has gained.
+   * Discovers those of {@code names}, which the catalog lacks, that a backend has gained.
+   *
+   * @throws BackendUnavailableException if a backend that may have one does not respond
    */
   public void discoverRelations(List<RelationName> names) {
-    Multimap<String, CompletableFuture<Boolean>> searches = ArrayListMultimap.create();
+    Multimap<ManagedBackend, CompletableFuture<Boolean>> searches = ArrayListMultimap.create();
     for (RelationName name : names) {
-      for (String backend : backends.keySet()) {
-        if (name.schema().equals(backend) || name.schema().startsWith(backend + "_")) {
-          findDiscovery(backend)
-              .forEach(discovery -> searches.put(backend, discovery.startRelationSearch(name)));
-        }
-      }
+      backends.forEach(
+          (backend, managed) -> {
+            if (mayOwnSchema(backend, name.schema())) {
+              searches.put(managed, managed.discovery.startRelationSearch(name));
+            }
+          });
     }
     if (searches.isEmpty()) {
       return;
     }
     waitInStatement(
         CompletableFuture.allOf(searches.values().toArray(CompletableFuture<?>[]::new)));
-    requireCurrentTables(
-        List.copyOf(Multimaps.filterValues(searches, search -> search.getNow(false)).keySet()));
+    Multimaps.filterValues(searches, CompletableFuture::join)
+        .keySet()
+        .forEach(BackendRegistry::requireDiscovery);
+  }
+
+  /** A backend with several schemas exposes them as {@code BACKEND_SCHEMA}. */
+  private boolean mayOwnSchema(String backend, String schema) {
+    return schema.equals(backend)
+        || (schema.startsWith(backend + "_") && !backends.containsKey(schema));
   }
 
   /** Searches those of {@code tables} whose columns are inferred; a refresh shows the result. */

@@ -1,6 +1,5 @@
 package dev.shunter.server.backend;
 
-import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
@@ -13,11 +12,9 @@ import dev.shunter.sql.RelationName;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,12 +39,6 @@ final class TableDiscovery implements AutoCloseable {
   private final @Nullable InferredTableWatcher watcher;
   private final RelationSearch relationSearch;
 
-  /** Names that a search found, and that no run has checked since. */
-  private final Set<RelationName> reportedNames = ConcurrentHashMap.newKeySet();
-
-  /** Names that a search found, but that the runs since then do not serve. */
-  private final Set<RelationName> unservedNames = ConcurrentHashMap.newKeySet();
-
   private final Semaphore requests = new Semaphore(0);
   private final Semaphore searchPermit = new Semaphore(1);
   private final CompletableFuture<@Nullable Void> firstRun = new CompletableFuture<>();
@@ -68,7 +59,7 @@ final class TableDiscovery implements AutoCloseable {
     this.filter = filter;
     this.refreshInterval = refreshInterval;
     this.onChange = onChange;
-    relationSearch = new RelationSearch(backend.getConnector()::searchRelations);
+    relationSearch = new RelationSearch(backend.getName(), backend.getConnector()::searchRelations);
     this.watcher = watcher;
     thread = Thread.ofVirtual().name("discovery-" + backend.getName()).start(this::runLoop);
   }
@@ -118,36 +109,21 @@ final class TableDiscovery implements AutoCloseable {
     return search;
   }
 
-  /** Returns whether a run may find {@code name}, or false if the backend cannot tell. */
+  /**
+   * Returns whether a run may find {@code name}, or fails with HV00N if the backend cannot tell.
+   */
   CompletableFuture<Boolean> startRelationSearch(RelationName name) {
     if (!filter.isIncluded(name.schema(), name.name())) {
       return CompletableFuture.completedFuture(false);
     }
-    CompletableFuture<Boolean> search =
-        relationSearch.requestSearch(new ExposedName(name.schema(), name.name()));
-    backend.failOnOutage(search);
-    return search.thenApply(isFound -> recordSearch(name, isFound)).exceptionally(_ -> false);
-  }
-
-  /** Returns whether {@code name} needs a run; the periodic ones check an unserved name again. */
-  private boolean recordSearch(RelationName name, boolean isFound) {
-    if (!isFound) {
-      unservedNames.remove(name);
-    } else if (!unservedNames.contains(name)) {
-      reportedNames.add(name);
-      return true;
+    ExposedName exposedName = new ExposedName(name.schema(), name.name());
+    if (!backend.isAvailable()) {
+      return CompletableFuture.failedFuture(
+          RelationSearch.createRefusal(backend.getName(), exposedName, "its health check fails"));
     }
-    return false;
-  }
-
-  private void updateUnservedNames(Set<RelationName> checkedNames, Discovery discovery) {
-    Set<RelationName> servedNames =
-        discovery.tables().stream()
-            .map(table -> new RelationName(table.schema(), table.name()))
-            .collect(Collectors.toSet());
-    unservedNames.addAll(Sets.difference(checkedNames, servedNames));
-    unservedNames.removeIf(servedNames::contains);
-    reportedNames.removeAll(checkedNames);
+    CompletableFuture<Boolean> search = relationSearch.requestSearch(exposedName);
+    backend.failOnOutage(search);
+    return search;
   }
 
   boolean infersSchema() {
@@ -222,7 +198,6 @@ final class TableDiscovery implements AutoCloseable {
 
   private void discoverTables() throws InterruptedException {
     try {
-      Set<RelationName> checkedNames = Set.copyOf(reportedNames);
       Discovery newResult = readRelations();
       failureReason = null;
       if (!newResult.equals(result)) {
@@ -230,7 +205,6 @@ final class TableDiscovery implements AutoCloseable {
         result = newResult;
         onChange.run();
       }
-      updateUnservedNames(checkedNames, newResult);
     } catch (RuntimeException | Error exception) {
       String reason = ManagedBackend.describeFailure(exception);
       if (!reason.equals(failureReason) && !isClosed) {

@@ -19,6 +19,7 @@ class RelationSearchTest {
     CompletableFuture<Boolean> searchEnd = new CompletableFuture<>();
     RelationSearch search =
         new RelationSearch(
+            "sales",
             names -> {
               searches.add(names);
               searchEnd.join();

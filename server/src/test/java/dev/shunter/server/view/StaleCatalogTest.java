@@ -4,6 +4,7 @@ import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.server.MemoryBackend;
@@ -252,12 +253,13 @@ class StaleCatalogTest {
 
   /** USER20. */
   @Test
-  void readsALaterSchemaDuringAnOutageOfAnEarlierOne() throws SQLException {
+  void refusesAnUnqualifiedNameDuringAnOutageOfAnEarlierSchema() throws SQLException {
     runSql(connection, "CREATE VIEW team.prices AS SELECT 1", "SET search_path = sales, team");
     runSql(connection, "SELECT prices.* FROM team.prices");
     assertThat(node.backend.nameSearchCount).hasValue(0);
     node.backend.isDown = true;
-    assertThat(runSql(connection, "TABLE prices")).containsExactly("1");
+    assertThat(catchState(connection, "TABLE prices")).isEqualTo("HV00N");
+    assertThat(runSql(connection, "TABLE team.prices")).containsExactly("1");
   }
 
   /** USER60. The first statement waits for the search's timeout. */
@@ -266,10 +268,10 @@ class StaleCatalogTest {
     runSql(connection, "CREATE VIEW team.prices AS SELECT 1", "SET search_path = sales, team");
     node.backend.nameSearchStart = new CompletableFuture<>();
     try {
-      runSql(connection, "TABLE prices");
+      catchState(connection, "TABLE prices");
       long startNanos = System.nanoTime();
       for (int index = 0; index < 5; index++) {
-        assertThat(runSql(connection, "SELECT " + index + " FROM prices")).hasSize(1);
+        assertThat(catchState(connection, "SELECT " + index + " FROM prices")).isEqualTo("HV00N");
       }
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isLessThan(Duration.ofSeconds(5));
@@ -278,34 +280,25 @@ class StaleCatalogTest {
     }
   }
 
-  /** USER62. */
+  /** USER20, USER62. The search reports an object that is no table, such as an empty directory. */
   @Test
-  void waitsForOneDiscoveryOfANameThatIsNotServed() throws SQLException {
+  void findsANewTableWhoseNameAnotherObjectHad() throws SQLException {
     runSql(connection, "CREATE VIEW team.prices AS SELECT 1", "SET search_path = sales, team");
     node.backend.unservedNames = List.of("prices");
     assertThat(runSql(connection, "TABLE prices")).containsExactly("1");
-    node.backend.discoveryStart = new CompletableFuture<>();
-    try {
-      runSql(connection, "SET statement_timeout = '5s'");
-      assertThat(runSql(connection, "SELECT 2 FROM prices")).containsExactly("2");
-    } finally {
-      node.backend.discoveryStart.complete(true);
-    }
-    node.backend.unservedNames = List.of();
-    assertThat(runSql(connection, "SELECT 3 FROM prices")).containsExactly("3");
     node.backend.tableNames = List.of("orders", "salaries", "prices");
     assertThat(runSql(connection, "SELECT count(*) FROM prices")).containsExactly("10");
   }
 
-  /** USER20. The search exceeds its timeout, unless an earlier discovery finds the table. */
+  /** USER20. */
   @Test
-  @KnownBug(id = "USER20", symptom = "expected: .10.\\s+but was: .1.", isIntermittent = true)
-  void findsANewTableOfABackendWhoseSearchIsBlocked() throws SQLException {
+  void refusesAnUnqualifiedNameWhileTheSearchOfAnEarlierSchemaIsBlocked() throws SQLException {
     runSql(connection, "CREATE VIEW team.prices AS SELECT 1", "SET search_path = sales, team");
     node.backend.nameSearchStart = new CompletableFuture<>();
     try {
-      node.backend.tableNames = List.of("orders", "salaries", "prices");
-      assertThat(runSql(connection, "SELECT count(*) FROM prices").getFirst()).isEqualTo("10");
+      assertThatThrownBy(() -> runSql(connection, "SELECT count(*) FROM prices"))
+          .hasFieldOrPropertyWithValue("SQLState", "HV00N")
+          .hasMessageContainingAll("\"sales\"", "Qualify the name");
     } finally {
       node.backend.nameSearchStart.complete(true);
     }

@@ -752,6 +752,13 @@ class QueryLoweringTest {
         """);
   }
 
+  @Test
+  void readsAnOidWithALeadingZeroAsOctal() throws SQLException {
+    for (String text : List.of("010", " -010 ", "0", "08", "0x1F", "0o7", "1_0")) {
+      assertSameOutcomes("UTC", 1, "SELECT '%s'::text::oid::int8".formatted(text));
+    }
+  }
+
   /** QRY72. */
   @Test
   void readsUnusualTimestamps() throws SQLException {

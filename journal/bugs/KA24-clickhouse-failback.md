@@ -12,4 +12,4 @@ That also [left current servers for a stale one](REL40-failback-to-a-stale-host.
 The answers while `host` is down cannot be fixed. Replication is asynchronous, so rows that only `host` has are unreachable, and a server without Keeper cannot know of them.
 Refusing every replica that may lack such rows would refuse every failover.
 
-**Test.** `ClickHouseClusterTest.returnsToTheFirstHostIfTheFailoverHostLags` is expected to fail.
+**Test.** `ClickHouseReplicaTest.returnsToTheFirstHostIfTheFailoverHostLags` is expected to fail.

@@ -21,5 +21,5 @@ On 20 million rows, a look-up through a planner took 2.0 to 2.1 s instead of 1.3
 
 **Cost.** The first replica gets all load. Each query reads the shards' definitions once more. A version token on shards scans its column, and a lone statement needs one too. A checksum takes up to three more scans of it. Not measured.
 
-**Test.** `ClickHouseClusterTest.readsEveryShardIfReplicasHaveDifferentParts`, `failsAStatementThatReachesAnotherReplica`, `noticesAFailoverToALaggingReplicaDespiteAVersionColumn` and `hidesTheRowsThatAReplicaReceivesLate`.
+**Test.** `ClickHouseReplicaTest.readsEveryShardIfReplicasHaveDifferentParts`, `failsAStatementThatReachesAnotherReplica`, `noticesAFailoverToALaggingReplicaDespiteAVersionColumn` and `hidesTheRowsThatAReplicaReceivesLate`.
 `noticesAFailoverToALaggingReplicaBelowAVersionedViewOfATableFunction` covers the checksum. `noticesALagThatEndsBelowAVersionedViewOfATableFunction` is an expected failure: one snapshot counts 3 rows, and then 2.

@@ -12,4 +12,4 @@ The first discovery of a table waits until its shards are silent for 4 seconds. 
 
 **Cost.** A change on a slow shard is seen one discovery later. Not measured.
 
-**Test.** `ClickHouseClusterTest.discoversLocalChangesWhileAShardIsFrozen`. `completesTheFirstDiscoveryWhileAShardIsFrozen`. `discoversLocalChangesWhileTheShardOfATableFunctionIsFrozen`.
+**Test.** `ClickHouseFrozenShardTest.discoversLocalChangesWhileAShardIsFrozen`. `completesTheFirstDiscoveryWhileAShardIsFrozen`. `discoversLocalChangesWhileTheShardOfATableFunctionIsFrozen`.

@@ -15,5 +15,5 @@ Still open: a table function in a view has no probe, and under random load balan
 
 **Cost.** The probes. A change of replica restarts running queries once. Not measured.
 
-**Test.** `ClickHouseClusterTest.failsWhileAShardIsFrozen` and `restartsAStatementWhoseReplicaIsFrozen`.
+**Test.** `ClickHouseFrozenShardTest.failsWhileAShardIsFrozen` and `restartsAStatementWhoseReplicaIsFrozen`.
 `failsWhileTheShardOfATableFunctionOrANestedTableIsFrozen` covers the other tables. `failsWhileTheShardOfAViewsTableFunctionIsFrozen` is an expected failure.

@@ -14,5 +14,5 @@ Still open: such a policy fails its own table if the join remains and takes 3 s 
 
 **Cost.** One probe per second for each table with a long query; not measured. Over other engines than MergeTree, a statement on a frozen replica is not restarted, and a frozen shard is noticed only with that grant.
 
-**Test.** `ClickHouseClusterTest.servesADistributedTableOverAViewWithASlowSubquery`, `servesAShardWhoseRowPolicyHasASlowSubquery`, `survivesTheDroppedConnectionOfAShardProbe` and `repeatsAShardProbeWhoseSecondConnectionIsDroppedToo`.
+**Test.** `ClickHouseFrozenShardTest.servesADistributedTableOverAViewWithASlowSubquery`, `servesAShardWhoseRowPolicyHasASlowSubquery`, `survivesTheDroppedConnectionOfAShardProbe` and `repeatsAShardProbeWhoseSecondConnectionIsDroppedToo`.
 `servesAShardWhoseRowPolicyHasASlowSubqueryWithoutTheClusterFunction` is an expected failure.

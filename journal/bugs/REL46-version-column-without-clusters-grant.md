@@ -16,5 +16,5 @@ It was undone for the same reasons: a scan without rows is not checked, and ever
 
 **Cost.** One more statement on the shards for each reading of the tokens, and one subquery per statement. Not measured.
 
-**Test.** `ClickHouseDerivedRelationTest.pinsTheVersionOfAViewOverShardsWithoutAGrantOnClusters`. `ClickHouseClusterTest.noticesAFailoverBelowAVersionedViewWithoutAGrantOnClusters` and `hidesAnInsertBelowAVersionedViewOverReplicas`.
-`ClickHouseClusterTest.noticesAReversedFailoverBelowAVersionedViewAsAReadOnlyUser` is an expected failure: two statements of one snapshot count 4 and 3 rows.
+**Test.** `ClickHouseDerivedRelationTest.pinsTheVersionOfAViewOverShardsWithoutAGrantOnClusters`. `ClickHouseReplicaTest.noticesAFailoverBelowAVersionedViewWithoutAGrantOnClusters` and `hidesAnInsertBelowAVersionedViewOverReplicas`.
+`ClickHouseReplicaTest.noticesAReversedFailoverBelowAVersionedViewAsAReadOnlyUser` is an expected failure: two statements of one snapshot count 4 and 3 rows.

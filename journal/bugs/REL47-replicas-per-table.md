@@ -10,4 +10,4 @@
 
 **Cost.** More probes; not measured.
 
-**Test.** `ClickHouseClusterTest.readsTwoTablesOfAClusterFromDifferentReplicas`.
+**Test.** `ClickHouseReplicaTest.readsTwoTablesOfAClusterFromDifferentReplicas`.

@@ -11,4 +11,4 @@ For some seconds after the shard resumed, a `readonly = 1` user also got 40001; 
 
 **Cost.** None.
 
-**Test.** `ClickHouseClusterTest.completesTheFirstDiscoveryWhileTheShardOfSeveralViewsIsFrozen`.
+**Test.** `ClickHouseFrozenShardTest.completesTheFirstDiscoveryWhileTheShardOfSeveralViewsIsFrozen`.

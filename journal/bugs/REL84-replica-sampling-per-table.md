@@ -12,4 +12,4 @@
 
 **Left.** Each new table still takes at least two statements on its shards, so a large batch of new tables can exceed the 3 s.
 
-**Test.** `ClickHouseClusterTest.samplesTheReplicasOfAClusterOncePerDiscovery`.
+**Test.** `ClickHouseReplicaTest.samplesTheReplicasOfAClusterOncePerDiscovery`.

@@ -2,7 +2,7 @@
   <users>
     <cluster_listing>
       <password/><profile>default</profile>
-      <grants><query>GRANT SELECT ON database*.*</query><query>GRANT SELECT ON system.clusters</query></grants>
+      <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes</query><query>GRANT SELECT ON system.clusters</query></grants>
     </cluster_listing>
     <slow_policy>
       <password/><profile>default</profile>

@@ -235,6 +235,7 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
       strings = {
         "default",
         "read_only",
+        "exact_read_only",
         "unprivileged",
         "constrained",
         "nonstandard",
@@ -248,10 +249,14 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
         "CREATE VIEW @.members AS SELECT count() AS n FROM @.t WHERE k IN (1, NULL)");
     boolean isNonstandard = user.endsWith("nonstandard");
     try (ConnectorHarness own = createHarness(Map.of("user", user))) {
-      assertThat(own.readRows("SELECT k FROM top")).containsExactly("2");
-      assertThat(own.readRows("SELECT n FROM members")).containsExactly(isNonstandard ? "2" : "1");
-      if (!isNonstandard) {
-        assertThat(own.readRows("SELECT v FROM padded")).containsExactly("0");
+      // REL4: that user is not served views with conditions.
+      if (!user.equals("read_only")) {
+        assertThat(own.readRows("SELECT k FROM top")).containsExactly("2");
+        assertThat(own.readRows("SELECT n FROM members"))
+            .containsExactly(isNonstandard ? "2" : "1");
+        if (!isNonstandard) {
+          assertThat(own.readRows("SELECT v FROM padded")).containsExactly("0");
+        }
       }
       assertThat(
               own.readRows(

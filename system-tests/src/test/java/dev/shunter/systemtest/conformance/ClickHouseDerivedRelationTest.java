@@ -9,7 +9,6 @@ import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
-import dev.shunter.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -48,7 +47,7 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
 
   /** REL17. */
   @ParameterizedTest
-  @ValueSource(strings = {"default", "unprivileged", "read_only"})
+  @ValueSource(strings = {"default", "unprivileged", "searching_read_only"})
   void searchesWithTheTokenizerAndPreprocessorOfATextIndex(String user) throws Exception {
     createDatabase(
         "CREATE TABLE @.notes" + NOTES,
@@ -119,7 +118,7 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
         "CREATE VIEW @.called AS SELECT id FROM cluster(local_shards, @, t)",
         "CREATE VIEW @.skipping_view AS SELECT id FROM (SELECT id FROM @.called SETTINGS skip_unavailable_shards = 1)",
         "CREATE VIEW @.skipping_table AS SELECT id FROM @.d SETTINGS skip_unavailable_shards = 1");
-    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+    try (ConnectorHarness own = createHarness(Map.of("user", "exact_read_only"))) {
       assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
           .allMatch(relation -> relation.toString().contains("enables skip_unavailable_shards"))
           .extracting(UnservedRelation::name)
@@ -451,17 +450,22 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     }
   }
 
+  /** REL44. */
   @Test
-  @KnownBug(id = "REL44", symptom = "the keys with a sum")
-  void keepsAnUndeclaredSumOfAnInvisibleTarget() throws Exception {
+  void refusesAMaterializedViewWhoseSummingTargetIsInvisible() throws Exception {
     createPartialSums();
     executeStatements(
         "RENAME TABLE @.t TO shard1.invisible_sums",
         "CREATE MATERIALIZED VIEW @.above TO shard1.invisible_sums AS SELECT k, a FROM @.input");
-    try (ConnectorHarness own = createHarness(Map.of("user", "unprivileged"))) {
-      assertThat(own.readRows("SELECT DISTINCT k FROM above ORDER BY k"))
-          .as("the keys with a sum")
-          .containsExactly("1", "3");
+    try (ConnectorHarness own = createHarness(Map.of());
+        ConnectorHarness unprivileged = createHarness(Map.of("user", "unprivileged"))) {
+      assertThat(own.readRows("SELECT DISTINCT k FROM above ORDER BY k")).containsExactly("1", "3");
+      assertThat(
+              unprivileged.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .filteredOn(UnservedRelation::name, "above")
+          .singleElement()
+          .asString()
+          .contains("above", "GRANT SELECT ON `shard1`.`invisible_sums` TO `unprivileged`");
     }
   }
 
@@ -497,7 +501,8 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
         "CREATE TABLE @.d AS @.t ENGINE = Distributed(local_shards, @, t)",
         "CREATE VIEW @.viewed AS SELECT k FROM @.d");
     try (ConnectorHarness own =
-            createHarness(Map.of("user", "read_only", "version_columns", Map.of("viewed", "k")));
+            createHarness(
+                Map.of("user", "unprivileged", "version_columns", Map.of("viewed", "k")));
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM viewed");
       assertThat(count.readRows(session)).containsExactly("2");
@@ -540,7 +545,7 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
 
   /** REL26. */
   @ParameterizedTest
-  @ValueSource(strings = {"default", "read_only"})
+  @ValueSource(strings = {"default", "exact_read_only"})
   void resolvesTheNamesOfAViewInTheConfiguredDatabase(String user) throws Exception {
     createDatabase(
         "CREATE TABLE @.t (k Int32) ORDER BY k AS SELECT 7",
@@ -631,11 +636,11 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     countRowsOfManyParts(relation, "k");
   }
 
-  /** The id of a partition by a string has 32 characters. */
+  /** REL51: the id of a partition by a string has 32 characters. */
   @Test
-  @KnownBug(id = "REL51", symptom = "Max query size exceeded")
-  void pinsMorePartsThanFitTheQuerySizeOfAReadOnlyUser() throws Exception {
-    countRowsOfManyParts("d", "toString(k)");
+  void namesTheRemedyIfAPinExceedsTheQuerySizeOfAReadOnlyUser() {
+    assertThatThrownBy(() -> countRowsOfManyParts("d", "toString(k)"))
+        .hasMessageContainingAll("max_query_size", "readonly = 2");
   }
 
   private void countRowsOfManyParts(String relation, String partitionKey) throws Exception {

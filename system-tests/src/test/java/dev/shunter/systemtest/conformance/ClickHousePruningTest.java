@@ -3,7 +3,7 @@ package dev.shunter.systemtest.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.testing.KnownBug;
+import dev.shunter.core.connector.RelationFilter;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -216,7 +216,7 @@ final class ClickHousePruningTest extends ClickHouseFixture {
         "CREATE TABLE @.events (k Int32, v Int32, event_id UUID MATERIALIZED generateUUIDv4(), INDEX i v TYPE set(10)) ORDER BY k",
         "INSERT INTO @.events SELECT number % 100, 1 FROM numbers(200)",
         "CREATE VIEW @.counted AS " + query);
-    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+    try (ConnectorHarness own = createHarness(Map.of("user", "exact_read_only"))) {
       assertThat(own.readRows("SELECT n FROM counted")).containsExactly(expectedCount);
     }
   }
@@ -239,7 +239,7 @@ final class ClickHousePruningTest extends ClickHouseFixture {
         "CREATE TABLE @.u (k Int32) ORDER BY () AS SELECT number FROM numbers(1000000)",
         "CREATE VIEW @.filtered AS SELECT k FROM @.t WHERE v = 1 AND k IN (SELECT k FROM @.u)");
     long earlierCount = countSelectedRows();
-    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+    try (ConnectorHarness own = createHarness(Map.of("user", "exact_read_only"))) {
       assertThat(countSelectedRows() - earlierCount).isLessThan(500_000);
       assertThat(own.readRows("SELECT count(k) FROM filtered")).containsExactly("100");
     }
@@ -271,10 +271,10 @@ final class ClickHousePruningTest extends ClickHouseFixture {
     }
   }
 
+  /** REL4. */
   @ParameterizedTest
   @ValueSource(strings = {"", "DEFINER = default SQL SECURITY DEFINER"})
-  @KnownBug(id = "REL4", symptom = "the rows of the view.*\\[\"0\"]")
-  void findsEveryRowThatMatchesAViewsOwnConditionAsAReadOnlyUser(String securityClause)
+  void servesAViewWithAConditionOnlyIfTheUserCanDisableIndexes(String securityClause)
       throws Exception {
     createIndexedTable();
     executeStatement(
@@ -282,10 +282,17 @@ final class ClickHousePruningTest extends ClickHouseFixture {
             + securityClause
             + " AS SELECT k FROM @.t WHERE v = 1 OR v = CAST(NULL AS Nullable(Int32))");
     String query = "SELECT count(*) FROM filtered";
-    try (ConnectorHarness own = createHarness(Map.of());
+    try (ConnectorHarness exact = createHarness(Map.of("user", "exact_read_only"));
         ConnectorHarness readOnly = createHarness(Map.of("user", "read_only"))) {
-      assertThat(own.readRows(query)).containsExactly("100");
-      assertThat(readOnly.readRows(query)).as("the rows of the view").containsExactly("100");
+      assertThat(exact.readRows(query)).containsExactly("100");
+      assertThat(readOnly.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .singleElement()
+          .asString()
+          .contains(
+              "filtered",
+              "ALTER USER `read_only` MODIFY SETTINGS readonly = 2",
+              "use_skip_indexes = 0",
+              "use_query_condition_cache = 0");
     }
   }
 
@@ -302,7 +309,7 @@ final class ClickHousePruningTest extends ClickHouseFixture {
   }
 
   private void assertPrunedViewCount(String expectedCount) throws Exception {
-    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+    try (ConnectorHarness own = createHarness(Map.of("user", "exact_read_only"))) {
       long earlierCount = countSelectedRows();
       assertThat(own.readRows("SELECT count(k) FROM filtered")).containsExactly(expectedCount);
       assertThat(countSelectedRows() - earlierCount).isLessThan(500_000);

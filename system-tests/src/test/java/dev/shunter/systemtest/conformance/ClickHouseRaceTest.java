@@ -1,11 +1,13 @@
 package dev.shunter.systemtest.conformance;
 
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.MaintenanceTask;
+import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -31,6 +33,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes and faults at a chosen moment between the statements of the ClickHouse connector. */
 final class ClickHouseRaceTest extends ClickHouseFixture {
+  private static final String EXCHANGE = "EXCHANGE TABLES @.t AND @.twin";
+  private static final String UNION_QUERY =
+      "SELECT count(*) FROM (SELECT k FROM t UNION ALL SELECT k FROM u) s";
+
   /** HIST2: a connection stops delivering before a token query, or before its result. */
   @ParameterizedTest
   @ValueSource(strings = {"POST ", "200 OK"})
@@ -164,103 +170,228 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
     }
   }
 
-  @Test
-  @KnownBug(id = "KA1", symptom = "a state of t")
-  void noticesAnExchangeThatIsReversed() throws Exception {
+  /** KA1. */
+  @ParameterizedTest
+  @CsvSource({
+    "default, SummingMergeTree, t",
+    "read_only, ReplacingMergeTree, t",
+    "default, SummingMergeTree, materialized",
+    "default, ReplacingMergeTree, merged"
+  })
+  void noticesAnExchangeThatIsReversed(String user, String engine, String relation)
+      throws Exception {
     createDatabase(
         "CREATE TABLE @.t (k Int32, a Int32, b Int32) ORDER BY k AS SELECT 1, 7, 1",
-        "CREATE TABLE @.twin AS @.t ENGINE = SummingMergeTree ORDER BY k",
-        "INSERT INTO @.twin SETTINGS optimize_on_insert = 0 VALUES (1, 5, 1), (1, -5, 1)");
-    try (ConnectorHarness own = createHarness(Map.of());
+        "CREATE TABLE @.twin AS @.t ENGINE = " + engine + " ORDER BY k",
+        "INSERT INTO @.twin SETTINGS optimize_on_insert = 0 VALUES (1, 5, 1), (1, -5, 1)",
+        "CREATE TABLE @.input AS @.t ENGINE = Null",
+        "CREATE MATERIALIZED VIEW @.materialized TO @.t AS SELECT * FROM @.input",
+        "CREATE TABLE @.merged AS @.t ENGINE = Merge(@, '^t$')");
+    try (ConnectorHarness own = createHarness(Map.of("user", user));
         BackendSession session = own.openSession(false, 1)) {
-      executeStatement("EXCHANGE TABLES @.t AND @.twin");
-      assertValidOrRetried(
-          "a state of t",
-          List.of("1|7", "1|0"),
-          () -> {
-            List<String> rows = own.prepareQuery("SELECT k, a FROM t").readRows(session);
-            executeUnchecked("EXCHANGE TABLES @.t AND @.twin");
-            session.verifySnapshot();
-            return String.join(",", rows);
-          });
+      String query = "SELECT k, a FROM " + relation;
+      executeStatement(EXCHANGE);
+      own.prepareQuery(query).readRows(session);
+      executeStatement(EXCHANGE);
+      assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
+      assertThat(own.readRows(query)).containsExactly("1|7");
     }
   }
 
-  /** The view reads t a second after the statement has checked its parts. */
-  @Test
-  @KnownBug(id = "KA2", symptom = "equal sums", isIntermittent = true)
-  void noticesAnInsertBelowADefinerViewThatIsDroppedAgain() throws Exception {
+  /** KA1: the scan names the column that the other table lacks, and so needs no counters. */
+  @ParameterizedTest
+  @ValueSource(strings = {"count(*)", "k"})
+  void failsOnAnExchangedTableThatLacksAColumn(String selectList) throws Exception {
     createDatabase(
-        "CREATE TABLE @.t PARTITION BY k ORDER BY k AS SELECT toInt32(1) AS k",
-        "CREATE VIEW @.total DEFINER = default SQL SECURITY DEFINER AS SELECT (SELECT sleep(1)) + (SELECT sum(k) FROM @.t) AS k");
-    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"));
+        "CREATE TABLE @.t (k Int32, a Int32, note String) ORDER BY k AS SELECT 1, 7, ''",
+        "CREATE TABLE @.twin (k Int32, a Int32) ENGINE = SummingMergeTree ORDER BY k");
+    try (ConnectorHarness own = createHarness(Map.of("user", "without_counters"));
+        BackendSession session = own.openSession(false, 1)) {
+      String query = "SELECT " + selectList + " FROM t";
+      assertThat(own.readRows(query)).containsExactly("1");
+      executeStatement(EXCHANGE);
+      assertThatThrownBy(() -> own.prepareQuery(query).readRows(session))
+          .hasMessageContaining("has changed");
+    }
+  }
+
+  /** Both tables have a part with the pinned name. */
+  @Test
+  @KnownBug(id = "KA1", symptom = "equal reads of t")
+  void noticesAReversedExchangeWithATableOfTheSameEngine() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t ORDER BY k AS SELECT 1 AS k",
+        "CREATE TABLE @.twin ORDER BY k AS SELECT 2 AS k");
+    try (ConnectorHarness own = createHarness(Map.of());
         BackendSession session = own.openSession(true, 1)) {
-      BoundFragment scan = own.prepareQuery("SELECT k FROM total");
+      BoundFragment scan = own.prepareQuery("SELECT k FROM t");
       assertValidOrRetried(
-          "equal sums",
+          "equal reads of t",
           List.of("[1][1]"),
           () -> {
             List<String> firstRows = scan.readRows(session);
-            CompletableFuture<?> insert =
-                CompletableFuture.runAsync(
-                    () -> executeUnchecked("INSERT INTO @.t VALUES (2)"),
-                    CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS));
+            executeUnchecked(EXCHANGE);
             List<String> secondRows = scan.readRows(session);
-            insert.join();
-            executeUnchecked("ALTER TABLE @.t DROP PARTITION 2");
+            executeUnchecked(EXCHANGE);
             session.verifySnapshot();
             return firstRows.toString() + secondRows;
           });
     }
   }
 
-  /** One of the tables has a row at every moment, but neither has one while it is listed. */
+  /** KA2: the view's request to the proxy lies between the check of the parts and the scan. */
   @Test
-  @KnownBug(id = "KA3", symptom = "a row in t or u")
-  void noticesTablesThatAreFilledAndEmptiedInTurn() throws Exception {
-    createDatabase(
-        "CREATE TABLE @.t (k Int32) ORDER BY k AS SELECT 1",
-        "CREATE TABLE @.u (k Int32) ORDER BY k");
-    try (CuttingProxy proxy = createProxy();
-        ConnectorHarness own =
-            createHarness(Map.of("port", proxy.getPort(), "user", "unprivileged"))) {
-      proxy.setInterceptor(
-          chunk -> {
-            if (chunk.contains("GROUP BY _part")) {
-              boolean listsT = chunk.contains("`t`");
-              executeStatements(
-                  "INSERT INTO @." + (listsT ? "u" : "t") + " VALUES (1)",
-                  "TRUNCATE TABLE @." + (listsT ? "t" : "u"));
-            }
-            return true;
-          });
-      assertValidOrRetried(
-          "a row in t or u",
-          List.of("t"),
-          () ->
-              own.readRows("SELECT count(*) > 0 FROM (SELECT k FROM t UNION ALL SELECT k FROM u) s")
-                  .getFirst());
+  void noticesAnInsertBelowADefinerViewThatIsDroppedAgain() throws Exception {
+    try (CuttingProxy proxy = createProxy()) {
+      createDatabase(
+          "CREATE TABLE @.t PARTITION BY k ORDER BY k AS SELECT toInt32(1) AS k",
+          "CREATE TABLE @.ping (line String) ENGINE = URL('http://127.0.0.1:%d/ping', LineAsString)"
+              .formatted(proxy.getPort()),
+          "CREATE VIEW @.total DEFINER = default SQL SECURITY DEFINER AS SELECT (SELECT uniqExact(line) FROM @.ping) * (SELECT sum(k) FROM @.t) AS k");
+      try (ConnectorHarness own = createHarness(Map.of("user", "read_only"));
+          BackendSession session = own.openSession(true, 1)) {
+        AtomicBoolean isInserted = new AtomicBoolean();
+        proxy.setInterceptor(
+            _ -> {
+              if (!isInserted.getAndSet(true)) {
+                executeStatement("INSERT INTO @.t VALUES (2)");
+              }
+              return true;
+            });
+        assertThat(own.prepareQuery("SELECT sum(k) FROM t").readRows(session)).containsExactly("1");
+        assertThat(own.prepareQuery("SELECT k FROM total").readRows(session)).containsExactly("3");
+        executeStatement("ALTER TABLE @.t DROP PARTITION 2");
+        assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
+        assertThat(own.readRows("SELECT k FROM total")).containsExactly("1");
+      }
     }
   }
 
-  /** The writer inserts into t before it inserts into the external table. */
+  /** KA2: t has two rows whenever the Join table, whose changes are invisible, has one. */
   @Test
-  @KnownBug(id = "KA7", symptom = "the rows of t and e")
-  void readsAnExternalTableInTheSnapshotOfTheOthers() throws Exception {
+  void noticesAnInsertThatIsDroppedAgainAroundTheReadOfAnotherTable() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t PARTITION BY k ORDER BY k AS SELECT 1 AS k",
+        "CREATE TABLE @.joined (k Int32, v Int32) ENGINE = Join(ANY, LEFT, k)");
+    try (ConnectorHarness own = createHarness(Map.of());
+        BackendSession session = own.openSession(true, 1)) {
+      assertThat(own.prepareQuery("SELECT k FROM t").readRows(session)).containsExactly("1");
+      executeStatements("INSERT INTO @.t VALUES (2)", "INSERT INTO @.joined VALUES (2, 2)");
+      assertThat(own.prepareQuery("SELECT v FROM joined").readRows(session)).containsExactly("2");
+      executeStatements("TRUNCATE TABLE @.joined", "ALTER TABLE @.t DROP PARTITION 2");
+      assertThatThrownBy(session::verifySnapshot).isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /**
+   * KA3: one of the tables has a row at every moment, but neither has one during its first four
+   * listings.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "MergeTree | TRUNCATE TABLE #",
+        "MergeTree | ALTER TABLE # DELETE WHERE 1 SETTINGS mutations_sync = 1",
+        "CollapsingMergeTree(k) | INSERT INTO # (k) VALUES (-1)"
+      })
+  void noticesTablesThatAreFilledAndEmptiedInTurn(String engine, String removal) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int8, v Int8 DEFAULT 0) ENGINE = "
+            + engine
+            + " ORDER BY v SETTINGS merge_selector_base = 1",
+        "CREATE TABLE @.u AS @.t",
+        "INSERT INTO @.t (k) VALUES (1)");
+    try (CuttingProxy proxy = createProxy();
+        ConnectorHarness own =
+            createHarness(Map.of("port", proxy.getPort(), "user", "unprivileged"))) {
+      AtomicInteger listingCount = new AtomicInteger();
+      proxy.setInterceptor(
+          chunk -> {
+            boolean listsT = chunk.contains("`t`");
+            String table = listsT ? "@.t" : "@.u";
+            if (chunk.contains("GROUP BY _part")
+                && listingCount.incrementAndGet() <= 8
+                && hasRows(table)) {
+              executeStatements(
+                  "INSERT INTO @." + (listsT ? "u" : "t") + " (k) VALUES (1)",
+                  removal.replace("#", table));
+              waitUntil("the table is empty", Duration.ofSeconds(30), () -> !hasRows(table));
+            }
+            return true;
+          });
+      assertThat(own.readRows(UNION_QUERY)).containsExactly("1");
+    }
+  }
+
+  /** KA3: the counters must be equal only while the session finds its cut. */
+  @Test
+  void acceptsOtherStatementsDuringAQueryOfTwoTables() throws Exception {
+    createDatabase("CREATE TABLE @.t ORDER BY k AS SELECT 1 AS k", "CREATE TABLE @.u AS @.t");
+    try (ConnectorHarness own = createHarness(Map.of());
+        BackendSession session = own.openSession(true, 1)) {
+      for (int index = 0; index < 2; index++) {
+        assertThat(own.prepareQuery(UNION_QUERY).readRows(session)).containsExactly("1");
+        executeStatements("DESCRIBE @.t", "INSERT INTO @.u VALUES (2)");
+      }
+      session.verifySnapshot();
+    }
+  }
+
+  /** KA3. */
+  @Test
+  void namesTheGrantThatAQueryOfTwoTablesNeeds() throws Exception {
+    createDatabase("CREATE TABLE @.t ORDER BY k AS SELECT 1 AS k", "CREATE TABLE @.u AS @.t");
+    try (ConnectorHarness own = createHarness(Map.of("user", "without_counters"))) {
+      String grant = "SELECT ON system.processes, SELECT ON system.events TO `without_counters`";
+      assertThat(own.readRows("SELECT count(*) FROM t a JOIN t b USING (k)")).containsExactly("1");
+      assertThatThrownBy(() -> own.readRows(UNION_QUERY))
+          .hasFieldOrPropertyWithValue("state", SqlState.INSUFFICIENT_PRIVILEGE)
+          .hasMessageContaining(grant);
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).warnings())
+          .singleElement()
+          .asString()
+          .contains(grant);
+    }
+  }
+
+  /** KA7: like another backend, an external table is read once, in a state of its own. */
+  @Test
+  void readsAnExternalTableOnceInItsOwnSnapshot() throws Exception {
     createDatabase("CREATE TABLE @.t (k Int32) ORDER BY k", "CREATE TABLE @.e AS @.t");
     try (ConnectorHarness own = createHarness(Map.of("external_tables", List.of("e")));
         BackendSession session = own.openSession(true, 1)) {
-      assertValidOrRetried(
-          "the rows of t and e",
-          List.of("[][]"),
-          () -> {
-            List<String> rows = own.prepareQuery("SELECT k FROM t").readRows(session);
-            executeUnchecked("INSERT INTO @.t VALUES (1)");
-            executeUnchecked("INSERT INTO @.e VALUES (1)");
-            List<String> externalRows = own.prepareQuery("SELECT k FROM e").readRows(session);
-            session.verifySnapshot();
-            return rows.toString() + externalRows;
-          });
+      BoundFragment scan = own.prepareQuery("SELECT k FROM t");
+      BoundFragment externalScan = own.prepareQuery("SELECT k FROM e");
+      assertThat(scan.readRows(session)).isEmpty();
+      executeStatements("INSERT INTO @.t VALUES (1)", "INSERT INTO @.e VALUES (1)");
+      assertThat(externalScan.readRows(session)).containsExactly("1");
+      assertThat(scan.readRows(session)).isEmpty();
+      session.verifySnapshot();
+      assertThatThrownBy(() -> externalScan.readRows(session))
+          .isInstanceOf(SnapshotChangedException.class);
+      assertThatThrownBy(() -> own.readRows("SELECT count(*) FROM e a JOIN e b USING (k)"))
+          .isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** PUB35: the proxy replaces the start of the server's version. */
+  @ParameterizedTest
+  @CsvSource({"24.8., false", "26.2., false", "26.3., true", "26.10, true", "27.1., true"})
+  void refusesAServerBelowTheMinimumVersion(String prefix, boolean isSupported) throws Exception {
+    createDatabase();
+    String version = executeStatement("SELECT version()").strip();
+    String replacement = prefix + version.substring(prefix.length());
+    try (CuttingProxy proxy = createProxy()) {
+      proxy.setRewriter(chunk -> chunk.replace(version, replacement));
+      Throwable failure =
+          catchThrowable(() -> createHarness(Map.of("port", proxy.getPort())).close());
+      if (isSupported) {
+        assertThat(failure).isNull();
+      } else {
+        assertThat(failure)
+            .hasMessageContaining("ClickHouse 26.3 or later is required, not " + replacement);
+      }
     }
   }
 
@@ -303,6 +434,10 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
     } catch (SqlException exception) {
       assertThat(exception.getState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
     }
+  }
+
+  private boolean hasRows(String table) throws Exception {
+    return !executeStatement("SELECT k FROM " + table).isEmpty();
   }
 
   private void executeUnchecked(String statement) {

@@ -233,9 +233,9 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
     createDatabase(
         "CREATE TABLE @.t ENGINE = Memory AS SELECT 1 AS v",
         "CREATE TABLE @.u ENGINE = Memory AS SELECT 2 AS v");
-    try (ConnectorHarness own = createHarness(Map.of("user", "unprivileged"));
+    try (ConnectorHarness own = createHarness(Map.of("user", "without_counters"));
         ConnectorHarness declared =
-            createHarness(Map.of("user", "unprivileged", "external_tables", List.of("u")))) {
+            createHarness(Map.of("user", "without_counters", "external_tables", List.of("u")))) {
       assertThatThrownBy(() -> own.readRows(SUM_QUERY)).hasMessageContaining("external_tables");
       assertThat(declared.readRows(SUM_QUERY)).containsExactly("3");
     }
@@ -389,6 +389,10 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
           FROM store.noise o WHERE k IN (2, 4) AND md5(r::text) <> '' ORDER BY k DESC
           """))
           .containsExactly(List.of("4", "32", "3"), List.of("2", "32", "5"));
+      assertThat(
+              Queries.readValue(
+                  connection, "SELECT count(*) FROM store.noise a JOIN store.noise b USING (k, r)"))
+          .isEqualTo("10");
     }
   }
 

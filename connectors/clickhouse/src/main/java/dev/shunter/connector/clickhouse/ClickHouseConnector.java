@@ -45,7 +45,8 @@ final class ClickHouseConnector implements Connector {
             endpoint,
             configuration.database(),
             Objects.requireNonNullElse(configuration.user(), "default"),
-            Objects.requireNonNullElse(configuration.password(), ""));
+            Objects.requireNonNullElse(configuration.password(), ""),
+            Boolean.TRUE.equals(configuration.allowStaleReads()));
     catalog = new ClickHouseCatalog(client, configuration.getDeclarations());
     zoneMaps = new ZoneMapCache(client, tokenReader);
     copies = new PartCopies(client, tokenReader, zoneMaps);

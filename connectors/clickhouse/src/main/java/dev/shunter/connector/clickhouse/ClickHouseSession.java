@@ -83,7 +83,7 @@ final class ClickHouseSession implements BackendSession {
     settings = client.getSettings();
     isMultiStatement = options.isMultiStatement();
     runner = new QueryRunner(client, options.connectionCount(), options.deadlineNanos());
-    snapshot = new SessionSnapshot(client.getBackendName(), tokenReader);
+    snapshot = new SessionSnapshot(client, tokenReader);
     options.plannedFragments().forEach(fragment -> expectSources(FilteredScan.listScans(fragment)));
   }
 
@@ -138,8 +138,8 @@ final class ClickHouseSession implements BackendSession {
             .allMatch(
                 read ->
                     read.source().isAtomic()
-                        && !(read.source() instanceof Source.Versioned versioned
-                            && (versioned.hasChecksum() || readsShards(scans))))) {
+                        && !(read.source() instanceof Source.Versioned && readsShards(scans)))) {
+      snapshot.registerUnpinnedStatement(runner);
       runStatement(request, Map.of(), sink);
       return;
     }
@@ -241,21 +241,25 @@ final class ClickHouseSession implements BackendSession {
   private List<Read> listReads(List<FilteredScan> scans) {
     List<Read> reads = new ArrayList<>();
     Set<Read> sharedReads = new HashSet<>();
-    for (SourceAccess access : streamSources(scans).toList()) {
-      if (access.source() instanceof Source.Assumption
-          || access.source() instanceof Source.UnlistedPolicy) {
-        continue;
-      }
-      Read read = new Read(access.source(), ScanTranslator.findRestriction(access, settings));
-      if (settings.isStorageSnapshotShared() && !(access.isBelowDefiner() && read.isPinned())) {
-        sharedReads.add(read);
-      } else {
-        // Each scan then sees its own state, and a view can scan a table several times.
-        reads.addAll(
-            Collections.nCopies(access.route() == SourceAccess.Route.DIRECT ? 1 : 2, read));
+    for (FilteredScan scan : scans) {
+      // Another system or an unknown engine need not give two scans of a statement the same state.
+      sharedReads.removeIf(read -> !(read.source() instanceof Source.Tracked));
+      for (SourceAccess access : ClickHouseTable.getHandle(scan.scan().table()).sources()) {
+        if (access.source() instanceof Source.Assumption
+            || access.source() instanceof Source.Exchangeable
+            || access.source() instanceof Source.UnlistedPolicy) {
+          continue;
+        }
+        Read read = new Read(access.source(), ScanTranslator.findRestriction(access, settings));
+        if (!settings.isStorageSnapshotShared() || (access.isBelowDefiner() && read.isPinned())) {
+          // Each scan then sees its own state, and a view can scan a table several times.
+          reads.addAll(
+              Collections.nCopies(access.route() == SourceAccess.Route.DIRECT ? 1 : 2, read));
+        } else if (sharedReads.add(read)) {
+          reads.add(read);
+        }
       }
     }
-    reads.addAll(sharedReads);
     return reads;
   }
 

@@ -98,7 +98,7 @@ public final class ClickHouseCatalog {
             new UnservedRelation(schema, name, String.valueOf(exception.getMessage())));
       }
     }
-    return new Discovery(tables, unservedRelations);
+    return new Discovery(tables, unservedRelations, Set.of(), sources.listWarnings());
   }
 
   /** Returns those of {@code names} that are relations of the database that the user may see. */
@@ -124,6 +124,7 @@ public final class ClickHouseCatalog {
     client
         .getDatabaseChoice()
         .setRelation(definition.name().formatSql(), resolver.needsDefaultDatabase(definition));
+    new RequiredSettings(client, resolver).verifyRelation(definition);
     boolean hasSeparateScans = resolver.needsSeparateScans(definition);
     String name = definition.name().table();
     TableBuilder table =
@@ -164,8 +165,16 @@ public final class ClickHouseCatalog {
     ViewQuery viewQuery =
         viewQueries.findQuery(definition, columns, namedAccesses, resolver, sources);
     List<SourceAccess> accesses =
-        viewQuery == null ? namedAccesses : sources.findInlinedSources(definition);
+        viewQuery == null
+            ? sources.addUnverifiedReplicas(definition, namedAccesses)
+            : sources.findInlinedSources(definition);
     requireOneDatabase(definition, accesses);
+    ExchangeableTables exchangeable =
+        ExchangeableTables.analyzeRelation(
+            definition,
+            columns.stream().map(row -> row.getString(1)).toList(),
+            resolver,
+            client.getSettings());
     return table.buildTable(
         sqlTable ->
             new ClickHouseTable(
@@ -181,9 +190,10 @@ public final class ClickHouseCatalog {
                     .filter(row -> !row.getString(3).isEmpty())
                     .map(row -> row.getString(1))
                     .collect(Collectors.toSet()),
-                UndeclaredSums.createShardFilters(definition, resolver, client.getSettings()),
+                exchangeable.distinguishingColumnIndexes(),
+                UndeclaredSums.createShardFilters(definition, resolver, client),
                 viewQuery,
-                accesses,
+                Stream.concat(accesses.stream(), exchangeable.sources().stream()).toList(),
                 definition.createSource(Aspect.COLUMNS),
                 sources.canListRowPolicies()));
   }

@@ -8,6 +8,7 @@ import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.RangeCopies;
+import dev.shunter.core.connector.ReadGuarantees;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasExactIndex whether ClickHouse counts its rows correctly from the primary index alone
  * @param computedColumns those with a default expression, which ClickHouse may evaluate on each
  *     read
+ * @param distinguishingColumnIndexes those that every scan names; see {@link ExchangeableTables}
  * @param shardFilters the conditions that make the tables on shards read their {@link
  *     UndeclaredSums}
  * @param viewQuery null unless a source has the route {@code VIEW_QUERY}
@@ -32,12 +34,17 @@ public record ClickHouseTable(
     boolean hasExactIndex,
     TablePruning pruning,
     Set<String> computedColumns,
+    List<Integer> distinguishingColumnIndexes,
     Map<TableName, String> shardFilters,
     @Nullable ViewQuery viewQuery,
     List<SourceAccess> sources,
     Source.Definition columnDefinition,
     boolean canListRowPolicies)
-    implements Table.UnenforcedKey, Table.DisjunctivePruning, Table.Stored, RangeCopies.Handle {
+    implements Table.UnenforcedKey,
+        Table.DisjunctivePruning,
+        Table.Stored,
+        RangeCopies.Handle,
+        ReadGuarantees.Handle {
   /** How the relation's engine combines the rows with one sort key. */
   public enum RowMerging {
     NONE,
@@ -71,8 +78,16 @@ public record ClickHouseTable(
   /** A default expression or a row policy can be volatile. */
   @Override
   public boolean isStored() {
+    return hasPlainRows() && computedColumns.isEmpty();
+  }
+
+  @Override
+  public @Nullable ReadGuarantees findReadGuarantees() {
+    return hasPlainRows() ? new ClickHouseReadGuarantees(computedColumns) : null;
+  }
+
+  private boolean hasPlainRows() {
     return (sqlTable.kind().endsWith("MergeTree") || sources.getFirst().source().isOnShards())
-        && computedColumns.isEmpty()
         && canListRowPolicies
         && sources.stream()
             .noneMatch(

@@ -180,6 +180,10 @@ record ShardTables(
     return !Set.of(ServerSettings.TABLE_FILTERS).containsAll(ignoredSettings);
   }
 
+  boolean hasReplicatedEngine() {
+    return listTables().stream().anyMatch(table -> table.engine().matches("(Replicated|Shared).*"));
+  }
+
   boolean ignoresTableFilters() {
     return ignoredSettings.contains(ServerSettings.TABLE_FILTERS);
   }
@@ -229,9 +233,9 @@ record ShardTables(
 
   /**
    * For a join, a shard evaluates the scalar subqueries of its view or row policy, which takes
-   * unbounded time. {@link ShardJoin#NONE} has a constant cost, but needs a grant and does not show
-   * the table's replicas, or the shards below a shard. So a MergeTree table is joined where that
-   * does not suffice.
+   * unbounded time. {@link ShardJoin#NONE} has a constant cost, but needs a grant, raises a shard's
+   * statement counter, and does not show the table's replicas, or the shards below a shard. So a
+   * MergeTree table is joined first.
    */
   private ShardProbe createProbe(
       TableDefinition distributed, ServerSettings settings, boolean mayHaveReplicas) {
@@ -240,13 +244,13 @@ record ShardTables(
     boolean tracksReplicas = isJoinable && mayHaveReplicas;
     boolean isNested = listTables().stream().anyMatch(TableDefinition::readsShards);
     List<ShardJoin> joins = new ArrayList<>();
+    if (isJoinable) {
+      joins.add(join);
+    }
     if (distributed.getFunctionName().matches("|cluster")
         && !tracksReplicas
         && !(isJoinable && isNested)) {
       joins.add(ShardJoin.NONE);
-    }
-    if (isJoinable) {
-      joins.add(join);
     }
     String tableQuery = formatTableQuery("name", Targets.formatCondition(distributed));
     return new ShardProbe(

@@ -1,11 +1,9 @@
 package dev.shunter.connector.clickhouse.catalog;
 
-import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
-import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
-
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
-import dev.shunter.connector.clickhouse.http.ServerSettings;
+import dev.shunter.connector.clickhouse.http.ClickHouseUser;
+import dev.shunter.connector.clickhouse.snapshot.ReversalGuard;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
@@ -23,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +34,13 @@ final class SourceResolver {
       Pattern.compile(
           ".*MergeTree|Distributed|Merge|Buffer|Join|EmbeddedRocksDB|KeeperMap|Alias|.*View");
 
-  private static final Pattern TEXT_SEARCH =
-      Pattern.compile("(?i)\\b(has(All|Any)?Token\\w*|(has|match)Phrase)\\(");
-  private static final Pattern TABLE_FILTERS =
-      Pattern.compile("\\b" + ServerSettings.TABLE_FILTERS + " = ");
   private static final Pattern SHARD_SKIPPING =
       Pattern.compile("\\bskip_unavailable_shards = (?!'?(0|false)\\b)");
 
   private final ClickHouseClient client;
   private final Declarations declarations;
   private final TableResolver tables;
-  private final Map<String, Boolean> mayHaveReplicasByQuery = new HashMap<>();
+  private final VersionColumns versionColumns;
   private final Map<String, Boolean> isAllowedByQuery = new HashMap<>();
   private final Map<TableName, List<String>> policiesByTable = new HashMap<>();
   private final Map<TableName, Boolean> hasUnlistedDependencyByName = new HashMap<>();
@@ -54,6 +49,7 @@ final class SourceResolver {
     this.client = client;
     this.declarations = declarations;
     this.tables = tables;
+    versionColumns = new VersionColumns(client, declarations, tables);
     for (Row row :
         client.queryTextsIfGranted(
             "SELECT database, table, ifNull(select_filter, '1') FROM system.row_policies ORDER BY name",
@@ -80,6 +76,32 @@ final class SourceResolver {
                     ? new SourceAccess(access.source(), Route.VIEW_QUERY, access.isBelowDefiner())
                     : access)
         .toList();
+  }
+
+  /**
+   * Adds an untracked source if no condition verifies the replica that a scan below {@code
+   * relation} reaches. The parts of the other replicas are unknown.
+   */
+  List<SourceAccess> addUnverifiedReplicas(TableDefinition relation, List<SourceAccess> sources) {
+    boolean hasUnverifiedReplica =
+        sources.stream()
+            .filter(
+                access ->
+                    access.route() == Route.INDIRECT
+                        || (access.route() == Route.VIEW
+                            && !client.getSettings().allowsTableFilters()))
+            .map(SourceAccess::source)
+            .anyMatch(
+                source ->
+                    source.isOnShards()
+                        && !(source instanceof Source.Replicas)
+                        && tables.findDefinition(source.name()) instanceof TableDefinition table
+                        && tables.mayHaveReplicas(table));
+    SourceAccess untracked =
+        new SourceAccess(new Source.Untracked(relation.name()), Route.DIRECT, false);
+    return hasUnverifiedReplica
+        ? Stream.concat(sources.stream(), Stream.of(untracked)).toList()
+        : sources;
   }
 
   private List<SourceAccess> collectSources(
@@ -130,12 +152,9 @@ final class SourceResolver {
       }
     }
     // A view's condition can also search through an ALIAS column of its table.
-    boolean hasView = inputs.stream().anyMatch(input -> input.engine().equals("View"));
+    boolean hasView = inputs.stream().anyMatch(TableDefinition::isView);
     return inputs.stream()
-        .anyMatch(
-            input ->
-                (hasView && TEXT_SEARCH.matcher(input.createStatement()).find())
-                    || hasSearchingPolicy(input));
+        .anyMatch(input -> (hasView && input.hasTextSearch()) || hasSearchingPolicy(input));
   }
 
   /** Only a policy's subquery uses a text index. The text of an unlisted policy is unknown. */
@@ -145,7 +164,7 @@ final class SourceResolver {
     }
     return Stream.of(table.name(), new TableName(table.name().database(), ""))
         .flatMap(target -> policiesByTable.getOrDefault(target, List.of()).stream())
-        .anyMatch(TEXT_SEARCH.asPredicate());
+        .anyMatch(TableDefinition.TEXT_SEARCH.asPredicate());
   }
 
   private boolean isGranted(String systemTable) {
@@ -163,43 +182,26 @@ final class SourceResolver {
         policy.name(), _ -> UnlistedPolicies.mayReadTables(client.createCatalogRunner(), policy));
   }
 
-  /** The highest version on one replica says nothing about the rows of another. */
-  private boolean canPinVersion(TableDefinition relation) {
-    return tables.listDistributedTables(relation).stream()
-        .noneMatch(table -> tables.readShardTables(table).isReplicaChoiceRandom());
+  /** Lists the missing grants, and the declarations that the sources so far could not use. */
+  List<String> listWarnings() {
+    List<String> warnings = new ArrayList<>(versionColumns.listWarnings());
+    if (!ClickHouseUser.SYSTEM_TABLES.stream().allMatch(this::isGranted)) {
+      warnings.add(
+          "queries of several tables or shards can be refused; run in ClickHouse: "
+              + client.getUser().formatSystemGrant());
+    }
+    return warnings;
   }
 
-  /**
-   * Only a Distributed table itself shows which replica has a row. Above a known one, {@link
-   * Source.Replicas} shows a failover, but not the rows that replication delivers late.
-   */
-  private boolean needsChecksum(TableDefinition relation) {
-    if (relation.engine().equals("Distributed")) {
-      return false;
-    }
-    if (tables.listDependencies(relation) == null) {
-      return tables.mayReadOtherServers(relation);
-    }
-    return tables.listDistributedTables(relation).stream()
-        .filter(this::mayHaveReplicas)
-        .flatMap(table -> tables.listTargets(table).stream())
-        .anyMatch(table -> table.engine().matches("(Replicated|Shared).*"));
-  }
-
-  /** Only the configured server's clusters are known, so a nested table may have replicas. */
-  private boolean mayHaveReplicas(TableDefinition distributed) {
-    if (tables.readShardTables(distributed).listTables().stream()
-        .anyMatch(TableDefinition::readsShards)) {
-      return true;
-    }
-    if (distributed.getFunctionName().startsWith("remote")) {
-      return distributed.listEngineArguments().getFirst().contains("|");
-    }
-    String query =
-        "SELECT '' FROM system.clusters WHERE cluster = %s HAVING max(replica_num) = 1"
-            .formatted(quoteText(distributed.listEngineArguments().getFirst()));
-    return mayHaveReplicasByQuery.computeIfAbsent(
-        query, _ -> client.queryTextsIfGranted(query, 1).isEmpty());
+  private ReversalGuard createGuard(TableDefinition storage) {
+    List<TableDefinition> inputs = tables.listKnownDependencies(storage);
+    return new ReversalGuard(
+        storage.isDistributed()
+            ? new Source.Counters(
+                storage.name(), tables.formatShardJoin(storage, ReversalGuard.COUNTER_QUERY))
+            : Source.Counters.LOCAL,
+        inputs.stream().map(table -> table.name().table()).collect(Collectors.toUnmodifiableSet()),
+        inputs.stream().anyMatch(TableDefinition::canMergesRemoveRows));
   }
 
   /** Returns the source that is read by {@code name}, and whose rows {@code storage} holds. */
@@ -212,11 +214,15 @@ final class SourceResolver {
       return new Source.ListedParts(
           name,
           storage.name(),
-          engine.equals("MergeTree") && !storage.engineClause().contains(" TTL "));
+          engine.equals("MergeTree") && !storage.engineClause().contains(" TTL "),
+          createGuard(storage));
     }
     if (findPartExpression(storage) instanceof String expression) {
       return new Source.ScannedParts(
-          name, expression, tables.findRowMerging(storage) != RowMerging.NONE);
+          name,
+          expression,
+          tables.findRowMerging(storage) != RowMerging.NONE,
+          createGuard(storage));
     }
     boolean isCounted = COUNTED_ENGINE.matcher(engine).matches();
     // An insert into a circular buffer can leave its size unchanged.
@@ -310,29 +316,13 @@ final class SourceResolver {
         addSource(new Source.External(name), route);
       } else if (relation == null) {
         addSource(new Source.Untracked(name), route);
-      } else if (isConfigurable
-          && declarations.versionColumns().get(name.table()) instanceof String column
-          && canPinVersion(relation)) {
-        boolean isTimestamp =
-            Pattern.compile(Pattern.quote(quoteName(column)) + " (Nullable\\()?DateTime")
-                .matcher(relation.createStatement())
-                .find();
-        addSource(
-            new Source.Versioned(
-                name,
-                column,
-                isTimestamp,
-                relation.engine().equals("Distributed"),
-                tables.forwardsToShards(relation),
-                needsChecksum(relation)),
-            route);
+      } else if (versionColumns.findSource(relation) instanceof Source.Versioned versioned) {
+        addSource(versioned, route);
         addReplicas(relation);
         addTargets(relation, route);
-      } else if (relation.engine().equals("View")) {
+      } else if (relation.isView()) {
         addSource(relation.createSource(Aspect.IDENTITY), route);
-        // The view's own table filters replace those of the statement.
-        boolean isFilterable =
-            route != Route.INDIRECT && !TABLE_FILTERS.matcher(relation.query()).find();
+        boolean isFilterable = route != Route.INDIRECT && !relation.hasTableFilters();
         addQuery(relation.query(), isFilterable ? Route.VIEW : Route.INDIRECT);
       } else if (isPinnedThroughTargets(relation)) {
         addSource(
@@ -367,12 +357,8 @@ final class SourceResolver {
 
     private void addReplicas(TableDefinition versioned) {
       for (TableDefinition table : tables.listDistributedTables(versioned)) {
-        if (!table.equals(versioned) && mayHaveReplicas(table)) {
-          String fromClause =
-              tables
-                  .readShardTables(table)
-                  .join()
-                  .formatFromClause(table, "SELECT '' AS name", client.getSettings());
+        if (!table.equals(versioned) && tables.mayHaveReplicas(table)) {
+          String fromClause = tables.formatShardJoin(table, "SELECT '' AS name");
           addSource(new Source.Replicas(table.name(), fromClause), Route.INDIRECT);
         }
       }
@@ -406,7 +392,7 @@ final class SourceResolver {
         addSource(
             tables
                 .readShardTables(relation)
-                .createSource(relation, client.getSettings(), mayHaveReplicas(relation)),
+                .createSource(relation, client.getSettings(), tables.mayHaveReplicas(relation)),
             route);
         return;
       }
@@ -427,8 +413,7 @@ final class SourceResolver {
       if (!client.getSettings().canDisableIndexes()
           && tables.listDependencies(relation) instanceof List<TableDefinition> dependencies) {
         dependencies.stream()
-            .filter(
-                table -> table.isMergeTree() && table.equals(tables.findDefinition(table.name())))
+            .filter(table -> table.isMergeTree() && tables.isLocal(table))
             .forEach(table -> addSource(table.createSource(Aspect.LAYOUT), Route.INDIRECT));
       }
     }

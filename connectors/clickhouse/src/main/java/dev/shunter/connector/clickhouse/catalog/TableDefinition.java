@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.format.NativeType;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
@@ -51,6 +52,13 @@ record TableDefinition(
   /** Matches a table that is defined by a table function over other ClickHouse tables. */
   private static final Pattern TABLE_FUNCTION =
       Pattern.compile("\\) AS (remote|remoteSecure|cluster|clusterAllReplicas|merge)\\(");
+
+  static final Pattern TEXT_SEARCH =
+      Pattern.compile("(?i)\\b(has(All|Any)?Token\\w*|(has|match)Phrase)\\(");
+  private static final Pattern TABLE_FILTERS =
+      Pattern.compile("\\b" + ServerSettings.TABLE_FILTERS + " = ");
+  private static final Pattern ROW_REMOVING_ENGINE =
+      Pattern.compile("Collapsing|Summing| TTL |cleanup");
 
   /** These can give a column the values of one with another name, without an alias. */
   private static final Pattern POSITIONAL_CLAUSE =
@@ -117,6 +125,20 @@ record TableDefinition(
         || createStatement.contains(" SQL SECURITY NONE ");
   }
 
+  boolean hasTextSearch() {
+    return TEXT_SEARCH.matcher(createStatement).find();
+  }
+
+  /** Tests whether a view has table filters, which replace those of the statement. */
+  boolean hasTableFilters() {
+    return TABLE_FILTERS.matcher(query).find();
+  }
+
+  /** Tests whether a merge can remove all rows of its parts. */
+  boolean canMergesRemoveRows() {
+    return ROW_REMOVING_ENGINE.matcher(engineClause).find();
+  }
+
   boolean hasIndexes() {
     return INDEX.matcher(createStatement).find();
   }
@@ -135,7 +157,7 @@ record TableDefinition(
 
   /** Tests whether {@code column} may be an ALIAS column, or an expression of a view. */
   boolean mayCompute(String column) {
-    if (engine.equals("View")) {
+    if (isView()) {
       return POSITIONAL_CLAUSE.matcher(query).find()
           || Pattern.compile(" AS " + IDENTIFIER)
               .matcher(query)
@@ -194,6 +216,15 @@ record TableDefinition(
     return values.size() > 1 && values.get(1).contains(".")
         ? Stream.concat(Stream.of(values.get(0)), Stream.of(values.get(1).split("\\.", 2))).toList()
         : values.stream().limit(3).toList();
+  }
+
+  boolean isView() {
+    return engine.equals("View");
+  }
+
+  /** A table function has the name of this engine too, after its first use. */
+  boolean isDistributed() {
+    return engine.equals("Distributed") && !isTableFunction();
   }
 
   boolean isMergeTree() {

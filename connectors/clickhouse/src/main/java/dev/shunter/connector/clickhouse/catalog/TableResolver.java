@@ -1,13 +1,16 @@
 package dev.shunter.connector.clickhouse.catalog;
 
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.core.connector.BackendUnavailableException;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,6 +54,7 @@ final class TableResolver {
   private final Set<String> outdatedNames;
   private final Map<String, Map<String, TableDefinition>> definitionsByDatabase = new HashMap<>();
   private final Map<String, Boolean> isAcceptedByKey = new HashMap<>();
+  private final Map<String, Boolean> mayHaveReplicasByQuery = new HashMap<>();
   private final Map<TableName, ShardTables> shardTablesByName = new HashMap<>();
   private final Map<String, List<TableName>> mergedNamesByCondition = new HashMap<>();
   private final Map<String, BackendUnavailableException> failuresByCluster = new HashMap<>();
@@ -87,6 +91,16 @@ final class TableResolver {
     return readDefinitions(name.database()).get(name.table());
   }
 
+  /** Tests whether {@code table} is on the configured server. */
+  boolean isLocal(TableDefinition table) {
+    return table.equals(findDefinition(table.name()));
+  }
+
+  /** Tests whether {@link #readShardTables} accepts {@code table}. */
+  boolean isLocalShardReader(TableDefinition table) {
+    return table.readsShards() && isLocal(table);
+  }
+
   QueryReferences parseQuery(String query) {
     return parser
         .apply(query)
@@ -96,6 +110,28 @@ final class TableResolver {
   ShardTables readShardTables(TableDefinition distributed) {
     return shardTablesByName.computeIfAbsent(
         distributed.name(), _ -> readOrRecallShardTables(distributed));
+  }
+
+  /** Formats a FROM clause in which {@code _shard} has the rows of {@code query} on all shards. */
+  String formatShardJoin(TableDefinition distributed, String query) {
+    return readShardTables(distributed)
+        .join()
+        .formatFromClause(distributed, query, client.getSettings());
+  }
+
+  /** Only the configured server's clusters are known, so a nested table may have replicas. */
+  boolean mayHaveReplicas(TableDefinition distributed) {
+    if (readShardTables(distributed).listTables().stream().anyMatch(TableDefinition::readsShards)) {
+      return true;
+    }
+    if (distributed.getFunctionName().startsWith("remote")) {
+      return distributed.listEngineArguments().getFirst().contains("|");
+    }
+    String query =
+        "SELECT '' FROM system.clusters WHERE cluster = %s HAVING max(replica_num) = 1"
+            .formatted(quoteText(distributed.listEngineArguments().getFirst()));
+    return mayHaveReplicasByQuery.computeIfAbsent(
+        query, _ -> client.queryTextsIfGranted(query, 1).isEmpty());
   }
 
   /**
@@ -114,10 +150,7 @@ final class TableResolver {
    */
   boolean overridesScanSettings(TableDefinition relation) {
     return Objects.requireNonNullElse(listDependencies(relation), List.of(relation)).stream()
-            .anyMatch(
-                view ->
-                    view.engine().equals("View")
-                        && ServerSettings.overridesExactScans(view.query()))
+            .anyMatch(view -> view.isView() && ServerSettings.overridesExactScans(view.query()))
         || listDistributedTables(relation).stream()
             .anyMatch(table -> readShardTables(table).hasInexactScans());
   }
@@ -256,14 +289,40 @@ final class TableResolver {
     return addDependencies(relation, dependencies) ? List.copyOf(dependencies) : null;
   }
 
+  /** Returns {@code relation} and the known tables and views below it, also on shards. */
+  List<TableDefinition> listKnownDependencies(TableDefinition relation) {
+    Set<TableDefinition> dependencies = new LinkedHashSet<>();
+    Deque<TableDefinition> pendingTables = new ArrayDeque<>(List.of(relation));
+    while (pendingTables.poll() instanceof TableDefinition table) {
+      if (dependencies.add(table) && isLocal(table)) {
+        pendingTables.addAll(
+            table.readsShards() ? readShardTables(table).listTables() : listInputs(table));
+        if (table.isView()) {
+          parseQuery(table.query())
+              .identifiers()
+              .forEach(name -> pendingTables.addAll(listDefinitions(name)));
+        }
+      }
+    }
+    return List.copyOf(dependencies);
+  }
+
+  /** Returns the known targets of a forwarding engine, or tables in the FROM clauses of a view. */
+  private List<TableDefinition> listInputs(TableDefinition relation) {
+    return relation.isView()
+        ? parseQuery(relation.query()).fromTables().stream()
+            .flatMap(name -> listDefinitions(name).stream())
+            .toList()
+        : listTargets(relation);
+  }
+
   private boolean addDependencies(TableDefinition relation, Set<TableDefinition> dependencies) {
     if (!dependencies.add(relation)) {
       return true;
     }
-    List<TableDefinition> inputs = new ArrayList<>(listTargets(relation));
-    if (relation.engine().equals("View")) {
+    List<TableDefinition> inputs = listInputs(relation);
+    if (relation.isView()) {
       QueryReferences references = parseQuery(relation.query());
-      references.fromTables().forEach(name -> inputs.addAll(listDefinitions(name)));
       if (inputs.size() < references.fromTables().size()
           || references.readsUnnamedTable()
           || REMOTE_FUNCTION.matcher(relation.query()).find()) {

@@ -2,8 +2,9 @@ package dev.shunter.connector.clickhouse.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.format.Quoting;
-import dev.shunter.connector.clickhouse.http.ServerSettings;
+import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -85,7 +86,7 @@ final class UndeclaredSums {
    * Throws if a sum is out of reach.
    */
   static Map<TableName, String> createShardFilters(
-      TableDefinition relation, TableResolver tables, ServerSettings settings) {
+      TableDefinition relation, TableResolver tables, ClickHouseClient client) {
     Map<TableName, String> filters = new HashMap<>();
     Node root = createNode(relation, null, tables, List.of());
     List<List<TableDefinition>> bypassedPaths =
@@ -93,12 +94,24 @@ final class UndeclaredSums {
             ? root.streamBypassedNodes().map(Node::path).toList()
             : List.of();
     for (Node node : root.streamNodes().toList()) {
+      if (node.targets.isEmpty()
+          && Targets.findName(node.table) instanceof TableName target
+          && !target.table().isEmpty()
+          && tables.findRowMerging(node.shards == null ? node.table : relation)
+              != RowMerging.NONE) {
+        throw new SqlException(
+            SqlState.FDW_ERROR,
+            "FINAL could lose rows, because the summed columns of the target of %s are unknown; run in ClickHouse: %s"
+                .formatted(
+                    node.table.name(),
+                    client.getUser().formatGrant("SELECT ON " + target.formatSql())));
+      }
       List<String> columns = node.listUndeclaredSums();
       if (columns.isEmpty() || bypassedPaths.contains(node.path)) {
         continue;
       }
       if (!node.table.readsShards()
-          || !settings.allowsTableFilters()
+          || !client.getSettings().allowsTableFilters()
           || requireNonNull(node.shards).ignoresTableFilters()) {
         throw new SqlException(
             SqlState.FDW_ERROR,

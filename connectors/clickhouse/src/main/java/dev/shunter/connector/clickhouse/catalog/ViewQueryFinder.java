@@ -30,7 +30,7 @@ final class ViewQueryFinder {
 
   private final ClickHouseClient client;
 
-  /** Each DESCRIBE raises the counter that verifies Memory tables. */
+  /** Each DESCRIBE raises the counter that verifies snapshots. */
   private final Cache<List<?>, List<List<String>>> columnsByDefinition =
       Caffeine.newBuilder().maximumSize(MAXIMUM_DESCRIPTION_COUNT).build();
 
@@ -50,7 +50,7 @@ final class ViewQueryFinder {
       TableResolver tables,
       SourceResolver sources) {
     Matcher parts = SINGLE_TABLE_QUERY.matcher(relation.query());
-    if (!relation.engine().equals("View")
+    if (!relation.isView()
         || client.getSettings().allowsTableFilters()
         || client.getSettings().hasTableFilters()
         || UNSUPPORTED_TEXT.matcher(relation.query()).find()

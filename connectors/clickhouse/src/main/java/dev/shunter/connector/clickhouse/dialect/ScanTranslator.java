@@ -322,13 +322,15 @@ public final class ScanTranslator {
     if (sampleCondition != null) {
       conditions.add(sampleCondition);
     }
-    if (!scan.columns().isEmpty()) {
-      conditions.add(formatTypeCheck(scan, alias));
-      if (!getHandle(scan.table()).hasExactIndex()) {
-        // An index cannot decide this condition, so ClickHouse reads the rows to count them.
-        conditions.add(
-            "NOT ignore(" + formatColumn(scan, scan.columnIndexes().getFirst(), alias) + ")");
-      }
+    Set<Integer> checkedIndexes = new LinkedHashSet<>(scan.columnIndexes());
+    checkedIndexes.addAll(getHandle(scan.table()).distinguishingColumnIndexes());
+    if (!checkedIndexes.isEmpty()) {
+      conditions.add(formatTypeCheck(scan, checkedIndexes, alias));
+    }
+    if (!scan.columns().isEmpty() && !getHandle(scan.table()).hasExactIndex()) {
+      // An index cannot decide this condition, so ClickHouse reads the rows to count them.
+      conditions.add(
+          "NOT ignore(" + formatColumn(scan, scan.columnIndexes().getFirst(), alias) + ")");
     }
     for (KeyHint hint : hints.getOrDefault(scan, List.of())) {
       if (hint.formatter.apply(formatColumn(scan, hint.columnIndex, alias))
@@ -373,15 +375,14 @@ public final class ScanTranslator {
   private static boolean mayReadShards(Source source) {
     return source instanceof Source.ShardLayouts
         || source instanceof Source.Untracked
-        || source instanceof Source.External
-        || (source instanceof Source.Versioned versioned && versioned.hasChecksum());
+        || source instanceof Source.External;
   }
 
   /** ClickHouse folds this condition before it plans, so it fails even if no row would be read. */
-  private static String formatTypeCheck(Scan scan, String alias) {
+  private static String formatTypeCheck(Scan scan, Set<Integer> columnIndexes, String alias) {
     StringJoiner actual = new StringJoiner(", ", "toTypeName(tuple(", "))");
     StringJoiner expected = new StringJoiner(", ", "Tuple(", ")");
-    for (int index : scan.columnIndexes()) {
+    for (int index : columnIndexes) {
       actual.add(formatColumn(scan, index, alias));
       expected.add(
           NativeType.unmarkKeyOperand(getSqlTable(scan.table()).storageTypes().get(index)));

@@ -13,6 +13,7 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** The connections to one ClickHouse server, and the settings that it needs. Thread-safe. */
 public final class ClickHouseClient implements AutoCloseable {
@@ -30,9 +32,14 @@ public final class ClickHouseClient implements AutoCloseable {
 
   private static final int CATALOG_TIMEOUT_MILLIS = 30_000;
 
+  /** Older versions prune partitions before FINAL, and no setting of theirs prevents that. */
+  private static final String MINIMUM_VERSION = "26.3";
+
   private final String backendName;
   private final Endpoint endpoint;
   private final String database;
+  private final ClickHouseUser user;
+  private final boolean allowsStaleReads;
   private final ConnectionPool<HttpConnection> pool;
   private final String queryIdPrefix = "shunter-" + UUID.randomUUID() + "-";
   private final QueryKiller killer = new QueryKiller(this);
@@ -46,7 +53,14 @@ public final class ClickHouseClient implements AutoCloseable {
   private volatile String defaultDatabase = "";
 
   public ClickHouseClient(
-      String backendName, Endpoint endpoint, String database, String user, String password) {
+      String backendName,
+      Endpoint endpoint,
+      String database,
+      String user,
+      String password,
+      boolean allowsStaleReads) {
+    this.user = new ClickHouseUser(user);
+    this.allowsStaleReads = allowsStaleReads;
     this.database = database;
     this.backendName = backendName;
     this.endpoint = endpoint;
@@ -60,6 +74,10 @@ public final class ClickHouseClient implements AutoCloseable {
 
   public String getBackendName() {
     return backendName;
+  }
+
+  public ClickHouseUser getUser() {
+    return user;
   }
 
   public String getDatabase() {
@@ -93,6 +111,7 @@ public final class ClickHouseClient implements AutoCloseable {
 
   /** Reads the user's profile, which decides the settings of all later statements. */
   public void loadSettings() {
+    requireMinimumVersion();
     String databaseQuery =
         "SELECT currentDatabase() FROM system.databases WHERE name = " + quoteText(database);
     List<Row> databaseRows = queryTexts(databaseQuery, 1, ServerSettings.BASE_PARAMETERS);
@@ -114,8 +133,23 @@ public final class ClickHouseClient implements AutoCloseable {
       // A server can forbid experimental settings without showing that in the profile.
       profile.remove(ServerSettings.JOIN_PRUNING);
     }
-    settings = new ServerSettings(profile);
+    settings = new ServerSettings(profile, allowsStaleReads);
     canKillQueries = isAccepted("SELECT '' FROM system.processes WHERE 0", "ACCESS_DENIED");
+  }
+
+  private void requireMinimumVersion() {
+    String version =
+        queryTexts("SELECT version()", 1, ServerSettings.BASE_PARAMETERS).getFirst().getString(0);
+    if (Arrays.compare(parseVersion(version), parseVersion(MINIMUM_VERSION)) < 0) {
+      throw new BackendUnavailableException(
+          backendName,
+          "ClickHouse " + MINIMUM_VERSION + " or later is required, not " + version,
+          null);
+    }
+  }
+
+  private static int[] parseVersion(String version) {
+    return Stream.of(version.split("\\D+")).limit(2).mapToInt(Integer::parseInt).toArray();
   }
 
   /** Creates a runner for queries outside any session. */

@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Ends the statements that outlive their closed connections, which ClickHouse notices only while it
- * reads or writes. A KILL costs as much as a look-up and counts as a change of the tables in
- * memory, so one SELECT first checks all recently aborted statements. Thread-safe.
+ * reads or writes. A KILL costs as much as a look-up and raises the counter that verifies
+ * snapshots, so one SELECT first checks all recently aborted statements. Thread-safe.
  */
 final class QueryKiller {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryKiller.class);

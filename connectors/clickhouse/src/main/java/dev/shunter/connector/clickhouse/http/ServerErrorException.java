@@ -53,7 +53,6 @@ public final class ServerErrorException extends IOException {
 
   SqlException translateError(String backendName, boolean isRejectable) {
     String message = errorName + ": " + getMessage();
-    String qualifiedMessage = "backend \"" + backendName + "\" failed: " + message;
     if (String.valueOf(getMessage()).startsWith(PartReplacedException.MESSAGE)
         || message.contains(PARSE_FAILURE + PartReplacedException.MESSAGE)) {
       return new PartReplacedException();
@@ -61,6 +60,11 @@ public final class ServerErrorException extends IOException {
     if (message.contains(PARSE_FAILURE + TYPE_CHECK_TEXT)) {
       return createSchemaChange(backendName, TYPE_CHECK_TEXT);
     }
+    if (hasName("SYNTAX_ERROR") && message.contains("Max query size exceeded")) {
+      message =
+          "the statement exceeds max_query_size; give the ClickHouse user readonly = 2, or raise that setting in its profile";
+    }
+    String qualifiedMessage = "backend \"" + backendName + "\" failed: " + message;
     return switch (errorName) {
       case "TIMEOUT_EXCEEDED", "TOO_SLOW", "QUERY_WAS_CANCELLED" ->
           new SqlException(SqlState.QUERY_CANCELED, qualifiedMessage);
@@ -81,6 +85,12 @@ public final class ServerErrorException extends IOException {
           "TOO_MANY_UNAVAILABLE_SHARDS",
           "ABORTED" ->
           new BackendUnavailableException(backendName, message, this);
+      case "ALL_REPLICAS_ARE_STALE" ->
+          new BackendUnavailableException(
+              backendName,
+              "every reachable replica of a shard lags, and allow_stale_reads is not true: "
+                  + message,
+              this);
       case "READONLY", "SETTING_CONSTRAINT_VIOLATION" ->
           new SqlException(SqlState.FDW_ERROR, qualifiedMessage);
       default ->

@@ -105,6 +105,11 @@ public final class ServerSettings {
   private static final Map<String, String> SHARD_ROUTING =
       parseSettings("load_balancing=in_order use_hedged_requests=0 optimize_skip_unused_shards=0");
 
+  /** Skips the replicas with a known lag. A delay has whole seconds, and 0 means no limit. */
+  private static final Map<String, String> NO_STALE_REPLICAS =
+      parseSettings(
+          "max_replica_delay_for_distributed_queries=1 fallback_to_stale_replicas_for_distributed_queries=0");
+
   /** The defaults that define the text of {@code toJSONString}. Scans restore the profile's. */
   private static final Map<String, String> JSON_OUTPUT =
       parseSettings(
@@ -157,12 +162,13 @@ public final class ServerSettings {
       parseSettings("use_statistics=0 query_plan_remove_unused_columns=0");
 
   /** For a server whose profile was not read yet. */
-  static final ServerSettings UNKNOWN = new ServerSettings(Map.of());
+  static final ServerSettings UNKNOWN = new ServerSettings(Map.of(), false);
 
   /** A row of {@code system.settings}; an absent bound is empty. */
   record Setting(String value, boolean isChangeable, String minimum, String maximum) {}
 
   private final Map<String, Setting> profile;
+  private final Map<String, String> replicaSettings;
   private final String parameters;
   private final String overrideClause;
   private final List<String> restoredNames;
@@ -170,8 +176,11 @@ public final class ServerSettings {
   private final boolean allowsPartCopies;
 
   /** Throws if {@code profile} can give incomplete results. */
-  ServerSettings(Map<String, Setting> profile) {
+  ServerSettings(Map<String, Setting> profile, boolean allowsStaleReads) {
     this.profile = profile;
+    replicaSettings = allowsStaleReads ? Map.of() : NO_STALE_REPLICAS;
+    List<Map<String, String>> overrides =
+        Stream.concat(OVERRIDES.stream(), Stream.of(replicaSettings)).toList();
     for (String name : listDeviations(MANDATORY)) {
       if (!isChangeable(name)) {
         throw new SqlException(
@@ -184,13 +193,13 @@ public final class ServerSettings {
     // Values equal to the profile's are sent too, since the profile can change at any time.
     parameters =
         BASE_PARAMETERS
-            + Stream.concat(OVERRIDES.stream(), Stream.of(ANALYZER, SEMANTICS, JSON_OUTPUT))
+            + Stream.concat(overrides.stream(), Stream.of(ANALYZER, SEMANTICS, JSON_OUTPUT))
                 .flatMap(this::streamAllowedSettings)
                 .map(setting -> "&" + setting.getKey() + "=" + setting.getValue())
                 .collect(joining())
             + formatParameters(OPTIONAL);
     StringJoiner clause = new StringJoiner(", ", " SETTINGS ", "").setEmptyValue("");
-    OVERRIDES.stream()
+    overrides.stream()
         .flatMap(this::streamAllowedSettings)
         .forEach(setting -> clause.add(setting.getKey() + " = " + quoteText(setting.getValue())));
     overrideClause = clause.toString();
@@ -234,6 +243,48 @@ public final class ServerSettings {
   /** Tests whether statements skip no granule by the results of earlier conditions. */
   public boolean canDisableConditionCache() {
     return canApply(NO_CONDITION_CACHE);
+  }
+
+  /** Tests whether a scan without FINAL gets it if its table has an engine that needs it. */
+  public boolean canForceFinal() {
+    return canApply(Map.of("final", "1"));
+  }
+
+  /** Returns the settings that keep statements from stale replicas; none if those are allowed. */
+  public Map<String, String> getReplicaSettings() {
+    return replicaSettings;
+  }
+
+  /**
+   * Returns the settings under which a stored query skips no matching row.
+   *
+   * @param hasIndexes whether it may read a table with a skipping index or a projection
+   * @param hasCondition whether it may filter a table
+   * @param hasTextSearch whether its rows may depend on the tokenizer of a text index
+   */
+  public static Map<String, String> selectPruningSettings(
+      boolean hasIndexes, boolean hasCondition, boolean hasTextSearch) {
+    Map<String, String> settings = new LinkedHashMap<>();
+    if (hasIndexes) {
+      settings.putAll(NO_SKIPPING_INDEXES);
+      settings.putAll(NO_PROJECTIONS);
+    }
+    if (hasCondition) {
+      settings.putAll(NO_STATISTICS);
+      settings.putAll(NO_CONDITION_CACHE);
+    }
+    if (hasTextSearch) {
+      settings.keySet().removeAll(NO_TEXT_INDEXES.keySet());
+    }
+    return settings;
+  }
+
+  /** Lists, as "name = value", those {@code settings} that the profile fixes at another value. */
+  public List<String> listForbiddenAssignments(Map<String, String> settings) {
+    return listDeviations(settings).stream()
+        .filter(name -> !isChangeable(name))
+        .map(name -> name + " = " + settings.get(name))
+        .toList();
   }
 
   /** Tests whether consecutive statements reach the same replica of a shard, until it fails. */

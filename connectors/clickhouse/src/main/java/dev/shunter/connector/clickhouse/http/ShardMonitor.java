@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /**
@@ -26,6 +27,7 @@ final class ShardMonitor {
       Duration.ofSeconds(10).plus(Connector.HEALTH_TIMEOUT);
 
   private final ClickHouseClient client;
+  private final AtomicInteger runningAttemptCount = new AtomicInteger();
   private CompletableFuture<?> latestProbe = CompletableFuture.completedFuture(true);
   private long probeStartNanos = System.nanoTime() - PROBE_INTERVAL.toNanos();
   private long replicaChangeNanos = probeStartNanos;
@@ -96,15 +98,18 @@ final class ShardMonitor {
                 runAttempt(probe, result, delay.multipliedBy(2));
               }
             });
+    boolean isOnlyAttempt = runningAttemptCount.getAndIncrement() == 0;
     try {
-      result.complete(readReplicas(probe));
+      result.complete(readReplicas(isOnlyAttempt ? probe.queries() : probe.queries().reversed()));
     } catch (RuntimeException exception) {
       result.completeExceptionally(exception);
+    } finally {
+      runningAttemptCount.decrementAndGet();
     }
   }
 
-  private List<Row> readReplicas(ShardProbe probe) {
-    for (String query : probe.queries()) {
+  private List<Row> readReplicas(List<String> queries) {
+    for (String query : queries) {
       List<Row> rows = client.queryTextsIfGranted(query, 1);
       if (!rows.isEmpty()) {
         return rows;

@@ -133,10 +133,7 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
 
   private String formatVersionCondition(Source.Versioned versioned) {
     if (!versioned.isOnShards()) {
-      String revision = token.revision();
-      return versioned.formatVersion()
-          + " <= "
-          + quoteText(revision.substring(revision.lastIndexOf('/') + 1));
+      return versioned.formatVersion() + " <= " + quoteText(token.revision());
     }
     return formatReplicaCheck()
         + token
@@ -151,19 +148,6 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
                             versioned.formatVersion(),
                             quoteText(line.substring(getReplica(line).length()))))
             .collect(Collectors.joining(" OR ", " AND (", ")"));
-  }
-
-  /**
-   * Formats a query that returns a row if the rows up to the pinned version have the pinned
-   * checksum.
-   */
-  String formatChecksumQuery(Source.Versioned versioned) {
-    return "SELECT '' FROM %s WHERE %s HAVING startsWith(%s, %s)"
-        .formatted(
-            versioned.name().formatSql(),
-            formatVersionCondition(versioned),
-            quoteText(token.revision()),
-            versioned.formatChecksum());
   }
 
   /** Returns the prefix of a part's name or of a version on a shard. */

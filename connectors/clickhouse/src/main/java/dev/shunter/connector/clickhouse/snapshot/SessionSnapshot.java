@@ -2,13 +2,13 @@ package dev.shunter.connector.clickhouse.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
 import dev.shunter.connector.clickhouse.http.ServerErrorException;
 import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.clickhouse.snapshot.Source.Tracked;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.core.type.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Gives the statements of a session one state of all their sources, which ClickHouse has only for
@@ -27,7 +28,9 @@ import java.util.Set;
 public final class SessionSnapshot {
   private static final int MAXIMUM_CUT_READING_COUNT = 100;
   private static final String REMEDY =
-      "insert in larger batches, or declare version_columns for append-only tables";
+      "insert in larger batches, declare version_columns for append-only tables, or give a ClickHouse user with readonly = 1 the setting readonly = 2";
+  private static final String OTHER_STATEMENTS =
+      "statements other than SELECT and INSERT, mutations or merges";
 
   public static final String CONFLICT_HINT = "To avoid this error, " + REMEDY + ".";
 
@@ -47,10 +50,25 @@ public final class SessionSnapshot {
     public boolean isPinned() {
       return restriction != Restriction.NONE;
     }
+
+    /** Tests whether the snapshot can be the moment of this read, if no other source changes. */
+    private boolean canBeLate() {
+      return !isPinned()
+          && source.isAtomic()
+          && !source.isOnShards()
+          && !(source instanceof Source.External);
+    }
   }
 
+  private final ClickHouseClient client;
   private final String backendName;
   private final TokenReader tokenReader;
+  private final long creationNanos = System.nanoTime();
+
+  /** Precedes the statements whose proofs need counters. */
+  private final CounterBaseline statementBaseline;
+
+  private final Set<Source.Exchangeable> exchangeableTables = new HashSet<>();
   private final Set<Tracked> cutSources = new HashSet<>();
   private final Set<Source.Assumption> definitions = new HashSet<>();
   private final Set<Source.Definition> mappedDefinitions = new HashSet<>();
@@ -64,9 +82,11 @@ public final class SessionSnapshot {
   private final List<Read> reads = new ArrayList<>();
   private Map<Tracked, ChangeToken> cut = Map.of();
 
-  public SessionSnapshot(String backendName, TokenReader tokenReader) {
-    this.backendName = backendName;
+  public SessionSnapshot(ClickHouseClient client, TokenReader tokenReader) {
+    this.client = client;
     this.tokenReader = tokenReader;
+    backendName = client.getBackendName();
+    statementBaseline = new CounterBaseline(client, tokenReader);
   }
 
   /** Includes in the cut a source that a later statement will read. */
@@ -77,7 +97,14 @@ public final class SessionSnapshot {
       cutSources.add(tracked);
     } else if (source instanceof Source.UnlistedPolicy policy) {
       unlistedPolicies.add(policy);
+    } else if (source instanceof Source.Exchangeable table) {
+      exchangeableTables.add(table);
     }
+  }
+
+  /** Prepares for a session's only statement, if that needs no pin. */
+  public synchronized void registerUnpinnedStatement(QueryRunner runner) {
+    statementBaseline.addMissingCounters(listStatementGuards(false), creationNanos, runner);
   }
 
   /** Tests whether a zone map may rely on {@code definition}, which is then verified at the end. */
@@ -102,6 +129,7 @@ public final class SessionSnapshot {
     boolean isAssumedCurrent =
         isOnlyStatement
             && cut.isEmpty()
+            && cutSources.size() == 1
             && statementReads.stream()
                 .allMatch(
                     read ->
@@ -117,6 +145,8 @@ public final class SessionSnapshot {
     }
     reads.addAll(statementReads);
     requireVerifiableReads();
+    statementBaseline.addMissingCounters(
+        listStatementGuards(reads.stream().anyMatch(Read::canBeLate)), creationNanos, runner);
     Map<Source, Pin> pins = new HashMap<>();
     for (Read read : statementReads) {
       if (read.isPinned() && read.source instanceof Tracked source) {
@@ -172,33 +202,51 @@ public final class SessionSnapshot {
     verifyDefinitions(current, runner);
     List<Read> changedReads =
         reads.stream().filter(read -> !isUnchanged(read.source, current)).toList();
-    // If only one read saw a change, the snapshot is the moment of that read.
-    boolean isOneLateRead =
-        changedReads.size() == 1
-            && !changedReads.getFirst().isPinned()
-            && changedReads.getFirst().source.isAtomic()
-            && !changedReads.getFirst().source.isOnShards();
+    boolean isOneLateRead = changedReads.size() == 1 && changedReads.getFirst().canBeLate();
     if (!isOneLateRead && !changedReads.stream().allMatch(read -> hasReadCut(read, current))) {
       throw createConflict();
     }
-    changedReads.stream()
-        .filter(Read::isPinned)
-        .map(Read::source)
-        .distinct()
-        .forEach(source -> verifyChecksum(source, runner));
+    if (!statementBaseline.excludesReversals(listStatementGuards(isOneLateRead), runner)) {
+      throw createReversalConflict();
+    }
+    // These checks raise the counters.
+    verifyUnlistedPolicies(runner);
   }
 
-  private void verifyChecksum(Source source, QueryRunner runner) {
-    if (source instanceof Source.Versioned versioned
-        && versioned.hasChecksum()
-        && !getToken(cut, versioned).revision().isEmpty()) {
-      String query =
-          createPin(versioned).formatChecksumQuery(versioned)
-              + TokenReader.formatSettingsClause(versioned, runner.getSettings());
-      if (runner.queryRowsWithRetries(query, Type.TEXT).isEmpty()) {
-        throw createConflict();
-      }
-    }
+  /**
+   * Lists the guards of the sources in which a statement could see a change that the final reading
+   * does not show.
+   *
+   * @param hasLateRead whether all sources must have had their tokens at the moment of another read
+   */
+  private List<ReversalGuard> listStatementGuards(boolean hasLateRead) {
+    Stream<Source> sources =
+        reads.stream().filter(read -> hasLateRead || !excludesInserts(read)).map(Read::source);
+    return Stream.concat(
+            streamGuards(sources),
+            exchangeableTables.stream().map(Source.Exchangeable::createGuard))
+        .toList();
+  }
+
+  private static Stream<ReversalGuard> streamGuards(Stream<? extends Source> sources) {
+    return sources
+        .filter(Source.Parts.class::isInstance)
+        .map(source -> ((Source.Parts) source).guard());
+  }
+
+  private SqlException createReversalConflict() {
+    String remedy =
+        exchangeableTables.stream()
+            .findAny()
+            .map(
+                table ->
+                    "move %s, which has the columns of %s, to another database"
+                        .formatted(table.other(), table.name()))
+            .orElse("query the tables below views directly, " + REMEDY);
+    return new SnapshotChangedException(backendName)
+        .withHint(
+            "The server ran %s, which could have reversed a change. To avoid this error, %s."
+                .formatted(OTHER_STATEMENTS, remedy));
   }
 
   /** An ALTER that applied to a statement is either still pending, or has rewritten the parts. */
@@ -220,9 +268,14 @@ public final class SessionSnapshot {
   /** Tests whether {@code read} saw the cut, although its source has changed since. */
   private boolean hasReadCut(Read read, Map<Tracked, ChangeToken> current) {
     return read.source instanceof Tracked source
-        && (read.restriction == Restriction.FILTER
-            || (read.restriction == Restriction.ASSERTION && !uncheckedSources.contains(source)))
+        && excludesInserts(read)
         && createPin(source).isIntact(getToken(current, source));
+  }
+
+  /** Tests whether {@code read} sees no row that was inserted after the cut. */
+  private boolean excludesInserts(Read read) {
+    return read.restriction == Restriction.FILTER
+        || (read.restriction == Restriction.ASSERTION && !uncheckedSources.contains(read.source));
   }
 
   private Pin createPin(Tracked source) {
@@ -232,7 +285,7 @@ public final class SessionSnapshot {
         uncheckedSources.contains(source) ? Pin.Check.NONE : Pin.Check.REPLACING_PART);
   }
 
-  private void verifyDefinitions(Map<Tracked, ChangeToken> current, QueryRunner runner) {
+  private void verifyUnlistedPolicies(QueryRunner runner) {
     // A single read applies whatever policies exist.
     for (Source.UnlistedPolicy policy : unlistedPolicies) {
       if (policy.isBypassed()
@@ -242,6 +295,9 @@ public final class SessionSnapshot {
             backendName, policy.name() + " has a new row policy");
       }
     }
+  }
+
+  private void verifyDefinitions(Map<Tracked, ChangeToken> current, QueryRunner runner) {
     List<Tracked> unverified =
         definitions.stream()
             .filter(definition -> !isImplied(definition, current))
@@ -292,21 +348,32 @@ public final class SessionSnapshot {
 
   /**
    * ClickHouse lists one table after another. Tokens were current at one moment if two consecutive
-   * readings agree, or if all but one stay the same from the reading before to the one after.
+   * readings agree, or if all but one stay the same from the reading before to the one after. Equal
+   * tokens show that a source stayed the same only if no change was reversed meanwhile.
    */
   private Map<Tracked, ChangeToken> readCut(QueryRunner runner) {
+    boolean isAtomic = cutSources.size() == 1 && cutSources.stream().allMatch(Source::isAtomic);
+    if (isAtomic) {
+      return tokenReader.readTokens(cutSources, runner);
+    }
+    List<ReversalGuard> guards = streamGuards(cutSources.stream()).toList();
+    CounterBaseline baseline = new CounterBaseline(client, tokenReader);
+    baseline.resetToLatest(guards, runner);
     Map<Tracked, ChangeToken> previous = tokenReader.getLatestTokens(cutSources);
-    List<Tracked> previouslyChanged = cutSources.size() == 1 ? List.copyOf(cutSources) : List.of();
+    List<Tracked> previouslyChanged = List.of();
     for (int readingCount = 0; readingCount < MAXIMUM_CUT_READING_COUNT; readingCount++) {
       Map<Tracked, ChangeToken> current = tokenReader.readTokens(cutSources, runner);
       List<Tracked> changed = listChangedSources(previous, current);
-      if (changed.isEmpty()) {
-        return current;
-      }
-      if (changed.size() == 1
-          && changed.getFirst().isAtomic()
-          && changed.equals(previouslyChanged)) {
-        return cutSources.size() == 1 ? current : previous;
+      if (changed.isEmpty()
+          || (changed.size() == 1
+              && changed.getFirst().isAtomic()
+              && changed.equals(previouslyChanged))) {
+        if (baseline.excludesReversals(guards, runner)) {
+          return changed.isEmpty() ? current : previous;
+        }
+        baseline.resetToLatest(guards, runner);
+        // The reading of the next cut must follow the new baseline.
+        changed = List.of();
       }
       previous = current;
       previouslyChanged = changed;
@@ -314,8 +381,10 @@ public final class SessionSnapshot {
     throw SnapshotChangedException.createNonRetryable(
         backendName,
         "the writes to "
-            + previouslyChanged.stream().map(Source::name).toList()
-            + " never pause; "
+            + cutSources.stream().map(Source::name).toList()
+            + ", or the server's "
+            + OTHER_STATEMENTS
+            + ", never pause; "
             + REMEDY);
   }
 
@@ -353,8 +422,8 @@ public final class SessionSnapshot {
       String reason =
           "changes between the reads of "
               + names
-              + " would be invisible; grant SHOW TABLES on them and SELECT on"
-              + " system.parts, system.row_policies, system.events and system.processes, set load_balancing = 'in_order' in a read-only profile, or declare version_columns or external_tables";
+              + " would be invisible; grant SHOW TABLES on them and SELECT on system.parts, system.row_policies, system.events, system.processes and system.clusters,"
+              + " replace readonly = 1 with readonly = 2, or declare version_columns or external_tables";
       // Another plan may read a single such source only once.
       throw Set.copyOf(names).size() == 1
           ? new SnapshotChangedException(backendName).withHint("The " + reason + ".")

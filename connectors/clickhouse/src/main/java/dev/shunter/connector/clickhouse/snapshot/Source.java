@@ -7,6 +7,7 @@ import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
 import dev.shunter.connector.clickhouse.format.Quoting;
 import dev.shunter.connector.clickhouse.http.ShardProbe;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -46,6 +47,13 @@ public sealed interface Source {
    */
   record UnlistedPolicy(TableName name, String engine, boolean isBypassed) implements Source {}
 
+  /** A table whose scans would succeed, but lack FINAL, after an EXCHANGE with {@code other}. */
+  record Exchangeable(TableName name, TableName other) implements Source {
+    ReversalGuard createGuard() {
+      return new ReversalGuard(Counters.LOCAL, Set.of(name.table()), false);
+    }
+  }
+
   /** A source with a {@link ChangeToken}. */
   sealed interface Tracked extends Source {
     /** Returns a value that is equal for the sources whose tokens one SELECT can read. */
@@ -68,6 +76,11 @@ public sealed interface Source {
   /** A source whose token is in a system table, so that reading it is always short. */
   sealed interface Listed extends Tracked {}
 
+  /** A source whose token is a list of parts, and can recur. */
+  sealed interface Parts extends Tracked {
+    ReversalGuard guard();
+  }
+
   /**
    * A MergeTree table in {@code system.parts}.
    *
@@ -75,7 +88,8 @@ public sealed interface Source {
    * @param isPlain whether one counter numbers the blocks of all partitions, and merges keep every
    *     row
    */
-  record ListedParts(TableName name, TableName storage, boolean isPlain) implements Listed {
+  record ListedParts(TableName name, TableName storage, boolean isPlain, ReversalGuard guard)
+      implements Listed, Parts {
     @Override
     public Object getBatchKey() {
       return List.of(getClass(), storage.database());
@@ -100,8 +114,9 @@ public sealed interface Source {
    * @param partExpression the name of a row's part, unique in the source
    * @param isFinalPossible whether FINAL can combine the rows of several parts
    */
-  record ScannedParts(TableName name, String partExpression, boolean isFinalPossible)
-      implements Tracked {
+  record ScannedParts(
+      TableName name, String partExpression, boolean isFinalPossible, ReversalGuard guard)
+      implements Parts {
     /** On a shard of a Distributed table, the server that executes the statement, and the shard. */
     public static final String REPLICA =
         "concat(hostName(), ':', toString(tcpPort()), '/', toString(shardNum()), '/')";
@@ -135,43 +150,26 @@ public sealed interface Source {
    * An append-only relation whose every insert has higher values of {@code column}.
    *
    * @param isForwardedToShards whether shards evaluate its table filter
-   * @param hasChecksum whether the rows up to a version can still change, through a failover or a
-   *     late replication that the relation does not show
    */
   record Versioned(
       TableName name,
       String column,
       boolean isTimestamp,
       boolean isOnShards,
-      boolean isForwardedToShards,
-      boolean hasChecksum)
+      boolean isForwardedToShards)
       implements Tracked {
     /**
      * The revision is the highest version, and empty without rows. On shards, it has a line for
      * each replica with rows, since a replica can lag. The subquery keeps out the inserts between
-     * the reads of two shards. A checksum precedes the version, with a slash.
+     * the reads of two shards.
      */
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      String latest = "FROM %2$s WHERE %1$s <= (SELECT max(%1$s) FROM %2$s)";
-      String query;
-      if (isOnShards) {
-        query =
-            "'', concat(%3$s, toString(max(%1$s))), '', toInt64(0) " + latest + " GROUP BY %3$s";
-      } else if (hasChecksum) {
-        query =
-            "'', concat(%4$s, toString(max(%1$s))), '', toInt64(0) "
-                + latest
-                + " HAVING count() > 0";
-      } else {
-        query = "'', toString(max(%1$s)), '', toInt64(0) FROM %2$s HAVING count() > 0";
-      }
-      return query.formatted(
-          formatVersion(), name.formatSql(), ScannedParts.REPLICA, formatChecksum());
-    }
-
-    String formatChecksum() {
-      return "concat(toString(sum(cityHash64(" + quoteName(column) + "))), '/')";
+      String query =
+          isOnShards
+              ? "'', concat(%3$s, toString(max(%1$s))), '', toInt64(0) FROM %2$s WHERE %1$s <= (SELECT max(%1$s) FROM %2$s) GROUP BY %3$s"
+              : "'', toString(max(%1$s)), '', toInt64(0) FROM %2$s HAVING count() > 0";
+      return query.formatted(formatVersion(), name.formatSql(), ScannedParts.REPLICA);
     }
 
     /** The text of a timestamp is ambiguous in a zone with daylight saving time. */
@@ -212,6 +210,24 @@ public sealed interface Source {
           FROM system.tables WHERE database = %1$s AND name = %2$s
           """
           .formatted(quoteText(name.database()), quoteText(name.table()));
+    }
+  }
+
+  /**
+   * The counters of the configured server, or of the shards of a Distributed table. The revision
+   * has a line for each.
+   *
+   * @param fromClause has the rows of {@link ReversalGuard#COUNTER_QUERY} as {@code _shard}
+   */
+  record Counters(TableName name, String fromClause) implements Tracked {
+    public static final Counters LOCAL =
+        new Counters(
+            new TableName("system", "events"), "(" + ReversalGuard.COUNTER_QUERY + ") AS _shard");
+
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return "'', concat(_shard.name, ' ', toString(shardNum()), ' ', _shard._value), '', toInt64(0) FROM "
+          + fromClause;
     }
   }
 

@@ -139,9 +139,9 @@ public final class TokenReader {
   }
 
   /** A token must count the rows that a scan sees through views and row policies. */
-  static String formatSettingsClause(Tracked source, ServerSettings settings) {
+  private static String formatSettingsClause(Tracked source, ServerSettings settings) {
     StringJoiner clause = new StringJoiner(", ", " SETTINGS ", "").setEmptyValue("");
-    if (source instanceof Source.Listed) {
+    if (source instanceof Source.Listed || source.equals(Source.Counters.LOCAL)) {
       return settings.formatSettingsClause(SYSTEM_TABLE_SETTINGS);
     }
     if (source instanceof Source.ScannedParts) {
@@ -194,6 +194,7 @@ public final class TokenReader {
     String revision = rows.isEmpty() ? "" : rows.getFirst().getString(2);
     if (source instanceof Source.Assumption
         || source instanceof Source.Versioned
+        || source instanceof Source.Counters
         || source instanceof Source.Replicas) {
       revision = Source.Assumption.createFingerprint(rows.stream().map(row -> row.getString(2)));
     }

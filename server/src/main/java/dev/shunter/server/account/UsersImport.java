@@ -35,10 +35,47 @@ record UsersImport(
     EntryDigests imported = Objects.requireNonNullElse(catalog.importedFile(), EntryDigests.EMPTY);
     Set<String> labels = edited.findPendingEdits(imported, committed);
 
-    List<String> problems = new ArrayList<>();
-    if (catalog.importedFile() == null) {
-      problems.addAll(findOmittedEntries(edited));
+    List<String> problems =
+        catalog.importedFile() == null
+            ? findOmittedEntries(edited)
+            : findConflicts(labels, edited, imported, committed);
+    Maps.filterKeys(accounts, name -> labels.contains(EntryDigests.formatUserLabel(name)))
+        .forEach(
+            (name, account) ->
+                problems.addAll(findAccountProblems(name, account, catalog, labels)));
+    if (!problems.isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "nothing was imported:\n" + String.join("\n", problems));
     }
+
+    accounts.forEach(
+        (name, account) -> {
+          boolean isEdited = labels.contains(EntryDigests.formatUserLabel(name));
+          if (isEdited) {
+            transaction.putEntry(AccountCatalog.ACCOUNTS, name, account);
+          }
+          if (isEdited
+              || (catalog.accounts().get(name) instanceof Account existing
+                  && existing.id().equals(account.id()))) {
+            writeAdoption(transaction, name, account.id());
+          }
+        });
+    Maps.filterKeys(file.roles(), name -> labels.contains(EntryDigests.formatRoleLabel(name)))
+        .forEach((name, role) -> transaction.putEntry(AccountCatalog.ROLES, name, role));
+    for (LdapAccount account : ldapAccounts) {
+      catalog.addLdapAccount(account, transaction);
+      writeAdoption(transaction, account.name(), account.formatId());
+    }
+    transaction.putEntry(AccountCatalog.IMPORTS, AccountCatalog.IMPORT_KEY, edited);
+    return labels.stream()
+        .map(label -> (committed.hasEntry(label) ? "changed " : "added ") + label)
+        .toList();
+  }
+
+  private static List<String> findConflicts(
+      Set<String> labels, EntryDigests edited, EntryDigests imported, EntryDigests committed) {
+    List<String> problems = new ArrayList<>();
     Set<String> commandLabels = committed.findDifferences(imported);
     for (String label : labels) {
       if (!edited.hasEntry(label)) {
@@ -51,38 +88,26 @@ record UsersImport(
                 .formatted(label));
       }
     }
-    accounts.forEach(
-        (name, account) -> {
-          String label = EntryDigests.formatUserLabel(name);
-          Account existing = catalog.accounts().get(name);
-          boolean isSameAccount = existing != null && existing.id().equals(account.id());
-          if (labels.contains(label) && existing != null && !isSameAccount) {
-            problems.add(
-                "the entry of %s may be another person's: use \"user password\" to keep the account, or first \"user remove\" to replace it"
-                    .formatted(label));
-          }
-          if (labels.contains(label)) {
-            transaction.putEntry(AccountCatalog.ACCOUNTS, name, account);
-          }
-          if (labels.contains(label) || isSameAccount) {
-            writeAdoption(transaction, name, account.id());
-          }
-        });
-    if (!problems.isEmpty()) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "nothing was imported:\n" + String.join("\n", problems));
+    return problems;
+  }
+
+  private static List<String> findAccountProblems(
+      String name, Account account, AccountCatalog catalog, Set<String> labels) {
+    List<String> problems = new ArrayList<>();
+    if (catalog.accounts().get(name) instanceof Account existing
+        && !existing.id().equals(account.id())) {
+      problems.add(
+          "the entry of user \"%s\" may be another person's: use \"user password\" to keep the account, or first \"user remove\" to replace it"
+              .formatted(name));
     }
-    Maps.filterKeys(file.roles(), name -> labels.contains(EntryDigests.formatRoleLabel(name)))
-        .forEach((name, role) -> transaction.putEntry(AccountCatalog.ROLES, name, role));
-    for (LdapAccount account : ldapAccounts) {
-      catalog.addLdapAccount(account, transaction);
-      writeAdoption(transaction, account.name(), account.formatId());
+    for (String role : account.entry().roles()) {
+      if (!catalog.roles().containsKey(role)
+          && !labels.contains(EntryDigests.formatRoleLabel(role))) {
+        problems.add(
+            "user \"%s\" needs the role \"%s\", which a command has removed".formatted(name, role));
+      }
     }
-    transaction.putEntry(AccountCatalog.IMPORTS, AccountCatalog.IMPORT_KEY, edited);
-    return labels.stream()
-        .map(label -> (committed.hasEntry(label) ? "changed " : "added ") + label)
-        .toList();
+    return problems;
   }
 
   private List<String> findOmittedEntries(EntryDigests edited) {

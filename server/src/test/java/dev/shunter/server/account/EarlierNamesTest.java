@@ -8,6 +8,7 @@ import dev.shunter.server.security.UserDirectory;
 import dev.shunter.server.security.UsersFile;
 import dev.shunter.server.store.CatalogStore;
 import dev.shunter.server.store.InMemoryDefinitionStore;
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,19 @@ class EarlierNamesTest {
     UsersFile loaded = readUsers(USERS.replaceAll("  ana:.*\n", ""));
     assertThat(importAndResolve(loaded, readUsers(USERS), false, CREATED_AT.plusSeconds(1)))
         .isEqualTo("ana:" + CREATED_AT);
+  }
+
+  /** The directory is equal to that of an account which always existed, and must keep its views. */
+  @Test
+  @KnownBug(id = "ADM96", symptom = "owner of the removed account's view")
+  void givesANameThatWasReusedBeforeTheUpgradeNothingUntilTheImport() throws Exception {
+    Files.createDirectories(directory.resolve("cluster"));
+    LocalUsers local = LocalUsers.create(readUsers(BASE_USERS), EarlierNames.read(directory));
+    var users = new UserDirectory(local.createAccountSet(List.of()), null, _ -> null);
+
+    assertThat(users.resolveOwner("ana", false, CREATED_AT))
+        .as("owner of the removed account's view")
+        .isNotEqualTo(users.findUser("ana").accountId());
   }
 
   private UsersFile readUsers(String text) throws IOException {

@@ -62,6 +62,17 @@ class UsersImportTest {
     }
   }
 
+  @Test
+  void refusesANewEntryWithARemovedRole() throws Exception {
+    try (TestNode node = new TestNode(directory)) {
+      node.runCommands("user remove ana", "role remove analysts");
+      node.writeUsers(USERS_WITH_EVE);
+
+      assertThatThrownBy(node::importUsers).hasMessageContaining("which a command has removed");
+      node.connect("admin").close();
+    }
+  }
+
   /** ADM92. No planner's file decides for the others. */
   @Test
   void foundsAClusterOnlyWithEqualFiles() throws Exception {

@@ -91,6 +91,8 @@ passed without my fix, because `ZoneMap` never returns an empty list of ranges.
 
 ## What remains
 
+[Counters](clickhouse-proofs.md) have since closed the second, third and fourth of these.
+
 - That reordering does not help if the late statement's keys change with every insert, if it returns over 16 MiB,
   or if both statements are long and run one after the other. A version column does.
 - The cut compares active parts. It could be fooled if two tables were each filled and dropped again between two

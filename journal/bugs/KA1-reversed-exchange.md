@@ -1,4 +1,4 @@
-# KA1: an EXCHANGE that is reversed during a query (open)
+# KA1: an EXCHANGE that is reversed during a query (partly fixed)
 
 **Found by** a review of the snapshot protocol.
 
@@ -18,3 +18,9 @@
 **Cost.** None.
 
 **Test.** `ClickHouseRaceTest.noticesAnExchangeThatIsReversed`, which is expected to fail.
+
+## Verdict
+
+The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): fixed for a table of the same database whose engine needs FINAL, by the server's counters or a column that it lacks. Open for other tables.
+
+**Test.** `ClickHouseRaceTest.noticesAnExchangeThatIsReversed` and `failsOnAnExchangedTableThatLacksAColumn`. `noticesAReversedExchangeWithATableOfTheSameEngine` is an expected failure.

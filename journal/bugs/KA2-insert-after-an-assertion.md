@@ -1,4 +1,4 @@
-# KA2: an insert after the assertion on parts (partly fixed)
+# KA2: an insert after the assertion on parts
 
 **Found by** a review of the snapshot protocol.
 
@@ -14,3 +14,9 @@ The view's text cannot be inlined, since it runs with its definer's grants and p
 **Cost.** More retries of such views beside writers. Not measured.
 
 **Test.** `ClickHouseClusterTest.hidesAnInsertOnAShardBelowAView`. `ClickHouseRaceTest.noticesAnInsertBelowADefinerViewThatIsDroppedAgain` is expected to fail.
+
+## Verdict
+
+The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): fixed by equal counters around the statement, on each server that it reads.
+
+**Test.** `ClickHouseRaceTest.noticesAnInsertBelowADefinerViewThatIsDroppedAgain`, `noticesAnInsertThatIsDroppedAgainAroundTheReadOfAnotherTable`, and `ClickHouseClusterTest.noticesAnInsertOnAShardThatIsDroppedAgain`.

@@ -1,4 +1,4 @@
-# KA3: two tables that are filled and emptied in turn (open)
+# KA3: two tables that are filled and emptied in turn
 
 **Found by** a review of the snapshot protocol.
 
@@ -14,3 +14,9 @@ for which the same answer is right and promised. More readings only demand more 
 **Cost.** None.
 
 **Test.** `ClickHouseRaceTest.noticesTablesThatAreFilledAndEmptiedInTurn`, which is expected to fail.
+
+## Verdict
+
+The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): fixed by equal counters of statements, mutations and merges across the cut. Without the grants, such a query gets 42501.
+
+**Test.** `ClickHouseRaceTest.noticesTablesThatAreFilledAndEmptiedInTurn` and `namesTheGrantThatAQueryOfTwoTablesNeeds`.

@@ -1,4 +1,4 @@
-# KA7: dictionaries, foreign engines and `external_tables` have their own snapshot (open)
+# KA7: dictionaries, foreign engines and `external_tables` have their own snapshot
 
 **Found by** a review of the snapshot protocol.
 
@@ -14,3 +14,9 @@ These relations are like another backend, with which no common snapshot is promi
 **Cost.** None.
 
 **Test.** `ClickHouseRaceTest.readsAnExternalTableInTheSnapshotOfTheOthers`, which is expected to fail.
+
+## Verdict
+
+The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): defined. Such a relation is read once, in a state of its own.
+
+**Test.** `ClickHouseRaceTest.readsAnExternalTableOnceInItsOwnSnapshot`.

@@ -23,3 +23,9 @@ On 20 million rows, a look-up through a planner took 2.0 to 2.1 s instead of 1.3
 
 **Test.** `ClickHouseReplicaTest.readsEveryShardIfReplicasHaveDifferentParts`, `failsAStatementThatReachesAnotherReplica`, `noticesAFailoverToALaggingReplicaDespiteAVersionColumn` and `hidesTheRowsThatAReplicaReceivesLate`.
 `noticesAFailoverToALaggingReplicaBelowAVersionedViewOfATableFunction` covers the checksum. `noticesALagThatEndsBelowAVersionedViewOfATableFunction` is an expected failure: one snapshot counts 3 rows, and then 2.
+
+## Verdict
+
+The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): refuse `version_columns` above `cluster()` and `remote()`. The checksum is deleted, and a query reads such a relation once.
+
+**Test.** `ClickHouseReplicaTest.readsReplicasBelowATableFunctionOnlyOnceDespiteAVersionColumn`.

@@ -22,3 +22,9 @@ and gave wrong answers in plain use (REL80). It also disabled pruning by keys (R
 **Test.** `ClickHousePruningTest.findsEveryMatchingRow`, on the table, a Merge table, a Distributed table and a view, also as a read-only user. `ClickHouseGeneratedPruningTest` compares generated filters with a plain scan.
 `neverRepeatsAConditionThatTheConditionCacheCouldAnswer`, and the three tests of read-only shards in `ClickHouseClusterTest`.
 `ClickHousePruningTest.findsEveryRowThatMatchesAViewsOwnCondition` and `findsEveryMatchingRowOfAViewThatEnablesIndexes`. `findsEveryRowThatMatchesAViewsOwnConditionAsAReadOnlyUser` is an expected failure: a view's own condition still reaches the index, and selects 0 of 100 rows.
+
+## Verdict
+
+The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): refuse the view, naming `readonly = 2` and the settings.
+
+**Test.** `ClickHousePruningTest.servesAViewWithAConditionOnlyIfTheUserCanDisableIndexes`.

@@ -1,4 +1,4 @@
-# REL44: FINAL loses rows of a SummingMergeTree that the discovery does not reach (partly open)
+# REL44: FINAL loses rows of a SummingMergeTree that the discovery does not reach
 
 **Found by** independent testing of REL5's fix.
 
@@ -18,3 +18,9 @@ Also unknown: an inner Distributed table that neither the configured server nor 
 
 **Test.** In `ClickHouseDerivedRelationTest`: `keepsAnUndeclaredSumBelowATableFunctionOrANestedTable`, `refusesAnUndeclaredSumThatIsOutOfReach`, `noticesANewUndeclaredSum` and `keepsAnUndeclaredSumBelowAMergeTableThatAlsoReadsAView`.
 `keepsAnUndeclaredSumOfAnInvisibleTarget` is an expected failure.
+
+## Verdict
+
+The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): refuse a relation that accepts FINAL and has an unknown target, naming the grant.
+
+**Test.** `ClickHouseDerivedRelationTest.refusesAMaterializedViewWhoseSummingTargetIsInvisible`.

@@ -18,3 +18,9 @@ It was undone for the same reasons: a scan without rows is not checked, and ever
 
 **Test.** `ClickHouseDerivedRelationTest.pinsTheVersionOfAViewOverShardsWithoutAGrantOnClusters`. `ClickHouseReplicaTest.noticesAFailoverBelowAVersionedViewWithoutAGrantOnClusters` and `hidesAnInsertBelowAVersionedViewOverReplicas`.
 `ClickHouseReplicaTest.noticesAReversedFailoverBelowAVersionedViewAsAReadOnlyUser` is an expected failure: two statements of one snapshot count 4 and 3 rows.
+
+## Verdict
+
+The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): refuse `version_columns` where no table filter reaches the replicas. A query reads such a view once.
+
+**Test.** `ClickHouseReplicaTest.readsAViewOverReplicasOnlyOnceAsAReadOnlyUserDespiteAVersionColumn`.

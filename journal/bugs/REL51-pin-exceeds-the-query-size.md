@@ -13,3 +13,9 @@
 **Cost.** None.
 
 **Test.** `ClickHouseDerivedRelationTest.pinsManyPartsOfShardsWithinTheQuerySizeOfAReadOnlyUser`. `pinsMorePartsThanFitTheQuerySizeOfAReadOnlyUser` is an expected failure.
+
+## Verdict
+
+The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): refuse with HV000, naming `readonly = 2` and `max_query_size`.
+
+**Test.** `ClickHouseDerivedRelationTest.namesTheRemedyIfAPinExceedsTheQuerySizeOfAReadOnlyUser`.

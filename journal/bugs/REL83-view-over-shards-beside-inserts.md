@@ -1,4 +1,4 @@
-# REL83: under readonly = 1, a view over shards gets 40001 beside inserts (partly open)
+# REL83: under readonly = 1, a view over shards gets 40001 beside inserts
 
 **Found by** independent testing of the ClickHouse connector.
 
@@ -17,3 +17,9 @@ Dropping the verification was rejected: an answer could have a later insert on o
 
 **Test.** `ClickHouseClusterTest.readsAViewOverShardsBesideInsertsAsAReadOnlyUser` and `readsOtherViewsOverShardsByNameAsAReadOnlyUser`, and `ClickHouseDerivedRelationTest.appliesTheRowPolicyOfAViewOverShards`.
 `ClickHouseClusterTest.readsANestedViewOverShardsBesideInsertsAsAReadOnlyUser` is an expected failure.
+
+## Verdict
+
+The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): refuse with 40001, naming `readonly = 2`. The view stays served, since its answers between inserts are proved.
+
+**Test.** `ClickHouseClusterTest.namesTheRemedyForANestedViewOverShardsBesideInserts`.

@@ -175,8 +175,7 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
   @CsvSource({
     "default, SummingMergeTree, t",
     "read_only, ReplacingMergeTree, t",
-    "default, SummingMergeTree, materialized",
-    "default, ReplacingMergeTree, merged"
+    "default, SummingMergeTree, materialized"
   })
   void noticesAnExchangeThatIsReversed(String user, String engine, String relation)
       throws Exception {

@@ -400,6 +400,19 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
     }
   }
 
+  /** REL4. */
+  @Test
+  void refusesAViewWhoseConditionReachesAReadOnlyShard() throws Exception {
+    createReadOnlyShard();
+    executeOn(0, "CREATE VIEW @.filtered AS SELECT k FROM @.fixed WHERE v = 1");
+    try (ConnectorHarness own = createHarness("default")) {
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .singleElement()
+          .asString()
+          .contains("filtered", "on a shard", "readonly = 2", "use_query_condition_cache");
+    }
+  }
+
   /** REL4: the shard ignores the table filter that would hide the insert. */
   @Test
   void noticesAnInsertBelowAViewOnAReadOnlyShard() throws Exception {

@@ -22,6 +22,7 @@ A `ClusterId` is the founding id with a random `RecoveryId`. Clusters of one fou
    Telling participants in advance to adopt the id when they hear of it would let them defect days later.
 2. A node of a related cluster counts as unreachable. While it refuses statements, it offers every batch on its disk to that cluster's leader.
 3. A node does not finish its recovery while a related cluster serves and none of its own peers has a majority. So a returning coordinator causes no outage.
+   Its cluster commits that, or it would take over at the other one's next restart.
 4. Two clusters with majorities both refuse statements. Each commits that, with a version above the other's. If the conflict ended with the other side's heartbeats, restarting one side would choose the other.
 5. `keep` and `add` raise the version and the epoch above those of the nodes that they move, and then move them.
 6. Only a node with an empty log moves by itself: to a cluster that serves, else one with a log, else one that lists it, else the one that has removed the other's members.
@@ -38,8 +39,9 @@ so that a node of 38670cd3 never yields to it. The commands refuse to move such 
 - **A paused node reports a majority for 4 s after it resumes,** because timeouts count ticks. One lone member would have stopped the new cluster. A removed node therefore counts as a rival only after
   6 s of such reports, and no conflict is committed sooner. The old cluster has not removed the new one's members, and refuses at once.
 - **Process claims cannot be compared across clusters.** They contain epochs, so a dead process of the cluster with the higher epoch would have stopped the live one of the other for good. Claims are now merged only within a cluster.
+  A moved process first kept its claim as used, and a dead predecessor stopped it in 2 of 6,000 simulated runs. It now counts as starting.
 - **Rule 6 first applied only to a node that accepted no Raft entries yet.** In 3,000 simulated runs, the new cluster waited for ever in at least seven, for an empty spare node that followed the old one.
-  Such a node now restarts its replication, and moves if its log is still empty then.
+  Such a node now restarts its replication, and moves if its log is still empty then. At first it took its term along, which forced an election in the cluster that served (3 of 20,000 runs had equal terms in both).
 
 Two faults showed only with real processes:
 

@@ -10,7 +10,7 @@ Random faults that stay in place (cut links, one-way links, crashes, pauses and 
 | Runs with a serving member and no training for 30 s | 38670cd3 | Now |
 |---|---|---|
 | `LinkFaultSimulationTest`, 3 to 7 members (3 of 11 seeds draw fewer, and do nothing) | 101 of 600 seeds | 0 of 2,000 |
-| `RandomLinkFaultTest`, five Ratis servers, on a busy machine | 4 of 24 | 0 of 24; the longest wait was 3.6 s |
+| `RandomLinkFaultTest`, five Ratis servers, on a busy machine | 4 of 24 | 0 of 72; in the same 24, the longest wait was 3.6 s |
 
 The stalls that were read had two causes:
 

@@ -133,6 +133,37 @@ class SplitBrainTest {
     }
   }
 
+  /** CORE100 */
+  @Test
+  void keepsADisplacedClusterFromServingWhenTheOtherOneStops() throws Exception {
+    try (var cluster = new LocalCluster(directory, 4);
+        var admin = cluster.connectAdmin()) {
+      cluster.startAndWait(0, 1, 2, 3);
+      for (int first : new int[] {0, 2}) {
+        cluster.close();
+        cluster.startNode(first);
+        cluster.startNode(first + 1);
+        List<String> lostNames = List.of("node" + (2 - first), "node" + (3 - first));
+        cluster.waitForRefusal(first, "waits for " + String.join(", ", lostNames) + ";");
+        cluster.waitForRefusal(first + 1, "waits for " + String.join(", ", lostNames) + ";");
+        admin.forceRecovery(Set.copyOf(lostNames), 0);
+      }
+      long servingVersion = cluster.getNode(2).getCurrentModel().version();
+
+      cluster.startNode(0);
+      cluster.waitForRefusal(0, "is not a member of the cluster of node2, node3");
+      cluster.startNode(1);
+      waitUntil(
+          "the rivals are committed",
+          () -> cluster.getNode(0).getCurrentModel().version() > servingVersion);
+      cluster.commitRecords(2, 1);
+      cluster.stopNode(2);
+      cluster.stopNode(3);
+
+      cluster.waitForRefusal(0, "shunter cluster keep");
+    }
+  }
+
   @Test
   void servesBesideALoneMemberOfTheEarlierClusterAndCollectsItsRecords() throws Exception {
     try (var cluster = new LocalCluster(directory, 3);

@@ -87,13 +87,17 @@ final class BatchCollector {
     }
   }
 
-  void handleTick() {
+  void handleTick(boolean isServing, Formats writeFormats) {
+    if (!isServing && peers.getTickCount() % REPORT_TICKS == 0) {
+      peers.getForeignNodes().listLeaders(writeFormats).forEach(this::reportInventory);
+    }
     String leader = peers.findLeader();
     if (leader != null
         && (!leader.equals(lastLeader) || peers.getTickCount() % REPORT_TICKS == 0)) {
       reportInventory(leader);
     }
     lastLeader = leader;
+    isMerged &= !isServing;
     fetchedByteCounts.keySet().removeIf(id -> !store.containsBatch(id));
     long backlogByteCount = fetchedByteCounts.values().stream().mapToLong(Long::longValue).sum();
     // One request per tick, because the members' inventories mostly name the same batches.
@@ -104,13 +108,6 @@ final class BatchCollector {
         peers.sendTo(inventory.getKey(), new FetchRequest(missing));
         return;
       }
-    }
-  }
-
-  /** Must be called once per tick while this node refuses statements. */
-  void offerBatchesToForeignLeaders(Formats writeFormats) {
-    if (peers.getTickCount() % REPORT_TICKS == 0) {
-      peers.getForeignNodes().listLeaders(writeFormats).forEach(this::reportInventory);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.shunter.cluster.protocol;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.RecordBatch;
+import dev.shunter.cluster.state.View;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +50,12 @@ public interface Environment {
 
   /** Ends this incarnation. The next one has the same disk. */
   void restartReplication(String reason);
+
+  /**
+   * Ends this incarnation. If its Raft log is still empty then, the next one starts in the cluster
+   * of {@code view}, without a term.
+   */
+  void changeClusterIfLogEmpty(View view);
 
   /** Returns whether any incarnation on this disk has discarded its Raft state. */
   boolean hasDiscardedRaftState();

@@ -96,8 +96,10 @@ public final class ForeignNodes {
                 || (contact.status().hasMajority() && !view.formerMembers().contains(name)));
   }
 
+  /** Returns all nodes with a majority, once any of them is confirmed. */
   Set<String> listConfirmedRivalNames() {
-    return findNames((_, contact) -> isConfirmed(contact));
+    boolean isAnyConfirmed = contacts.values().stream().anyMatch(ForeignNodes::isConfirmed);
+    return findNames((_, contact) -> isAnyConfirmed && contact.status().hasMajority());
   }
 
   /** Returns the leaders that have a majority, and read observations of {@code formats}. */

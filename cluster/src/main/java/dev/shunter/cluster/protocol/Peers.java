@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class Peers implements Router {
   static final int FAILURE_TIMEOUT_TICKS = Ticks.convertMillis(4000);
 
-  /** Outlasts the first exchange of heartbeats with every connected peer. */
-  private static final int FIRST_CONTACT_TICKS = Ticks.convertMillis(1500);
-
   private final String localName;
   private final long incarnation;
   private final Formats readableFormats;
@@ -285,32 +282,8 @@ public final class Peers implements Router {
     return !foreignNodes.listServingNames().isEmpty() && !hasPeerWithMajority();
   }
 
-  private boolean hasPeerWithMajority() {
+  boolean hasPeerWithMajority() {
     return heartbeats.values().stream().anyMatch(Status::hasMajority);
-  }
-
-  /**
-   * Returns whether a node without Raft state should leave the cluster that it heard first. It
-   * prefers one that serves, then one with a log, then one that lists it, and then the one that has
-   * removed the other's members.
-   */
-  boolean prefersCluster(String sender, View foreignView) {
-    if (tickCount < FIRST_CONTACT_TICKS || hasPeerWithMajority()) {
-      return false;
-    }
-    List<String> logHolders =
-        heartbeats.entrySet().stream()
-            .filter(peer -> !peer.getValue().raft().isLogEmpty())
-            .map(Map.Entry::getKey)
-            .toList();
-    if (foreignNodes.listServingNames().contains(sender) || logHolders.isEmpty()) {
-      return true;
-    }
-    if (foreignView.hasMember(localName) != view.hasMember(localName)) {
-      return foreignView.hasMember(localName);
-    }
-    return foreignView.formerMembers().containsAll(logHolders)
-        && !view.formerMembers().contains(sender);
   }
 
   boolean isForeignCluster(ClusterId clusterId) {

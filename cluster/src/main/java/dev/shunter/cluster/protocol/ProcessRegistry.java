@@ -40,7 +40,7 @@ public final class ProcessRegistry {
   private final Map<String, Long> foreignProcessIds = new HashMap<>();
 
   private volatile ClusterId assignedClusterId = ClusterId.NONE;
-  private boolean requiresEmptyLog;
+
   private ProcessClaim localClaim;
   private boolean isClaimUsed;
   private boolean isReplaced;
@@ -88,31 +88,19 @@ public final class ProcessRegistry {
   /** Makes the following incarnations start in the cluster of {@code view}. */
   public void assignCluster(View view) {
     assignedClusterId = view.getClusterId();
-    requiresEmptyLog = false;
+
     claims.clear();
     foreignProcessIds.clear();
     isDiskCurrent = false;
-    // An epoch of the previous cluster would supersede the successors of this process.
-    if (Math.max(localClaim.epoch(), localClaim.joinEpoch()) > view.epoch()) {
-      localClaim = new ProcessClaim(view.epoch(), localClaim.counter(), localClaim.processId(), 0);
-      isClaimUsed = false;
-    }
-  }
-
-  /** Like {@link #assignCluster}, provided that the Raft log stays empty until the restart. */
-  void assignClusterIfLogEmpty(View view) {
-    assignCluster(view);
-    requiresEmptyLog = true;
-  }
-
-  /** Takes an incarnation's first Raft status, and returns false if that revokes the assignment. */
-  boolean confirmAssignment(RaftStatus status) {
-    boolean isConfirmed = !requiresEmptyLog || status.isLogEmpty();
-    requiresEmptyLog = false;
-    if (!isConfirmed) {
-      assignedClusterId = ClusterId.NONE;
-    }
-    return isConfirmed;
+    // There, this process counts as starting. An epoch from elsewhere would supersede its
+    // successors.
+    isClaimUsed = false;
+    localClaim =
+        new ProcessClaim(
+            Math.min(localClaim.epoch(), view.epoch()),
+            localClaim.counter(),
+            localClaim.processId(),
+            0);
   }
 
   /** Thread-safe. */

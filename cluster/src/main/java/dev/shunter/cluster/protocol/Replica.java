@@ -30,7 +30,6 @@ import dev.shunter.cluster.state.ClusterId;
 import dev.shunter.cluster.state.Command.Publish;
 import dev.shunter.cluster.state.Command.SetFormats;
 import dev.shunter.cluster.state.Command.SetMembers;
-import dev.shunter.cluster.state.Command.SetRivals;
 import dev.shunter.cluster.state.ControlState;
 import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.RecordBatch;
@@ -55,6 +54,7 @@ public final class Replica<M> {
   private final Peers peers;
   private final RaftRecovery raftRecovery;
   private final RecoveryQuorum recoveryQuorum;
+  private final ClusterSelector clusterSelector;
   private final BatchStore store;
   private final BatchCollector collector;
   private final VersionTracker<M> versions;
@@ -94,6 +94,7 @@ public final class Replica<M> {
             environment);
     raftRecovery = new RaftRecovery(peers, environment, configuredMembers);
     recoveryQuorum = new RecoveryQuorum(localName, applied.control().view());
+    clusterSelector = new ClusterSelector(peers, environment);
     store = new BatchStore(environment, durableBatches);
     collector = new BatchCollector(peers, store);
     versions = new VersionTracker<>(peers, applied);
@@ -181,9 +182,7 @@ public final class Replica<M> {
   }
 
   public void handleRaftStatus(RaftStatus raftStatus) {
-    if (!environment.getProcessRegistry().confirmAssignment(raftStatus)) {
-      environment.restartReplication("it has received Raft entries, and stays in its cluster");
-    }
+
     peers.setRaftStatus(raftStatus);
   }
 
@@ -192,7 +191,7 @@ public final class Replica<M> {
     if (clusterId.isFounded()
         && peers.getView().getClusterId().isFounded()
         && peers.isForeignCluster(clusterId)) {
-      environment.getProcessRegistry().assignCluster(state.control().view());
+
       throw new IllegalStateException("the data directory belongs to another cluster");
     }
     if (state.getVersion() != applied.getVersion()) {
@@ -306,12 +305,8 @@ public final class Replica<M> {
   }
 
   private void handleStatus(String sender, Status peerStatus, boolean isRelayed) {
-    // The members send no view to a process until it has outbid the claims in their heartbeats.
-    if (!peers.getView().getClusterId().isFounded()
-        && raftRecovery.isLogUnused()
-        && peers.isForeignCluster(peerStatus.getClusterId())) {
-      peers.setView(
-          View.createInitial(peerStatus.getClusterId(), peers.getView().members()), Map.of());
+    if (raftRecovery.isLogUnused()) {
+      clusterSelector.adoptFirstCluster(peerStatus.getClusterId());
     }
     peers.recordStatus(sender, peerStatus, isRelayed);
     boolean needsView =
@@ -341,16 +336,11 @@ public final class Replica<M> {
     }
   }
 
-  /** Only a node without Raft state changes its cluster without an operator's command. */
   private void handleView(String sender, View view, Map<String, Long> incarnations) {
-    ClusterId localId = peers.getView().getClusterId();
-    if (!view.getClusterId().isForeignTo(localId)) {
+    if (peers.isForeignCluster(view.getClusterId())) {
+      clusterSelector.handleForeignView(sender, view);
+    } else {
       adoptView(view, incarnations);
-    } else if (view.getClusterId().isRelatedTo(localId)
-        && peers.getRaftStatus().isLogEmpty()
-        && peers.prefersCluster(sender, view)) {
-      environment.getProcessRegistry().assignClusterIfLogEmpty(view);
-      environment.restartReplication("it has no Raft state, and moves to the cluster of " + sender);
     }
   }
 
@@ -396,15 +386,14 @@ public final class Replica<M> {
       announcedPeerNames = Set.copyOf(peers.getHeartbeats().keySet());
       sendHeartbeat();
       raiseFormats();
-      recordRivals();
+      if (applied.control().formats().hasCatalogProtocol()) {
+        clusterSelector.recordRivals(status);
+      }
     }
     pacer.handleTick(environment.getNanoTime());
     committer.handleTick();
     startRound();
-    collector.handleTick();
-    if (status.refusal() != null) {
-      collector.offerBatchesToForeignLeaders(applied.control().formats());
-    }
+    collector.handleTick(status.refusal() == null, applied.control().formats());
     trainer.handleTick(store.getBatches());
     permitGrantor.handleTick();
     permitClient.handleTick();
@@ -431,19 +420,6 @@ public final class Replica<M> {
     Formats common = peers.findCommonFormats();
     if (isRecovered && peers.isLeader() && !applied.control().formats().includes(common)) {
       environment.appendCommand(new SetFormats(peers.getView().epoch(), common));
-    }
-  }
-
-  /** Commits a conflict, so that it does not end when the other cluster stops or is cut off. */
-  private void recordRivals() {
-    View view = peers.getView();
-    Set<String> names = peers.getForeignNodes().listConfirmedRivalNames();
-    names.addAll(view.rivalNames());
-    if (status.isContested()
-        && !names.equals(view.rivalNames())
-        && applied.control().formats().hasCatalogProtocol()) {
-      long counter = ForeignNodes.computeHigherCounter(status.foreignHeartbeats().values());
-      peers.proposeCommand(new SetRivals(view.epoch(), names, counter));
     }
   }
 

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Verifies a Raft directory before Ratis opens it. Ratis truncates its log at any unreadable entry,
  * and waits forever for entries that precede the log.
  */
-final class RaftDirectoryCheck {
+public final class RaftDirectoryCheck {
   static final String VOTER_FILE_NAME = "raft-meta.conf";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftDirectoryCheck.class);
@@ -60,6 +60,18 @@ final class RaftDirectoryCheck {
       }
       check.restoreTerm();
     }
+  }
+
+  /** Returns whether {@code directory}, which must not be open, has no entry and no snapshot. */
+  public static boolean isLogEmpty(Path directory) throws IOException {
+    var check = new RaftDirectoryCheck(directory.resolve(RaftLog.GROUP_ID.getUuid().toString()));
+    check.findLatestSnapshot();
+    try {
+      check.checkSegments();
+    } catch (DamagedFileException _) {
+      return false;
+    }
+    return check.snapshotIndex < 0 && check.lastLogIndex < 0;
   }
 
   private static List<Matcher> matchFileNames(Path directory, Pattern pattern) throws IOException {

@@ -12,6 +12,7 @@ import dev.shunter.cluster.raft.RaftLog;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Command;
 import dev.shunter.cluster.state.RecordBatch;
+import dev.shunter.cluster.state.View;
 import dev.shunter.cluster.storage.BatchLog;
 import dev.shunter.cluster.storage.BatchWriter;
 import dev.shunter.cluster.storage.DataDirectory;
@@ -56,6 +57,7 @@ public final class Incarnation<M> implements Environment {
   private final BatchLog batchLog;
   private final BatchWriter writer;
 
+  private volatile @Nullable View preferredView;
   private volatile @Nullable Throwable failure;
 
   /** Accessed on the transport's thread. */
@@ -115,6 +117,11 @@ public final class Incarnation<M> implements Environment {
   /** Returns whether the next incarnation must start without this one's Raft state. */
   boolean isRaftStateObsolete() {
     return raftLog.hasDiverged();
+  }
+
+  /** Returns the argument of {@link #changeClusterIfLogEmpty}, or null. */
+  @Nullable View getPreferredView() {
+    return preferredView;
   }
 
   public Replica<M> getReplica() {
@@ -257,6 +264,13 @@ public final class Incarnation<M> implements Environment {
   @Override
   public void restartReplication(String reason) {
     failure = new IOException(reason);
+  }
+
+  @Override
+  public void changeClusterIfLogEmpty(View view) {
+    preferredView = view;
+    restartReplication(
+        "it has no Raft state, and moves to the cluster of " + view.getMemberNames());
   }
 
   @Override

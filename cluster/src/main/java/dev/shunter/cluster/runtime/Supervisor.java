@@ -10,6 +10,7 @@ import dev.shunter.cluster.protocol.ProcessRegistry;
 import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.Ticks;
 import dev.shunter.cluster.raft.RaftBootstrap;
+import dev.shunter.cluster.raft.RaftDirectoryCheck;
 import dev.shunter.cluster.raft.RaftLog;
 import dev.shunter.cluster.state.View;
 import dev.shunter.cluster.storage.BatchLog;
@@ -38,6 +39,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -247,9 +249,7 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
             path -> RaftBootstrap.writeDirectory(path, options.nodeName(), checkpoint));
       }
       quarantineRaftState();
-      CompletableFuture.runAsync(
-              () -> processRegistry.assignCluster(change.view()), transport::executeTask)
-          .join();
+      assignCluster(change.view());
       if (change.checkpoint() != null) {
         processRegistry.markDiskCurrent();
       }
@@ -264,6 +264,7 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
   /** Retries until it succeeds; returns false if the node is closed or cannot read its data. */
   private boolean replaceIncarnation(Incarnation<M> failed, Exception firstError) {
     boolean mustQuarantine = failed.isRaftStateObsolete();
+    View preferredView = failed.getPreferredView();
     Exception error = firstError;
     while (true) {
       try {
@@ -284,12 +285,22 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
           quarantineRaftState();
           mustQuarantine = false;
         }
+        if (preferredView != null && RaftDirectoryCheck.isLogEmpty(directory.getRaftDirectory())) {
+          FileUtils.deleteFully(directory.getRaftDirectory());
+          assignCluster(preferredView);
+        }
+        preferredView = null;
         incarnation = startIncarnation();
         return true;
       } catch (IOException | RuntimeException e) {
         error = e;
       }
     }
+  }
+
+  private void assignCluster(View view) {
+    CompletableFuture.runAsync(() -> processRegistry.assignCluster(view), transport::executeTask)
+        .join();
   }
 
   private void quarantineRaftState() throws IOException {

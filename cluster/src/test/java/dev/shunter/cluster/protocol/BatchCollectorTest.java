@@ -42,7 +42,7 @@ class BatchCollectorTest {
   private boolean isFetched(BatchCollector collector, long stream) {
     BatchSet batches = BatchSet.copyOf(List.of(new BatchId(stream, 0)));
     collector.handleInventory("b", new Message.Inventory(batches));
-    collector.handleTick();
+    collector.handleTick(true, Formats.OLDEST);
     return sentMessages.contains(new FetchRequest(batches));
   }
 

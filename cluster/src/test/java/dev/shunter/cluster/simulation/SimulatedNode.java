@@ -32,6 +32,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A process that runs the real {@link Replica} on a skewed clock, and can pause and crash. */
 final class SimulatedNode implements Environment {
@@ -220,9 +221,6 @@ final class SimulatedNode implements Environment {
     if (!isDiskHung) {
       replica.handleRaftStatus(raft.pollStatus());
     }
-    if (!isUp()) {
-      return;
-    }
     raft.handleTick();
     replica.handleTick();
     if (!isUp()) {
@@ -240,9 +238,9 @@ final class SimulatedNode implements Environment {
   }
 
   /**
-   * An old process becomes the member again if it recovers with the higher claim. That is like a
-   * restore of its disk, and happens when every witness has restarted while its successor was cut
-   * off.
+   * An old process becomes the member again if it recovers with the higher claim, or after its
+   * successor has exited. That is like a restore of its disk, and happens when every witness has
+   * restarted while its successor was cut off.
    */
   private void resumeAsMember() {
     SimulatedNode successor = simulation.nodes.get(name);
@@ -250,7 +248,8 @@ final class SimulatedNode implements Environment {
         || raft.admission.mode() == RaftAdmission.Mode.CLOSED
         || raft.admission.hasJoined()
         || successor.announcedClaim == null
-        || !announcedClaim.supersedes(successor.announcedClaim)) {
+        || (successor.processRegistry != null
+            && !announcedClaim.supersedes(successor.announcedClaim))) {
       return;
     }
     simulation.nodes.put(name, this);
@@ -341,6 +340,16 @@ final class SimulatedNode implements Environment {
   }
 
   @Override
+  public void changeClusterIfLogEmpty(View view) {
+    if (disk.lastEntry.index() < 0) {
+      disk.term = 0;
+      disk.votedFor = null;
+      processRegistry.assignCluster(view);
+    }
+    restartReplication("another cluster");
+  }
+
+  @Override
   public boolean hasDiscardedRaftState() {
     return disk.hasDiscardedRaftState;
   }
@@ -349,6 +358,9 @@ final class SimulatedNode implements Environment {
   void changeCluster(View view, LogEntry snapshot) {
     disk.replaceRaftState(snapshot);
     processRegistry.assignCluster(view);
+    // A command moves only a node that is in contact with the cluster.
+    configuredMembers =
+        Stream.concat(configuredMembers.stream(), view.members().stream()).distinct().toList();
     if (snapshot.index() >= 0) {
       processRegistry.markDiskCurrent();
     }

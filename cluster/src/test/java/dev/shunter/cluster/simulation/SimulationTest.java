@@ -40,6 +40,14 @@ class SimulationTest {
     assertThat(runSeed(16_770).committedCount()).isPositive();
   }
 
+  /**
+   * A process that was moved to the new cluster stopped, because of its predecessor's claim there.
+   */
+  @Test
+  void servesAfterAMoveToAClusterThatKnowsAnEarlierProcess() {
+    assertThat(runSeed(5889).committedCount()).isPositive();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "ACKNOWLEDGE_BEFORE_FSYNC, DURABILITY, 0",

@@ -101,7 +101,7 @@ class OperatorTest {
     return observationIds;
   }
 
-  private static String runClusterCommand(Sandbox sandbox, String... arguments) {
+  static String runClusterCommand(Sandbox sandbox, String... arguments) {
     List<String> command =
         new ArrayList<>(
             Commands.createCommand(

@@ -94,7 +94,13 @@ final class Overloads<F> {
   private F getInstance(Overload<F> overload, List<Type> boundTypes) {
     List<Object> key =
         List.of(overload.factory(), overload.signature().isPolymorphic() ? boundTypes : List.of());
-    return instances.get(key, _ -> overload.factory().apply(boundTypes));
+    F existing = instances.getIfPresent(key);
+    if (existing != null) {
+      return existing;
+    }
+    // A factory can resolve other functions, so it must not run inside the cache's computation.
+    F created = overload.factory().apply(boundTypes);
+    return instances.get(key, _ -> created);
   }
 
   private List<Overload<F>> selectBest(

@@ -12,6 +12,7 @@ import dev.shunter.sandbox.process.Commands;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.testing.KnownBug;
 import java.lang.ref.WeakReference;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,23 @@ final class PostgresConnectionTest {
       String condition = "pid = " + processId.getFirst();
       waitUntil("the connection is closed", TIMEOUT, () -> countProcesses(condition) == 0);
       assertThat(readOnce(harness, lookUp)).containsExactly("7");
+    }
+  }
+
+  /** SCALE5. A killed planner's connections close, and it sends no CancelRequest. */
+  @Test
+  void endsTheStatementOfAClosedConnection() throws Exception {
+    String condition = "wait_event = 'advisory'";
+    DroppingProxy proxy = new DroppingProxy(server.getPort());
+    try (Connection lockHolder = server.openDatabase("postgres");
+        ConnectorHarness harness =
+            server.createHarness(Map.of("port", proxy.getPort())).discoverTables()) {
+      try (proxy) {
+        Sql.executeStatement(lockHolder, "SELECT pg_advisory_lock(1)");
+        ConnectorConformance.startTask(() -> harness.readRows("TABLE blocked"));
+        waitUntil("the statement runs", TIMEOUT, () -> countProcesses(condition) == 1);
+      }
+      waitUntil("the statement ends", TIMEOUT, () -> countProcesses(condition) == 0);
     }
   }
 

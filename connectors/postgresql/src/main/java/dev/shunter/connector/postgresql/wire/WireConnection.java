@@ -72,10 +72,16 @@ final class WireConnection extends BackendConnection {
           Type.BIGINT,
           Type.BIGINT);
 
-  /** A pooler drops a closed client's CancelRequest, but closes its server connection. */
-  private static final WireStatement DETECT_DISCONNECTION =
-      WireStatement.createPrepared(
-          "SELECT pg_catalog.set_config('client_connection_check_interval', '250', true) WHERE pg_catalog.version() LIKE '%linux%'");
+  /**
+   * Ends the statement of a closed connection. A killed planner sends no CancelRequest, and a
+   * pooler drops that of a closed client.
+   */
+  private static final String DETECT_DISCONNECTION =
+      """
+      SELECT pg_catalog.set_config('client_connection_check_interval', '250', %s)
+      WHERE pg_catalog.version() LIKE '%%linux%%'
+        AND pg_catalog.current_setting('client_connection_check_interval', true) IS NOT NULL
+      """;
 
   /** The login succeeded, but no server answered: a pooler may have no free server connection. */
   static final class QueueTimeoutException extends SocketTimeoutException {
@@ -180,7 +186,7 @@ final class WireConnection extends BackendConnection {
     if (isPooler) {
       var _ = Timeouts.scheduleAction(onExpiry, POOLER_LIFETIME_NANOS);
     } else {
-      queueSettings(engine.getSettings());
+      queueEngineSettings();
     }
   }
 
@@ -292,8 +298,7 @@ final class WireConnection extends BackendConnection {
       queueStatement(WireStatement.createPrepared(beginCommand), null);
       timeoutMillis = 0;
       timeZone = "";
-      queueSettings(engine.getSettings());
-      queueStatement(DETECT_DISCONNECTION, null);
+      queueEngineSettings();
       queueStatement(
           TRANSACTION_QUERY, new ResultReader(TRANSACTION_QUERY.resultTypes(), this::setProcess));
       queueFlush();
@@ -305,6 +310,16 @@ final class WireConnection extends BackendConnection {
     }
     if (!isPooler && beginCommand != null) {
       queueStatement(WireStatement.createPrepared(beginCommand), null);
+    }
+  }
+
+  private void queueEngineSettings() {
+    queueSettings(engine.getSettings());
+    if (engine.isPostgres()) {
+      queueStatement(
+          WireStatement.createPrepared(DETECT_DISCONNECTION.formatted(isPooler))
+              .withoutPreparation(),
+          null);
     }
   }
 

@@ -29,12 +29,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.bson.BsonTimestamp;
+import org.bson.Document;
 import org.jspecify.annotations.Nullable;
 
 /** One database of a MongoDB deployment. */
 final class MongoConnector implements Connector {
   private static final int DEFAULT_SAMPLE_SIZE = 1000;
 
+  private static final int MINIMUM_MAJOR_VERSION = 6;
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(20);
 
   private final String backend;
@@ -101,6 +103,7 @@ final class MongoConnector implements Connector {
   public Discovery discoverRelations(RelationFilter filter) {
     checkHealth();
     try {
+      requireSupportedVersion();
       return new MongoCatalog(
               backend,
               client.getDatabase(DISCOVERY_TIMEOUT),
@@ -174,5 +177,16 @@ final class MongoConnector implements Connector {
   @Override
   public void close() {
     client.close();
+  }
+
+  private void requireSupportedVersion() {
+    Document build = client.getDatabase(DISCOVERY_TIMEOUT).runCommand(new Document("buildInfo", 1));
+    if (build.getList("versionArray", Number.class).getFirst().intValue() < MINIMUM_MAJOR_VERSION) {
+      throw new BackendUnavailableException(
+          backend,
+          "MongoDB %d.0 or later is required, not %s"
+              .formatted(MINIMUM_MAJOR_VERSION, build.get("version")),
+          null);
+    }
   }
 }

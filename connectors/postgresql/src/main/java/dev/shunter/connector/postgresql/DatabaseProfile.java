@@ -46,6 +46,7 @@ record DatabaseProfile(
       new DatabaseProfile(
           0, false, false, false, null, false, List.copyOf(REFERENCE_SETTINGS.keySet()));
 
+  static final int REFERENCE_VERSION = 18;
   private static final int FIRST_VERSION_WITH_BUILTIN_LOCALE = 17;
 
   // to_jsonb reads the columns of pg_database that only newer versions have.
@@ -97,8 +98,12 @@ record DatabaseProfile(
         .collect(Collectors.joining(" UNION ALL "));
   }
 
-  /** Tests whether the database has the collation {@code pg_c_utf8}. */
+  /**
+   * Tests whether the database has {@code pg_c_utf8}, with no later Unicode than the reference's.
+   */
   boolean hasBuiltinCollation() {
-    return isUtf8 && majorVersion >= FIRST_VERSION_WITH_BUILTIN_LOCALE;
+    return isUtf8
+        && majorVersion >= FIRST_VERSION_WITH_BUILTIN_LOCALE
+        && majorVersion <= REFERENCE_VERSION;
   }
 }

@@ -6,13 +6,13 @@ import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.core.function.AsciiOnlyFunction;
 import dev.shunter.core.function.CollatedComparison;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeCategory;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Translates calls of scalar functions and operators, whatever the backend's locale is. */
 record PostgresCalls(PostgresValues values, StatementRequirements requirements) {
@@ -23,6 +23,18 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
 
   /** The parts of a regular expression that can name a character class or ignore case. */
   private static final Pattern LOCALIZED_REGEX = Pattern.compile("\\\\[wWsSmMyY]|\\[:|\\(\\?[a-z]");
+
+  /** The flags of a regular expression that ignore case or white space. */
+  private static final Pattern LOCALIZED_FLAGS = Pattern.compile("[ix]");
+
+  private static final int GARAY_LETTER_COUNT = 22;
+
+  /** The case pairs that Unicode 16 added, which PostgreSQL 17 lacks. */
+  private static final String NEW_CAPITALS =
+      "\u1C89\uA7CB\uA7CC\uA7DA\uA7DC" + listGarayLetters(0x10D50);
+
+  private static final String NEW_SMALL_LETTERS =
+      "\u1C8A\u0264\uA7CD\uA7DB\u019B" + listGarayLetters(0x10D70);
 
   SqlExpression translateCall(String functionName, List<SqlExpression> arguments, Type type) {
     String name = functionName.replace(AsciiOnlyFunction.NAME_SUFFIX, "");
@@ -41,9 +53,7 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
       }
     }
     if (PostgresFunctions.TEMPLATE_FUNCTIONS.contains(name) && arguments.size() == 2) {
-      boolean isNumber =
-          name.equals("to_number")
-              || TypeCategory.classify(arguments.getFirst().type()) == TypeCategory.NUMBER;
+      boolean isNumber = PostgresFunctions.hasNumberTemplate(name, arguments.getFirst().type());
       Pattern localized = isNumber ? LOCALIZED_NUMBER_TEMPLATE : LOCALIZED_DATE_TEMPLATE;
       requirements.requireConstant(
           arguments.getLast(),
@@ -71,13 +81,9 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
     }
     String textName = isCitextMatch ? "~~*" : name;
     String text =
-        isAsciiOnly || values.profile().hasBuiltinCollation()
-            ? formatCall(
-                textName,
-                collateAll(
-                    arguments,
-                    isAsciiOnly ? PostgresValues::collateAsAscii : values::collateAsReference))
-            : formatUnderAscii(textName, arguments);
+        isAsciiOnly
+            ? formatCall(textName, collateAll(arguments, PostgresValues::collateAsAscii))
+            : formatUnderUnicode(textName, arguments);
     return values.createValue(
         PostgresValues.isCollatable(type) ? values.collateBytewise(text) : text, type);
   }
@@ -97,7 +103,41 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
     return value.stored() == null ? value.text() : value.stored().text();
   }
 
-  /** Before version 17, pushes the patterns that mean the same under the collation "C". */
+  private String formatUnderUnicode(String name, List<SqlExpression> arguments) {
+    if (!values.profile().hasBuiltinCollation()) {
+      return formatUnderAscii(name, arguments);
+    }
+    List<String> operands = collateAll(arguments, values::collateAsReference);
+    if (values.profile().majorVersion() == DatabaseProfile.REFERENCE_VERSION) {
+      return formatCall(name, operands);
+    }
+    return switch (name) {
+      case "lower" -> translateLetters(formatCall(name, operands), NEW_CAPITALS, NEW_SMALL_LETTERS);
+      case "upper" -> translateLetters(formatCall(name, operands), NEW_SMALL_LETTERS, NEW_CAPITALS);
+      case "~~*" -> {
+        requireSupport(arguments.getFirst().getKind() != TypeKind.BPCHAR, "ILIKE on padded text");
+        yield formatCall(
+            name,
+            operands.stream()
+                .map(text -> translateLetters(text, NEW_CAPITALS, NEW_SMALL_LETTERS))
+                .toList());
+      }
+      default -> formatUnderAscii(name, arguments);
+    };
+  }
+
+  private static String translateLetters(String text, String from, String to) {
+    return "pg_catalog.translate(%s, '%s', '%s')".formatted(text, from, to);
+  }
+
+  private static String listGarayLetters(int firstCodePoint) {
+    return new String(
+        IntStream.range(firstCodePoint, firstCodePoint + GARAY_LETTER_COUNT).toArray(),
+        0,
+        GARAY_LETTER_COUNT);
+  }
+
+  /** Pushes the patterns that mean the same under the collation "C". */
   private String formatUnderAscii(String name, List<SqlExpression> arguments) {
     List<String> operands = new ArrayList<>(collateAll(arguments, PostgresValues::collateAsAscii));
     if (name.equals("~~*")) {
@@ -110,7 +150,17 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
       operands.set(0, "pg_catalog.translate(" + operands.getFirst() + ", E'\\u212A\\u0130', 'ki')");
     } else {
       int argumentCountWithoutFlags = name.equals("regexp_replace") ? 3 : 2;
-      requireSupport(arguments.size() == argumentCountWithoutFlags && !name.endsWith("*"), name);
+      boolean hasFlags =
+          arguments.size() == argumentCountWithoutFlags + 1
+              && Types.isString(arguments.getLast().type());
+      requireSupport(
+          (hasFlags || arguments.size() == argumentCountWithoutFlags) && !name.endsWith("*"), name);
+      if (hasFlags) {
+        requirements.requireConstant(
+            arguments.getLast(),
+            LOCALIZED_FLAGS.asPredicate().negate(),
+            "a regular expression with the flag i or x");
+      }
       requirements.requireConstant(
           arguments.get(1),
           LOCALIZED_REGEX.asPredicate().negate(),

@@ -78,6 +78,7 @@ final class PostgresDialect extends SqlDialect {
   private final DatabaseProfile profile;
   private final PostgresValues values;
   private final StatementRequirements requirements;
+  private final VersionRules versionRules;
   private final Map<Type, Integer> typeOids = new HashMap<>();
 
   /** The operand of each generated cast from one of {@link #PARSED_KEY_KINDS} to text. */
@@ -101,6 +102,7 @@ final class PostgresDialect extends SqlDialect {
     this.pageRange = pageRange;
     values = new PostgresValues(profile);
     requirements = new StatementRequirements(profile);
+    versionRules = new VersionRules(profile.majorVersion(), requirements);
     for (PostgresTable table : tables) {
       table
           .typeOids()
@@ -144,6 +146,7 @@ final class PostgresDialect extends SqlDialect {
   protected SqlExpression translateConstant(Constant constant, Type type) {
     Type boundType = type.kind() == TypeKind.UNKNOWN ? Type.TEXT : type.withoutModifiers();
     Object value = constant.value();
+    requireSupport(VersionRules.isRepresentable(profile.majorVersion(), value), "this value");
     String text;
     if (constant.isParameter()
         || PostgresValues.isBackendType(type)
@@ -168,7 +171,8 @@ final class PostgresDialect extends SqlDialect {
     if (PostgresFunctions.KEYWORD_FUNCTIONS.contains(name)) {
       checkOrdering(type);
     }
-    return new PostgresCalls(values, requirements).translateCall(name, arguments, type);
+    return new PostgresCalls(values, requirements)
+        .translateCall(name, versionRules.adaptCall(name, arguments, type), type);
   }
 
   @Override
@@ -197,7 +201,7 @@ final class PostgresDialect extends SqlDialect {
           .withStored(operand.getStoredText() + "::text", operand.stored().storageType());
     }
     boolean isArray = operand.getKind() == TypeKind.ARRAY;
-    String source = operand.text();
+    String source = versionRules.adaptCast(operand, type).text();
     if (Types.isPaddedOpaque(isArray ? operand.type().getElementType() : operand.type())) {
       source += isArray ? "::bpchar[]" : "::bpchar";
     }
@@ -312,6 +316,7 @@ final class PostgresDialect extends SqlDialect {
     List<SqlExpression> arguments = call.arguments();
     arguments.forEach(
         argument -> requireSupport(!argument.type().containsKind(TypeKind.RECORD), name));
+    versionRules.recordOperation(call.type());
     String schemaPrefix = "";
     String text;
     if (PostgresFunctions.ORDERED_SET_FUNCTIONS.contains(name)) {

@@ -3,6 +3,7 @@ package dev.shunter.connector.postgresql;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.postgresql.wire.CheckQueue;
+import dev.shunter.connector.postgresql.wire.ServerErrorException;
 import dev.shunter.connector.postgresql.wire.StatementCheck;
 import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.connector.postgresql.wire.WireSession.RunOptions;
@@ -13,6 +14,8 @@ import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSink;
@@ -94,6 +97,19 @@ final class PostgresFragment implements WireFragment {
 
   @Override
   public void executeIn(WireSession session, FragmentArguments arguments, BatchSink sink) {
+    try {
+      runStatements(session, arguments, sink);
+    } catch (SqlException failure) {
+      throw failure.getCause() instanceof ServerErrorException error
+              && requirements.isVersionError(error)
+          ? new PushdownRejectedException(
+              backendName,
+              "error %s can depend on the version of PostgreSQL".formatted(error.getCode()))
+          : failure;
+    }
+  }
+
+  private void runStatements(WireSession session, FragmentArguments arguments, BatchSink sink) {
     requirements.checkParameters(arguments, backendName);
     List<TimeZoneCheck.ZoneUse> zoneUses = requirements.listZoneUses(arguments);
     zoneCheck.rejectKnownDifferences(zoneUses);
@@ -106,6 +122,9 @@ final class PostgresFragment implements WireFragment {
       }
     }
     WireStatement bound = bindStatement(statement, arguments, null);
+    if (!VersionRules.isRepresentable(profile.majorVersion(), bound.parameterValues())) {
+      throw new PushdownRejectedException(backendName, "an infinite interval");
+    }
     boolean hasManyKeys = countKeys(bound) > MAXIMUM_PREPARED_KEY_COUNT;
     RunOptions options =
         new RunOptions(

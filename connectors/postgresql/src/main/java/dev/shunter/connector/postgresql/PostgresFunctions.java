@@ -1,5 +1,7 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeCategory;
 import java.util.Set;
 
 /**
@@ -63,6 +65,12 @@ final class PostgresFunctions {
       splitNames("percentile_cont percentile_disc mode");
 
   private PostgresFunctions() {}
+
+  /** Tests whether a call of one of {@link #TEMPLATE_FUNCTIONS} formats or parses a number. */
+  static boolean hasNumberTemplate(String name, Type firstArgumentType) {
+    return name.equals("to_number")
+        || TypeCategory.classify(firstArgumentType) == TypeCategory.NUMBER;
+  }
 
   private static Set<String> splitNames(String names) {
     return Set.of(names.strip().split("\\s+", -1));

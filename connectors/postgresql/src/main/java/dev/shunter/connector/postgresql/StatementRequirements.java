@@ -2,6 +2,7 @@ package dev.shunter.connector.postgresql;
 
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
+import dev.shunter.connector.postgresql.wire.ServerErrorException;
 import dev.shunter.connector.sql.SqlExpression;
 import dev.shunter.connector.sql.SqlExpression.Constant;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
@@ -11,10 +12,12 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** What a statement needs of its session and its parameters. Constant once it is generated. */
 final class StatementRequirements {
@@ -25,6 +28,7 @@ final class StatementRequirements {
   private final Set<String> settingNames = new TreeSet<>();
   private final List<ParameterCondition> parameterConditions = new ArrayList<>();
   private final List<Constant> zoneNames = new ArrayList<>();
+  private final Set<Pattern> versionErrors = new HashSet<>();
   private boolean isTimeZoneDependent;
   private boolean usesSessionZoneRules;
 
@@ -112,6 +116,16 @@ final class StatementRequirements {
         throw new PushdownRejectedException(backendName, required.construct());
       }
     }
+  }
+
+  /** Records errors, each as its SQLSTATE and its message, that the reference may not raise. */
+  void recordVersionErrors(Pattern errors) {
+    versionErrors.add(errors);
+  }
+
+  boolean isVersionError(ServerErrorException error) {
+    String text = error.getCode() + " " + error.getMessage();
+    return versionErrors.stream().anyMatch(pattern -> pattern.matcher(text).find());
   }
 
   private void requireSetting(String name) {

@@ -136,11 +136,25 @@ record TimeFunctions(ExpressionTranslator expressions) {
             amount,
             interval ->
                 sign * (interval.days() * MILLISECONDS_PER_DAY + interval.microseconds() / 1000));
-    Template shifted =
+    return createCall("$add", addMonths(getUtcTime(time), months), milliseconds);
+  }
+
+  /**
+   * Up to MongoDB 8.0, {@code $dateAdd} loses a second from a time before 1970 with milliseconds.
+   * So it only measures how far the start of the day moves.
+   */
+  private static Template addMonths(Template time, Template months) {
+    Template day = createDocument("$dateTrunc", createDocument("date", "$$time", "unit", "day"));
+    Template shiftedDay =
         createDocument(
-            "$dateAdd",
-            createDocument("startDate", getUtcTime(time), "unit", "month", "amount", months));
-    return createCall("$add", shifted, milliseconds);
+            "$dateAdd", createDocument("startDate", day, "unit", "month", "amount", months));
+    Template sum = createCall("$add", "$$time", createCall("$subtract", shiftedDay, day));
+    Template shifted =
+        createDocument("$let", createDocument("vars", createDocument("time", time), "in", sum));
+    return Template.compose(
+        List.of(shifted),
+        bindings ->
+            (months.render(bindings).equals(new BsonInt64(0)) ? time : shifted).render(bindings));
   }
 
   /** Renders one part of an interval, or of a number of days. */

@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,10 @@ public final class BoltConnection extends BackendConnection {
   /** Version 5.4 and the three minor versions below it. */
   private static final int VERSION_RANGE = 0x00030405;
 
+  /** Earlier major versions lack Bolt 5, and later ones are years. */
+  private static final Pattern VERSION_5_AGENT = Pattern.compile("Neo4j/(5\\.(\\d{1,4}).*)");
+
+  private static final int MINIMUM_MINOR_VERSION = 26;
   private static final int HANDSHAKE_BYTE_COUNT = 20;
   private static final int HELLO = 0x01;
   private static final int RUN = 0x10;
@@ -102,8 +108,19 @@ public final class BoltConnection extends BackendConnection {
             "OFF");
     PackStreamWriter.writeMessages(
         output, List.of(Structure.create(HELLO, hello), Structure.create(LOGON, authentication)));
-    connectionId = readSummary((_, _) -> {}).get("connection_id") instanceof String id ? id : null;
+    Map<?, ?> greeting = readSummary((_, _) -> {});
+    requireSupportedVersion(String.valueOf(greeting.get("server")));
+    connectionId = greeting.get("connection_id") instanceof String id ? id : null;
     readSummary((_, _) -> {});
+  }
+
+  private static void requireSupportedVersion(String serverAgent) throws ProtocolException {
+    Matcher version = VERSION_5_AGENT.matcher(serverAgent);
+    if (version.matches() && Integer.parseInt(version.group(2)) < MINIMUM_MINOR_VERSION) {
+      throw new ProtocolException(
+          "Neo4j 5.%d or later is required, not %s"
+              .formatted(MINIMUM_MINOR_VERSION, version.group(1)));
+    }
   }
 
   /**

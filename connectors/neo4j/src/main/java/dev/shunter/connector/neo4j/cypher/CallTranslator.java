@@ -56,7 +56,7 @@ final class CallTranslator {
     };
   }
 
-  /** Ignores NULL arguments. */
+  /** Ignores NULL arguments, and keeps the first of equal ones, such as 0.0 and -0.0. */
   private Term translateExtremum() {
     requireSupport(type.kind() != TypeKind.NUMERIC, "a choice between numeric values");
     String values =
@@ -67,7 +67,7 @@ final class CallTranslator {
         type,
         "reduce(best = null, candidate IN ["
             + values
-            + "] | CASE WHEN best IS NULL OR candidate "
+            + "] | CASE WHEN best IS NULL OR candidate <> best AND candidate "
             + (name.equals("least") ? "<" : ">")
             + " best THEN candidate ELSE best END)");
   }

@@ -315,12 +315,7 @@ public final class CypherGenerator {
       if (key.isNullsFirst() != key.isDescending()) {
         keys.add(term.getText() + " IS NULL" + (key.isNullsFirst() ? " DESC" : ""));
       }
-      // It also orders -0.0 before 0.0, which SQL treats as a tie.
-      String value =
-          term.getKind() == TypeKind.DOUBLE
-              ? Guards.bindValue(term.getText(), "CASE WHEN %1$s = 0 THEN 0.0 ELSE %1$s END")
-              : term.getOrderedText();
-      keys.add(value + (key.isDescending() ? " DESC" : ""));
+      keys.add(term.getComparedText() + (key.isDescending() ? " DESC" : ""));
     }
     block.setOrderClause(keys.isEmpty() ? "" : " ORDER BY " + String.join(", ", keys));
     return block;

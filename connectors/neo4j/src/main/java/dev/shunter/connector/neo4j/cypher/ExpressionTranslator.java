@@ -108,10 +108,17 @@ final class ExpressionTranslator {
     };
   }
 
-  /** Tests whether a comparison of text could differ between UTF-16 order and code point order. */
+  /**
+   * Tests whether Cypher could order two values differently from SQL: it puts -0.0 before 0.0, and
+   * may order text by UTF-16 units.
+   */
   boolean isOrderAmbiguous(ComparisonOperator operator, Expression left, Expression right) {
+    return ORDERING_OPERATORS.contains(operator)
+        && (left.type().kind() == TypeKind.DOUBLE || isTextOrderAmbiguous(left, right));
+  }
+
+  private boolean isTextOrderAmbiguous(Expression left, Expression right) {
     return left.type().kind() == TypeKind.TEXT
-        && ORDERING_OPERATORS.contains(operator)
         && Stream.of(left, right)
             .noneMatch(
                 operand ->
@@ -127,11 +134,11 @@ final class ExpressionTranslator {
         Type.BOOLEAN,
         isOrderAmbiguous(operator, left, right)
             ? "("
-                + first.getOrderedText()
+                + first.getComparedText()
                 + " "
                 + operator.getSymbol()
                 + " "
-                + second.getOrderedText()
+                + second.getComparedText()
                 + ")"
             : formatComparison(operator, first, second));
   }

@@ -60,6 +60,11 @@ record Term(
     return getKind() == TypeKind.TEXT ? Guards.checkTextOrder(getText()) : getText();
   }
 
+  /** Returns a value that Cypher orders as SQL does. Adding 0.0 replaces -0.0 with 0.0. */
+  String getComparedText() {
+    return getKind() == TypeKind.DOUBLE ? "(" + getText() + " + 0.0)" : getOrderedText();
+  }
+
   String getOutputText() {
     return uncheckedText == null ? getText() : uncheckedText;
   }

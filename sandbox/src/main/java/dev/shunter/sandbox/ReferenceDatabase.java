@@ -5,6 +5,7 @@ import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.sandbox.engine.ServerAddress;
+import dev.shunter.sandbox.engine.VersionedEngine;
 import dev.shunter.sandbox.engine.WriteSession;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.LocalFiles;
@@ -29,6 +30,10 @@ public final class ReferenceDatabase implements AutoCloseable {
 
   /** Starts a server on a free port, with its files in a new directory inside {@code directory}. */
   public static ReferenceDatabase start(Path directory, Dataset dataset) {
+    return start(directory, dataset, VersionedEngine.POSTGRESQL.getNewestVersion());
+  }
+
+  private static ReferenceDatabase start(Path directory, Dataset dataset, String version) {
     Path serverDirectory =
         Tasks.callStep(
             "create a directory in " + directory,
@@ -42,7 +47,7 @@ public final class ReferenceDatabase implements AutoCloseable {
             HostAssignment.LOOPBACK_HOST,
             PortAllocator.allocateRange(1));
     ReferenceDatabase database =
-        new ReferenceDatabase(new PostgresServer(address, dataset.schema()));
+        new ReferenceDatabase(new PostgresServer(address, dataset.schema(), version));
     Runtime.getRuntime().addShutdownHook(new Thread(database::close));
     try {
       Tasks.runStep("start the reference database", () -> database.server.create(dataset));
@@ -55,7 +60,13 @@ public final class ReferenceDatabase implements AutoCloseable {
 
   /** Starts a server without tables. */
   public static ReferenceDatabase startEmpty(Path directory) {
-    return start(directory, new Dataset(new DatasetSchema(Map.of(), List.of()), directory));
+    return startEmpty(directory, VersionedEngine.POSTGRESQL.getNewestVersion());
+  }
+
+  /** Starts a server of any {@code version} without tables, which a test can use as a backend. */
+  public static ReferenceDatabase startEmpty(Path directory, String version) {
+    return start(
+        directory, new Dataset(new DatasetSchema(Map.of(), List.of()), directory), version);
   }
 
   /** Returns the port on 127.0.0.1; the user and the database are postgres, with no password. */

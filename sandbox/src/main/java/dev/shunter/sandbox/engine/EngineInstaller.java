@@ -12,7 +12,6 @@ import java.util.List;
 /** Installs pinned versions of the real engines, once, also when several processes ask at once. */
 public final class EngineInstaller {
   private static final String CHDB_VERSION = "3.4.0";
-  private static final String NEO4J_VERSION = "2026.08.1";
   private static final String NEO4J_PROJECT =
       """
       <project xmlns="http://maven.apache.org/POM/4.0.0">
@@ -49,14 +48,19 @@ public final class EngineInstaller {
     return directory;
   }
 
-  /** Returns the directory of PostgreSQL's programs. */
+  /** Returns the directory of the newest PostgreSQL's programs. */
   public Path installPostgres() {
-    return installCondaPackage("postgresql", "18.6");
+    return installPostgres(VersionedEngine.POSTGRESQL.getNewestVersion());
+  }
+
+  public Path installPostgres(String version) {
+    return installCondaPackage("postgresql", version);
   }
 
   /** Returns the mongod executable. */
   public Path installMongoDb() {
-    return installCondaPackage("mongodb", "8.3.7").resolve("mongod");
+    return installCondaPackage("mongodb", VersionedEngine.MONGODB.getSelectedVersion())
+        .resolve("mongod");
   }
 
   /** Returns the weed executable. */
@@ -96,14 +100,15 @@ public final class EngineInstaller {
 
   /** Returns the directory of the Neo4j server's jars, which only its own process loads. */
   public Path installNeo4j() {
+    String version = VersionedEngine.NEO4J.getSelectedVersion();
     return installOnce(
-            "neo4j-" + NEO4J_VERSION,
+            "neo4j-" + version,
             target ->
                 runDependencyPlugin(
                     "copy-dependencies",
                     "--file",
                     LocalFiles.writeText(
-                        target.resolve("pom.xml"), NEO4J_PROJECT.formatted(NEO4J_VERSION)),
+                        target.resolve("pom.xml"), NEO4J_PROJECT.formatted(version)),
                     "-DincludeScope=runtime",
                     "-DoutputDirectory=lib"))
         .resolve("lib");

@@ -143,9 +143,6 @@ public final class MongoDbServer extends BackendServer {
             "diagnosticDataCollectionEnabled=false",
             "--setParameter",
             "shutdownTimeoutMillisForSignaledShutdown=0",
-            // The default engine groups a million documents in 12 s, this one in 1.6 s.
-            "--setParameter",
-            "internalQueryFrameworkControl=forceClassicEngine",
             replicationOptions));
     process.waitUntilReady(
         () -> {

@@ -8,7 +8,12 @@ import dev.shunter.sandbox.data.GraphMapping.Endpoint;
 import dev.shunter.sandbox.data.TableDefinition;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.Tasks;
+import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -27,6 +32,7 @@ public final class Neo4jServer extends BackendServer {
       """
       server.bolt.listen_address=%s:%s
       server.http.enabled=false
+      server.config.strict_validation.enabled=false
       server.bolt.telemetry.enabled=false
       client.allow_telemetry=false
       dbms.usage_report.enabled=false
@@ -74,7 +80,7 @@ public final class Neo4jServer extends BackendServer {
   @Override
   public void start() {
     Path home = address.directory();
-
+    Path libraryDirectory = EngineInstaller.createDefault().installNeo4j();
     process.launch(
         Commands.createCommand(
             Commands.getJavaExecutable(),
@@ -87,8 +93,8 @@ public final class Neo4jServer extends BackendServer {
             "--add-opens=java.base/java.io=ALL-UNNAMED",
             "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
             "-cp",
-            EngineInstaller.createDefault().installNeo4j().resolve("*"),
-            "org.neo4j.server.Neo4jCommunity",
+            libraryDirectory.resolve("*"),
+            Tasks.callStep("find the main class of Neo4j", () -> readMainClass(libraryDirectory)),
             "--home-dir=" + home,
             "--config-dir=" + getConfigurationFile().getParent(),
             "--console-mode"));
@@ -122,6 +128,15 @@ public final class Neo4jServer extends BackendServer {
     schema.tables().forEach(table -> tables.put(table.name(), describeTable(table)));
     return Map.of(
         "type", "neo4j", "tls", NO_TLS, "host", address.host(), "port", port, "tables", tables);
+  }
+
+  /** The name differs between versions. */
+  private static String readMainClass(Path libraryDirectory) throws IOException {
+    String jarName = "neo4j-" + VersionedEngine.NEO4J.getSelectedVersion() + ".jar";
+    try (FileSystem jar = FileSystems.newFileSystem(libraryDirectory.resolve(jarName))) {
+      return Files.readString(jar.getPath("META-INF/services/org.neo4j.server.startup.EntryPoint"))
+          .strip();
+    }
   }
 
   private static Map<String, Object> describeTable(TableDefinition table) {

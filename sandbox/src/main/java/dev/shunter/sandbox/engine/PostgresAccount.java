@@ -30,10 +30,10 @@ final class PostgresAccount {
   }
 
   /** Returns the directory of programs that the account can run. */
-  static Path installPrograms() {
+  static Path installPrograms(String version) {
     EngineInstaller installer = EngineInstaller.createDefault();
     if (canTraverse(LocalFiles.createDirectories(installer.getDirectory()))) {
-      return installer.installPostgres();
+      return installer.installPostgres(version);
     }
     Path directory = LocalFiles.createDirectories(SHARED_DIRECTORY.resolve("shunter-engines"));
     Object ownerId =
@@ -43,7 +43,7 @@ final class PostgresAccount {
     if (!ownerId.equals(0)) {
       throw new SandboxException(directory + " belongs to another user; remove it");
     }
-    return new EngineInstaller(directory).installPostgres();
+    return new EngineInstaller(directory).installPostgres(version);
   }
 
   /** Creates the data directory if needed, and returns a path at which the account can use it. */

@@ -22,6 +22,7 @@ import org.postgresql.PGConnection;
 public final class PostgresServer extends BackendServer {
   private static final String USER = "postgres";
   private static final String DATABASE = "postgres";
+  private static final int FIRST_VERSION_WITH_BUILTIN_LOCALE = 17;
   private static final List<String> SETTINGS =
       List.of(
           "--unix_socket_directories=",
@@ -32,7 +33,6 @@ public final class PostgresServer extends BackendServer {
           "--maintenance_work_mem=256MB",
           "--random_page_cost=1.1",
           "--jit=off",
-          "--client_connection_check_interval=250ms",
           // A container's /dev/shm is often too small for parallel queries.
           "--dynamic_shared_memory_type=mmap",
           // The data is reloadable. It survives a killed process, but not a power loss.
@@ -41,8 +41,15 @@ public final class PostgresServer extends BackendServer {
           "--max_wal_senders=0",
           "--max_wal_size=4GB");
 
+  private final String version;
+
   public PostgresServer(ServerAddress address, DatasetSchema schema) {
+    this(address, schema, VersionedEngine.POSTGRESQL.getSelectedVersion());
+  }
+
+  public PostgresServer(ServerAddress address, DatasetSchema schema, String version) {
     super(address, schema);
+    this.version = version;
   }
 
   public String getJdbcUrl() {
@@ -59,13 +66,14 @@ public final class PostgresServer extends BackendServer {
     Path dataDirectory = PostgresAccount.acquireDataDirectory(getDataDirectory());
     Commands.runCommand(
         PostgresAccount.createCommand(
-            PostgresAccount.installPrograms().resolve("initdb"),
+            PostgresAccount.installPrograms(version).resolve("initdb"),
             "--pgdata=" + dataDirectory,
             "--username=" + USER,
             "--auth=trust",
             "--locale=C",
-            "--locale-provider=builtin",
-            "--builtin-locale=C.UTF-8",
+            Double.parseDouble(version) >= FIRST_VERSION_WITH_BUILTIN_LOCALE
+                ? List.of("--locale-provider=builtin", "--builtin-locale=C.UTF-8")
+                : List.of("--lc-ctype=C.UTF-8"),
             "--encoding=UTF8",
             "--no-sync"));
     Files.writeString(dataDirectory.resolve("pg_hba.conf"), "host all all samenet trust\n");
@@ -89,7 +97,7 @@ public final class PostgresServer extends BackendServer {
         () -> Files.deleteIfExists(dataDirectory.resolve("postmaster.pid")));
     process.launch(
         PostgresAccount.createCommand(
-            PostgresAccount.installPrograms().resolve("postgres"),
+            PostgresAccount.installPrograms(version).resolve("postgres"),
             "-D",
             dataDirectory,
             "--listen_addresses=" + address.host(),

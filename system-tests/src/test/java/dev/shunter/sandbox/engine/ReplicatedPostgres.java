@@ -57,7 +57,8 @@ public final class ReplicatedPostgres implements AutoCloseable {
 
     private List<String> createCommand(String program, Object... arguments) {
       return PostgresAccount.createCommand(
-          PostgresAccount.installPrograms().resolve(program),
+          PostgresAccount.installPrograms(VersionedEngine.POSTGRESQL.getSelectedVersion())
+              .resolve(program),
           "-D",
           PostgresAccount.acquireDataDirectory(dataDirectory),
           Commands.createCommand(arguments));

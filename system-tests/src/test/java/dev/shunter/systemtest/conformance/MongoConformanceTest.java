@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class MongoConformanceTest extends ConnectorConformance {
+class MongoConformanceTest extends ConnectorConformance {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int SPLIT_COUNT = 4;
 

@@ -39,7 +39,7 @@ import org.neo4j.driver.SessionConfig;
 
 /** The shared suite on Neo4j, and graphs as users have them. */
 @TestMethodOrder(OrderAnnotation.class)
-final class Neo4jConformanceTest extends ConnectorConformance {
+class Neo4jConformanceTest extends ConnectorConformance {
   private Driver driver;
 
   Neo4jConformanceTest() {

@@ -1,14 +1,10 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.sandbox.data.BackendKind;
-import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.engine.Neo4jServer;
-import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.systemtest.support.EmptyBackend;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,7 +14,7 @@ import org.neo4j.driver.Driver;
 /** An initially empty Neo4j server of a test class's own, and a connector to it. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class Neo4jFixture {
-  private static final String BACKEND = "store";
+  private static final String BACKEND = EmptyBackend.NAME;
 
   protected ConnectorHarness harness;
   private Sandbox sandbox;
@@ -32,13 +28,7 @@ abstract class Neo4jFixture {
   }
 
   protected static Sandbox startSandbox() {
-    return Sandbox.up(
-        SandboxOptions.createBuilder(SharedFixtures.createDirectory("graph"))
-            .schema(new DatasetSchema(Map.of(BACKEND, BackendKind.GRAPH_STORE), List.of()))
-            .dataDirectory(SharedFixtures.createDirectory("graph-data"))
-            .engines(Engines.REAL)
-            .plannerCount(0)
-            .build());
+    return Sandbox.up(EmptyBackend.createOptions(BackendKind.GRAPH_STORE).build());
   }
 
   @AfterAll

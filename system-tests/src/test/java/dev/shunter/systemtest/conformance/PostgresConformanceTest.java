@@ -7,6 +7,7 @@ import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.PostgresServer;
+import dev.shunter.sandbox.engine.VersionedEngine;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-final class PostgresConformanceTest extends ConnectorConformance {
+class PostgresConformanceTest extends ConnectorConformance {
   PostgresConformanceTest() {
     super(Engines.REAL, BackendKind.ROW_STORE);
   }
@@ -44,7 +45,14 @@ final class PostgresConformanceTest extends ConnectorConformance {
 
   @Override
   protected Set<String> getPushedSections() {
-    return SqlSections.addToCommon("other-function", "other-aggregate", "error", "guarded-error");
+    Set<String> sections =
+        SqlSections.addToCommon("other-function", "other-aggregate", "error", "guarded-error");
+    VersionedEngine engine = VersionedEngine.POSTGRESQL;
+    if (!engine.getSelectedVersion().equals(engine.getNewestVersion())) {
+      // Shunter keeps their uses of Unicode's case and of power.
+      sections.removeAll(Set.of("like", "letter-case", "other-function"));
+    }
+    return sections;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.shunter.systemtest.conformance;
 
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.engine.VersionedEngine;
 import dev.shunter.sandbox.support.Tasks;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.Connection;
@@ -13,7 +14,9 @@ import java.util.Map;
 /** An empty PostgreSQL server, and connectors to it under the backend name {@code shop}. */
 final class PostgresFixture implements AutoCloseable {
   private final ReferenceDatabase server =
-      ReferenceDatabase.startEmpty(SharedFixtures.createDirectory("postgresql"));
+      ReferenceDatabase.startEmpty(
+          SharedFixtures.createDirectory("postgresql"),
+          VersionedEngine.POSTGRESQL.getSelectedVersion());
   private final Connection connection =
       Tasks.callStep("connect to PostgreSQL", server::openConnection);
 

@@ -2,14 +2,13 @@ package dev.shunter.systemtest.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.sandbox.data.BackendKind;
-import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.BackendServer;
+import dev.shunter.systemtest.support.EmptyBackend;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -34,7 +33,7 @@ import org.junit.jupiter.api.Test;
  */
 abstract class GeneratedSchemaSuite {
   /** The name of the backend, and of its initially empty database. */
-  static final String BACKEND = "store";
+  static final String BACKEND = EmptyBackend.NAME;
 
   private static final long FIRST_SEED = Long.getLong("shunter.schemas.seed", 1);
   private static final int ROUND_COUNT = Integer.getInteger("shunter.schemas.rounds", 2);
@@ -114,12 +113,7 @@ abstract class GeneratedSchemaSuite {
 
   @Test
   final void generatedSchemasAgreeWithReference() throws Exception {
-    SandboxOptions.Builder options =
-        SandboxOptions.createBuilder(SharedFixtures.createDirectory("schemas"))
-            .schema(new DatasetSchema(Map.of(BACKEND, kind), List.of()))
-            .dataDirectory(SharedFixtures.createDirectory("schemas-data"))
-            .engines(Engines.REAL)
-            .plannerCount(1);
+    SandboxOptions.Builder options = EmptyBackend.createOptions(kind).plannerCount(1);
     configureSandbox(options);
     try (ReferenceDatabase _ =
             referenceDatabase =

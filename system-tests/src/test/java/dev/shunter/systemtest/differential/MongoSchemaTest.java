@@ -12,7 +12,7 @@ import org.bson.BsonDocument;
 import org.junit.jupiter.api.AutoClose;
 
 /** Generates collections and views with MongoDB's types, collations and kinds of index. */
-final class MongoSchemaTest extends InferredSchemaSuite {
+class MongoSchemaTest extends InferredSchemaSuite {
   private static final List<Domain> DOMAINS =
       List.of(
           Domain.create(

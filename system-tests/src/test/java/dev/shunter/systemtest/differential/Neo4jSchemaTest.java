@@ -13,7 +13,7 @@ import org.neo4j.driver.Driver;
 import org.neo4j.driver.Record;
 
 /** Generates labels and relationship types with Neo4j's types and kinds of index. */
-final class Neo4jSchemaTest extends InferredSchemaSuite {
+class Neo4jSchemaTest extends InferredSchemaSuite {
   private static final List<Domain> DOMAINS =
       List.of(
           Domain.create(

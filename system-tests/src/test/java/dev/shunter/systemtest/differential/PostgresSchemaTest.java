@@ -18,7 +18,7 @@ import java.util.StringJoiner;
  * Generates PostgreSQL tables, partitions, inheritance and views, and alters them while they are
  * read.
  */
-final class PostgresSchemaTest extends GeneratedSchemaSuite {
+class PostgresSchemaTest extends GeneratedSchemaSuite {
   private static final int TABLE_COUNT = 3;
   private static final int COLUMN_COUNT = 5;
   private static final int ROW_COUNT = 24;
@@ -184,7 +184,9 @@ final class PostgresSchemaTest extends GeneratedSchemaSuite {
   /** Runs {@code script} as one transaction. */
   private void executeScript(String script) throws SQLException {
     try (Connection connection = openBackend()) {
-      Sql.executeStatement(connection, "BEGIN;" + script + ";COMMIT");
+      boolean hasBuiltinLocale = connection.getMetaData().getDatabaseMajorVersion() >= 17;
+      String text = hasBuiltinLocale ? script : script.replace("pg_c_utf8", "\"C.utf8\"");
+      Sql.executeStatement(connection, "BEGIN;" + text + ";COMMIT");
     }
   }
 

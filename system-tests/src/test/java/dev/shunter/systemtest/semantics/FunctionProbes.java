@@ -94,6 +94,15 @@ final class FunctionProbes {
         .distinct();
   }
 
+  /** Lists the aggregates whose only argument has {@code type}, other than ordered-set ones. */
+  static List<String> listAggregates(Type type) {
+    return streamOverloads()
+        .filter(overload -> overload.getValue().equals(List.of(type)))
+        .map(Map.Entry::getKey)
+        .filter(name -> REGISTRY.isAggregate(name) && !REGISTRY.isOrderedSetAggregate(name))
+        .toList();
+  }
+
   private static Type bindType(String name, Type elementType) {
     if (name.startsWith("any")) {
       return name.equals("anyarray") || name.equals("anycompatiblearray")
@@ -185,6 +194,7 @@ final class FunctionProbes {
   static Probe createScalarProbe(String name, List<Sample> arguments) {
     return new Probe(
         formatCall(name, arguments.stream().map(Sample::formatSql).toList()),
+        arguments,
         context -> {
           Resolved<ScalarFunction> resolved = REGISTRY.resolveScalar(name, getTypes(arguments));
           List<Object> values = castArguments(arguments, resolved.argumentTypes(), context);

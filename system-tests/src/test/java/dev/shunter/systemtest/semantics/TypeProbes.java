@@ -87,10 +87,7 @@ final class TypeProbes {
   static List<Probe> createCodecProbes() {
     List<Probe> probes = new ArrayList<>();
     for (Type type : TYPES) {
-      String key = Samples.getKey(type);
-      for (String text :
-          Stream.concat(Samples.getTexts(key).stream(), Samples.getTexts("input:" + key).stream())
-              .toList()) {
+      for (String text : listInputTexts(type)) {
         Sample sample = new Sample(type, text);
         probes.add(
             new Probe(
@@ -173,23 +170,42 @@ final class TypeProbes {
         boolean isAllowed = Types.canCoerce(from, to, CoercionContext.EXPLICIT);
         for (Sample sample :
             isAllowed ? Samples.listValues(from) : List.of(new Sample(from, null))) {
-          probes.add(
-              new Probe(
-                  sample.formatSql() + "::" + Types.formatName(to),
-                  context -> {
-                    // The wrapper makes the cast go through the compiled evaluator and its kernels.
-                    Expression cast =
-                        new Coalesce(
-                            List.of(new Cast(new Literal(sample.parse(context), from), to)), to);
-                    return isAllowed
-                        ? Probe.describe(
-                            to, ExpressionCompiler.evaluateConstant(cast, context), context)
-                        : "error " + SqlState.CANNOT_COERCE.getCode();
-                  }));
+          probes.add(createCastProbe(sample, to));
         }
       }
     }
     return probes;
+  }
+
+  /** Casts each type's valid and malformed input from text. */
+  static List<Probe> createInputProbes() {
+    return TYPES.stream()
+        .flatMap(
+            type ->
+                listInputTexts(type).stream()
+                    .map(text -> createCastProbe(new Sample(Type.TEXT, text), type)))
+        .toList();
+  }
+
+  private static List<String> listInputTexts(Type type) {
+    String key = Samples.getKey(type);
+    return Stream.concat(Samples.getTexts(key).stream(), Samples.getTexts("input:" + key).stream())
+        .toList();
+  }
+
+  static Probe createCastProbe(Sample sample, Type to) {
+    return new Probe(
+        sample.formatSql() + "::" + Types.formatName(to),
+        List.of(sample),
+        context -> {
+          // The wrapper makes the cast go through the compiled evaluator and its kernels.
+          Expression cast =
+              new Coalesce(
+                  List.of(new Cast(new Literal(sample.parse(context), sample.type()), to)), to);
+          return Types.canCoerce(sample.type(), to, CoercionContext.EXPLICIT)
+              ? Probe.describe(to, ExpressionCompiler.evaluateConstant(cast, context), context)
+              : "error " + SqlState.CANNOT_COERCE.getCode();
+        });
   }
 
   static List<Probe> createComparisonProbes() {
@@ -224,6 +240,17 @@ final class TypeProbes {
     return probes;
   }
 
+  /** Applies each comparison to the two zeros of floats, in both orders. */
+  static List<Probe> createZeroComparisonProbes() {
+    List<Sample> zeros = List.of(new Sample(Type.DOUBLE, "0"), new Sample(Type.DOUBLE, "-0"));
+    return Stream.of(ComparisonOperator.values())
+        .flatMap(
+            operator ->
+                Stream.of(zeros, zeros.reversed())
+                    .map(operands -> createComparisonProbe(operator, operands)))
+        .toList();
+  }
+
   private static Probe createComparisonProbe(ComparisonOperator operator, List<Sample> operands) {
     return new Probe(
         "("
@@ -233,6 +260,7 @@ final class TypeProbes {
             + " "
             + operands.getLast().formatSql()
             + ")",
+        operands,
         context -> {
           List<Type> types =
               Types.resolveComparison(

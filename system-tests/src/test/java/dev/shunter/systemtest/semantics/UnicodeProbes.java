@@ -47,7 +47,9 @@ final class UnicodeProbes {
   }
 
   private static Probe createProbe(String name, String... arguments) {
-    return FunctionProbes.createScalarProbe(
-        name, Arrays.stream(arguments).map(text -> new Sample(Type.TEXT, text)).toList());
+    List<Sample> samples =
+        Arrays.stream(arguments).map(text -> new Sample(Type.TEXT, text)).toList();
+    Probe call = FunctionProbes.createScalarProbe(name, samples);
+    return new Probe(call.sql(), samples.subList(0, 1), call.evaluation());
   }
 }

@@ -72,6 +72,11 @@ class ValueSemanticsTest {
     assertAgreement(new PatternProbes().createAll(), "UTC");
   }
 
+  @Test
+  void expressionsThatChangedBetweenVersionsAgree() throws Exception {
+    assertAgreement(VersionProbes.createAll(), "UTC");
+  }
+
   private static void assertAgreement(List<Probe> probes, String timeZone) throws Exception {
     assertThat(probes).isNotEmpty();
     assertThat(

@@ -64,6 +64,7 @@ public final class CatalogSnapshot implements Catalog {
 
   private final Map<String, Map<String, Relation>> relationsBySchema = new HashMap<>();
   private final Map<Long, Relation> relationsByOid = new LinkedHashMap<>();
+  private final Map<RelationName, Long> indexOids = new HashMap<>();
   private final Map<Long, Relation> relationsByConstraintOid = new HashMap<>();
   private final Map<String, Set<RelationName>> viewsByOwner = new HashMap<>();
   private final Set<Long> usedOids = new HashSet<>();
@@ -258,6 +259,12 @@ public final class CatalogSnapshot implements Catalog {
     return relation != null || base == null ? relation : base.findOwningRelation(oid);
   }
 
+  public @Nullable Long findIndexOid(String schema, String name) {
+    return base == null
+        ? indexOids.get(new RelationName(schema, name))
+        : base.findIndexOid(schema, name);
+  }
+
   public Collection<Relation> getRelations() {
     return base == null
         ? Collections.unmodifiableCollection(relationsByOid.values())
@@ -324,6 +331,10 @@ public final class CatalogSnapshot implements Catalog {
     for (Relation.Constraint constraint : relation.constraints()) {
       relationsByConstraintOid.put(constraint.oid(), relation);
       relationsByConstraintOid.put(constraint.getIndexOid(), relation);
+      if (constraint.isKey()) {
+        indexOids.put(
+            new RelationName(schema, constraint.definition().name()), constraint.getIndexOid());
+      }
     }
     relationsBySchema.computeIfAbsent(schema, _ -> new HashMap<>()).put(name, relation);
     relationsByOid.put(oid, relation);

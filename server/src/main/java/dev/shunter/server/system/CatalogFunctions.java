@@ -180,7 +180,7 @@ final class CatalogFunctions {
 
   private static @Nullable String formatIndex(SessionContext session, Long oid, Long columnNumber) {
     return findListedRelation(session, oid)
-        .flatMap(table -> ListedConstraint.listKeys(session, table))
+        .flatMap(ListedConstraint::listKeys)
         .filter(key -> key.getIndexOid() == oid)
         .findFirst()
         .map(key -> formatIndexPart(key, columnNumber))
@@ -191,9 +191,9 @@ final class CatalogFunctions {
     if (columnNumber == 0) {
       return key.formatIndexDefinition();
     }
-    return columnNumber < 0 || columnNumber > key.columns().size()
+    return columnNumber < 0 || columnNumber > key.columnNames().size()
         ? ""
-        : Quoting.quoteIdentifier(key.columns().get((int) columnNumber - 1).getName());
+        : Quoting.quoteIdentifier(key.columnNames().get((int) columnNumber - 1));
   }
 
   private static boolean isTypeVisible(SessionContext session, Long oid) {

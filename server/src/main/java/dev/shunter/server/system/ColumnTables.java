@@ -58,13 +58,13 @@ final class ColumnTables {
         ListedConstraint.listKeys(session)
             .flatMap(
                 key ->
-                    key.columns().stream()
+                    key.listColumns().stream()
                         .map(
                             column ->
                                 describeAttribute(
                                         column,
                                         key.getIndexOid(),
-                                        key.columns().indexOf(column) + 1)
+                                        key.columnNames().indexOf(column.getName()) + 1)
                                     .set("attnotnull", false))));
   }
 

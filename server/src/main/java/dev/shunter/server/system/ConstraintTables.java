@@ -25,11 +25,11 @@ final class ConstraintTables {
             session ->
                 ListedConstraint.listAll(session)
                     .filter(ListedConstraint::isConstraint)
-                    .map(each -> describeConstraint(session, each)));
+                    .map(ConstraintTables::describeConstraint));
   }
 
   private static Row describeIndex(ListedConstraint key) {
-    List<?> zeros = new ZeroBasedList(Collections.nCopies(key.columns().size(), 0L));
+    List<?> zeros = new ZeroBasedList(Collections.nCopies(key.columnNames().size(), 0L));
     return new Row()
         .set("indexrelid", key.getIndexOid())
         .set("indrelid", key.table().oid())
@@ -38,10 +38,11 @@ final class ConstraintTables {
         .set("indnullsnotdistinct", key.areNullsEqual())
         .set("indisprimary", key.getRule() instanceof PrimaryKey)
         .set("indimmediate", !key.constraint().definition().isDeferrable())
-        .set("indkey", new ZeroBasedList(getNumbers(key.columns())))
+        .set("indkey", new ZeroBasedList(getNumbers(key.listColumns())))
         .set(
             "indcollation",
-            new ZeroBasedList(key.columns().stream().map(ListedColumn::getCollationOid).toList()))
+            new ZeroBasedList(
+                key.listColumns().stream().map(ListedColumn::getCollationOid).toList()))
         .set("indclass", zeros)
         .set("indoption", zeros);
   }
@@ -52,7 +53,7 @@ final class ConstraintTables {
         .set("indexdef", key.formatIndexDefinition());
   }
 
-  private static Row describeConstraint(SessionContext session, ListedConstraint listed) {
+  private static Row describeConstraint(ListedConstraint listed) {
     TableConstraint definition = listed.constraint().definition();
     Row row =
         new Row()
@@ -63,7 +64,7 @@ final class ConstraintTables {
             .set("condeferred", definition.isDeferred())
             .set("conrelid", listed.table().oid())
             .set("conindid", listed.getIndexOid())
-            .set("conkey", getNumbers(listed.columns()));
+            .set("conkey", getNumbers(listed.listColumns()));
     if (!(definition.rule() instanceof ForeignKey rule)) {
       return row.set("contype", definition.rule() instanceof PrimaryKey ? "p" : "u")
           .set("confupdtype", " ")
@@ -72,11 +73,11 @@ final class ConstraintTables {
     }
     ListedConstraint key = Objects.requireNonNull(listed.referencedKey());
     List<Long> deleteColumnNumbers =
-        getNumbers(ListedColumn.findColumns(session, listed.table(), rule.deleteColumnNames()));
+        getNumbers(ListedColumn.findColumns(listed.table(), rule.deleteColumnNames()));
     return row.set("contype", "f")
         .set("convalidated", rule.isValidated())
         .set("confrelid", key.table().oid())
-        .set("confkey", getNumbers(key.columns()))
+        .set("confkey", getNumbers(key.listColumns()))
         .set("confupdtype", rule.updateCode())
         .set("confdeltype", rule.deleteCode())
         .set("confmatchtype", rule.matchCode())

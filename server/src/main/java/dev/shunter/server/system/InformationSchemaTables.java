@@ -143,17 +143,17 @@ final class InformationSchemaTables {
     return streamConstraints(session)
         .flatMap(
             listed ->
-                IntStream.range(0, listed.columns().size())
+                IntStream.range(0, listed.columnNames().size())
                     .mapToObj(index -> describeKeyColumn(session, listed, index)));
   }
 
   private static Row describeKeyColumn(SessionContext session, ListedConstraint listed, int index) {
     Row row =
         describeConstraint(session, listed)
-            .setAll(describeColumn(session, listed.columns().get(index)))
+            .setAll(describeColumn(session, listed.listColumns().get(index)))
             .set("ordinal_position", index + 1);
     if (listed.referencedKey() instanceof ListedConstraint key) {
-      String referencedName = key.columns().get(index).getName();
+      String referencedName = key.columnNames().get(index);
       row.set(
           "position_in_unique_constraint",
           key.constraint().definition().columnNames().indexOf(referencedName) + 1);
@@ -165,7 +165,7 @@ final class InformationSchemaTables {
     return streamConstraints(session)
         .flatMap(
             listed ->
-                Objects.requireNonNullElse(listed.referencedKey(), listed).columns().stream()
+                Objects.requireNonNullElse(listed.referencedKey(), listed).listColumns().stream()
                     .map(
                         column ->
                             describeConstraint(session, listed)

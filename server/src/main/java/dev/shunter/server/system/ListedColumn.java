@@ -1,5 +1,6 @@
 package dev.shunter.server.system;
 
+import com.google.common.collect.Lists;
 import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -11,6 +12,7 @@ import dev.shunter.server.catalog.Relation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +45,13 @@ record ListedColumn(Relation relation, int number, TableColumn column, ColumnDet
     return columns;
   }
 
-  /** Returns the columns with {@code names}, in that order. */
-  static List<ListedColumn> findColumns(
-      SessionContext session, Relation relation, List<String> names) {
-    List<ListedColumn> columns = listColumns(session, relation);
+  /** Returns the columns of {@code table} with {@code names}, in that order and without details. */
+  static List<ListedColumn> findColumns(Relation table, List<String> names) {
+    List<TableColumn> columns = Objects.requireNonNull(table.table()).columns();
+    List<String> allNames = Lists.transform(columns, TableColumn::name);
     return names.stream()
-        .flatMap(name -> columns.stream().filter(each -> each.getName().equals(name)))
+        .map(allNames::indexOf)
+        .map(index -> new ListedColumn(table, index + 1, columns.get(index), ColumnDetails.NONE))
         .toList();
   }
 

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A key or a foreign key as the catalogs list it for one user.
  *
- * @param referencedKey null unless this is a foreign key; its columns correspond to {@code columns}
+ * @param referencedKey null unless this is a foreign key; its columns correspond to {@code
+ *     columnNames}
  */
 record ListedConstraint(
     Relation table,
     Constraint constraint,
-    List<ListedColumn> columns,
+    List<String> columnNames,
     @Nullable ListedConstraint referencedKey) {
   private static final Map<String, String> ACTIONS_BY_CODE =
       Map.of(
@@ -36,51 +36,43 @@ record ListedConstraint(
   }
 
   static Stream<ListedConstraint> listKeys(SessionContext session) {
-    return RelationTables.listRelations(session).flatMap(table -> listKeys(session, table));
+    return RelationTables.listRelations(session).flatMap(ListedConstraint::listKeys);
   }
 
-  static Stream<ListedConstraint> listKeys(SessionContext session, Relation table) {
+  static Stream<ListedConstraint> listKeys(Relation table) {
     return table
         .streamKeys()
-        .map(key -> createKey(session, table, key, key.definition().columnNames()));
+        .map(key -> new ListedConstraint(table, key, key.definition().columnNames(), null));
   }
 
   /** Omits a foreign key unless the user may read all columns that it refers to. */
   static Stream<ListedConstraint> listConstraints(SessionContext session, Relation table) {
-    List<ListedConstraint> foreignKeys = new ArrayList<>();
+    List<ListedConstraint> listed = new ArrayList<>();
     for (Constraint constraint : table.constraints()) {
-      if (constraint.definition().rule() instanceof ForeignKey rule) {
-        findReferencedKey(session, rule)
-            .ifPresent(
-                key ->
-                    foreignKeys.add(
-                        new ListedConstraint(
-                            table,
-                            constraint,
-                            ListedColumn.findColumns(
-                                session, table, constraint.definition().columnNames()),
-                            key)));
+      ListedConstraint key =
+          constraint.definition().rule() instanceof ForeignKey rule
+              ? findReferencedKey(session, rule)
+              : null;
+      if (constraint.isKey() || key != null) {
+        listed.add(
+            new ListedConstraint(table, constraint, constraint.definition().columnNames(), key));
       }
     }
-    return Stream.concat(listKeys(session, table), foreignKeys.stream());
+    return listed.stream();
   }
 
-  private static Optional<ListedConstraint> findReferencedKey(
+  private static @Nullable ListedConstraint findReferencedKey(
       SessionContext session, ForeignKey rule) {
-    return session.getCatalog().findRelation(rule.schema(), rule.table()) instanceof Relation target
-            && rule.columnNames().stream()
-                .allMatch(
-                    name -> session.getUser().canReadColumn(rule.schema(), rule.table(), name))
-        ? target
-            .findKey(rule.keyName())
-            .map(key -> createKey(session, target, key, rule.columnNames()))
-        : Optional.empty();
-  }
-
-  private static ListedConstraint createKey(
-      SessionContext session, Relation table, Constraint key, List<String> columnNames) {
-    return new ListedConstraint(
-        table, key, ListedColumn.findColumns(session, table, columnNames), null);
+    Relation target = session.getCatalog().findRelation(rule.schema(), rule.table());
+    if (target == null
+        || !rule.columnNames().stream()
+            .allMatch(name -> session.getUser().canReadColumn(rule.schema(), rule.table(), name))) {
+      return null;
+    }
+    return target
+        .findKey(rule.keyName())
+        .map(key -> new ListedConstraint(target, key, rule.columnNames(), null))
+        .orElse(null);
   }
 
   static String formatAction(String code) {
@@ -89,6 +81,10 @@ record ListedConstraint(
 
   String getName() {
     return constraint.definition().name();
+  }
+
+  List<ListedColumn> listColumns() {
+    return ListedColumn.findColumns(table, columnNames);
   }
 
   TableConstraint.Rule getRule() {

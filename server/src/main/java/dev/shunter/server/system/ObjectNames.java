@@ -60,10 +60,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
   @Nullable Long findOid(TypeKind kind, String name) {
     String builtInName = name.strip().toLowerCase(Locale.ROOT).replaceFirst("^pg_catalog\\.", "");
     return switch (kind) {
-      case REGCLASS -> {
-        Relation relation = findRelation(name);
-        yield relation == null ? null : relation.oid();
-      }
+      case REGCLASS -> findClassOid(name);
       case REGNAMESPACE ->
           catalog.getSchemaOids().get(String.join(".", Identifiers.parseList(name, '.')));
       case REGPROC -> TypeTables.getFunctionOids().get(builtInName);
@@ -118,7 +115,8 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
     return isVisible(relation) ? name : Quoting.quoteIdentifier(relation.schema()) + "." + name;
   }
 
-  private @Nullable Relation findRelation(String name) {
+  /** Returns the OID of a table, view or index. */
+  private @Nullable Long findClassOid(String name) {
     List<String> parts = Identifiers.parseList(name, '.');
     List<String> schemas =
         switch (parts.size()) {
@@ -128,7 +126,10 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
         };
     for (String schema : schemas) {
       if (catalog.findRelation(schema, parts.getLast()) instanceof Relation relation) {
-        return relation;
+        return relation.oid();
+      }
+      if (catalog.findIndexOid(schema, parts.getLast()) instanceof Long oid) {
+        return oid;
       }
       catalog.requireDiscovered(schema);
     }
@@ -150,9 +151,10 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
 
   private @Nullable Long findRowTypeOid(String name) {
     String relationName = name.replaceFirst("\\[]$", "");
-    Relation relation =
-        QUALIFIED_NAME.matcher(relationName).matches() ? findRelation(relationName) : null;
-    if (relation == null) {
+    Long oid = QUALIFIED_NAME.matcher(relationName).matches() ? findClassOid(relationName) : null;
+    if (oid == null
+        || !(catalog.findOwningRelation(oid) instanceof Relation relation)
+        || relation.oid() != oid) {
       return null;
     }
     return name.equals(relationName) ? relation.oid() : relation.getRowArrayOid();

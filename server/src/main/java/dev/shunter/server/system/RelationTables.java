@@ -87,7 +87,7 @@ final class RelationTables {
                         .set("relkind", "i")
                         .set("relreplident", "n")
                         .set("relam", ServerTables.BTREE_OID)
-                        .set("relnatts", key.columns().size()));
+                        .set("relnatts", key.columnNames().size()));
     return Stream.concat(relations, indexes);
   }
 

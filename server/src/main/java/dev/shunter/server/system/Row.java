@@ -2,6 +2,7 @@ package dev.shunter.server.system;
 
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +25,17 @@ final class Row {
       };
 
   private final Map<String, @Nullable Object> values = new HashMap<>();
+  private Map<String, @Nullable Object> baseValues = Collections.emptyMap();
   private @Nullable Record source;
+
+  /**
+   * Creates a row whose unset columns have the values that are set in {@code base}, without a copy.
+   */
+  static Row createFromBase(Row base) {
+    Row row = new Row();
+    row.baseValues = base.values;
+    return row;
+  }
 
   /** Creates a row whose columns are the components of {@code source}, in snake_case. */
   static Row createFromRecord(Record source) {
@@ -63,7 +74,7 @@ final class Row {
     Method accessor = source == null ? null : ACCESSORS.get(source.getClass()).get(column);
     try {
       return accessor == null || values.containsKey(column)
-          ? values.getOrDefault(column, defaultValue)
+          ? values.getOrDefault(column, baseValues.getOrDefault(column, defaultValue))
           : accessor.invoke(source);
     } catch (ReflectiveOperationException exception) {
       throw new IllegalStateException("cannot read " + accessor, exception);

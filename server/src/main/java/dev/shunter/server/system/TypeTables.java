@@ -160,8 +160,7 @@ final class TypeTables {
 
   private static Row describeBackendType(CatalogSnapshot catalog, Type type) {
     Row row =
-        new Row()
-            .setAll(getProperties(type))
+        Row.createFromBase(getProperties(type))
             .set("oid", type.getCatalogOid())
             .set("typname", getCatalogName(type));
     if (findOwnSchema(catalog, type) instanceof String schema) {
@@ -174,14 +173,12 @@ final class TypeTables {
 
   private static Stream<Row> describeRowTypes(Relation relation) {
     return Stream.of(
-            new Row()
-                .setAll(ROW_PROPERTIES)
+            Row.createFromBase(ROW_PROPERTIES)
                 .set("oid", relation.oid())
                 .set("typname", relation.name())
                 .set("typrelid", relation.oid())
                 .set("typarray", relation.getRowArrayOid()),
-            new Row()
-                .setAll(ROW_ARRAY_PROPERTIES)
+            Row.createFromBase(ROW_ARRAY_PROPERTIES)
                 .set("oid", relation.getRowArrayOid())
                 .set("typname", "_" + relation.name())
                 .set("typelem", relation.oid()))

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.systemtest.clients.ClientPrograms;
+import dev.shunter.systemtest.support.AccountCommands;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -118,7 +121,7 @@ class CatalogComparisonTest {
   @ValueSource(
       strings = {
         "SELECT conname, pg_get_constraintdef(oid), pg_get_constraintdef(oid, true), conindid::regclass FROM pg_constraint WHERE connamespace = 'sales'::regnamespace AND contype IN ('p', 'u', 'f')",
-        "SELECT indexrelid::regclass, pg_get_indexdef(indexrelid), pg_get_indexdef(indexrelid, 2, true) FROM pg_index WHERE indrelid = 'sales.customers'::regclass",
+        "SELECT indexrelid::regclass, to_regclass(indexrelid::regclass::text) = indexrelid, pg_get_indexdef(indexrelid), pg_get_indexdef(indexrelid, 2, true) FROM pg_index WHERE indrelid = 'sales.customers'::regclass",
         "SELECT adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'sales.\"Order lines\"'::regclass",
         "SELECT relname, obj_description(oid), obj_description(oid, 'pg_class'), obj_description(oid, 'pg_type'), col_description(oid, 2), col_description(oid, 99) FROM pg_class WHERE relname ~ '^customers($|_card)'",
         "SELECT attname, format_type(atttypid, atttypmod), format_type(atttypid, NULL) FROM pg_attribute WHERE attrelid IN ('sales.scalars'::regclass, 'sales.arrays'::regclass, 'sales.modifiers'::regclass) AND attnum > 0 AND attname !~ '^priorit'",
@@ -152,6 +155,32 @@ class CatalogComparisonTest {
   @Test
   void describesForeignKeysToJdbc() throws SQLException {
     assertThat(listImportedKeys(shunter)).hasSize(5).isEqualTo(listImportedKeys(postgres));
+  }
+
+  @Test
+  void hidesTheDetailsOfColumnsWithoutAGrant() throws SQLException {
+    AccountCommands.runCommand(
+        sandbox,
+        sandbox.getSecrets().readPassword(),
+        "user add viewer --grant sales.customers(parent_id)");
+    String url =
+        sandbox
+            .getCluster()
+            .planners()
+            .getFirst()
+            .jdbcUrl()
+            .replace("user=" + SandboxSecrets.ADMINISTRATOR, "user=viewer");
+    String text =
+        """
+        SELECT (SELECT count(*) FROM pg_description WHERE objsubid > 0), (SELECT count(*) FROM pg_attrdef),
+               (SELECT count(*) FROM pg_constraint WHERE contype = 'f'), (SELECT count(*) FROM pg_type WHERE typtype = 'c'),
+               count(col_description('sales.customers'::regclass, 2))""";
+    try (Connection viewer = DriverManager.getConnection(url)) {
+      assertThat(Queries.readRows(shunter, text)).containsExactly(List.of("2", "5", "5", "9", "1"));
+      assertThat(Queries.readRows(viewer, text)).containsExactly(List.of("0", "0", "0", "1", "0"));
+    } finally {
+      AccountCommands.runCommand(sandbox, "", "user remove viewer");
+    }
   }
 
   /** ADBC recognizes a type by the name of its receive function. */

@@ -17,8 +17,13 @@ because it raised errors that PostgreSQL does not ([QRY100](QRY100-unused-materi
 A split `avg` of floats also merges the minimum and the maximum, and fails if the square of their difference overflows; ClickHouse, MongoDB and Neo4j reject a fragment with values above 10^140,
 which Shunter then computes. The KA33 lines of the conformance suite's `cases.txt` test these guards. Cost: two more partial aggregates, or one; not measured.
 
-**Open.** KA30: unusual date input can get another SQLSTATE, or be valid in only one of the two. KA33: a query can succeed where PostgreSQL fails on a row or output that the
-result does not need, or in an `avg` whose overflow depends on the order of its rows. KA35: one of several such columns that
-passed through a subquery. KA37: a row is `record` on the wire and has no row in `pg_type`; a backend's composite types have no name;
-type modifiers, comments, defaults and foreign keys are missing. The expected failures are `rejectsAMalformedDateWithTheSameState`, `comparesOneOfSeveralCollatedColumnsAboveASubquery`,
-`failsOnARowThatTheResultDoesNotNeed`, `failsOnAnOutputThatTheResultDoesNotNeed` and `listsTheRowTypeOfATable`.
+## Verdicts
+
+- **KA30: fixed.** See [date-input](../date-input.md).
+- **KA33: defined.** A query can succeed where PostgreSQL fails on a row or output that the result does not need, or in an `avg` whose overflow depends on the order of
+  its rows. No returned value is wrong, and PostgreSQL leaves both orders open. It does reliably fail on some unused `MATERIALIZED` outputs, so this narrows
+  "errors follow the reference". `skipsAFailingValueThatTheResultDoesNotNeed` asserts that the answer is PostgreSQL's for the query without that keyword.
+- **KA35: fixed.** The look-up needed the value's one source column, because two collations could have one name. The name of a collation that is not built in now includes
+  its schema and definition, so any column of the value's type decides, and all that the statement uses are searched. Text of several such collations has the common
+  type `text` and a conflict, as in PostgreSQL. Test: `comparesOneOfSeveralCollatedColumnsAboveASubquery`.
+- **KA37: fixed.** See [emulated-catalogs](../emulated-catalogs.md). A backend's composite type stays `record`, and a result column lacks an interval's fields; the manual says both.

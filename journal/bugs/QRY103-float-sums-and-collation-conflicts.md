@@ -21,9 +21,13 @@ The new tests also showed the second in ClickHouse and the stand-in, and an `avg
 
 **Cause.** `CollationResolver` chose the most restrictive of several implicit collations, and never reported a conflict.
 
-**Fix.** A `name` that is computed from text keeps that text's collation, which changes `lower` and `upper`. Conflicts are still answered.
-
 **Undone attempt.** Commit 5c245cff tracked all collations of a value, and raised 42P22 or 42P21. It matched PostgreSQL in 75 of 82 statements: in a plan, a subquery's column looks like one that the binder added, and the two follow different rules.
-It also rejected joins and unions of two differently collated columns. 98c91eca documents that those work, and their answer is the same under either deterministic collation, so programs would break without a gain.
+It was also undone because 98c91eca documents that joins and unions of differently collated columns work.
 
-**Tests.** In `QueryLoweringTest`: `derivesTheCollationOfMixedOperands`; `rejectsConflictingCollations` is expected to fail.
+**Verdict: fixed,** with the upgrade step to add `COLLATE`. `Collation` has PostgreSQL's four strengths. Carrying it on the binder's `Field` was considered, but
+aggregates, windows and shared values are placeholders that have no field, so each binder would have needed the derivation. Instead the binder adds
+the one fact that the plan lacked: `QueryOutput` marks a query's computed text outputs, only in statements with a `COLLATE` clause or a collated table.
+An operation on a conflict fails at run time, as in PostgreSQL. `min` and `max` fail during the analysis, also for fewer than two rows.
+The equality of whole records whose fields conflict is still answered, bytewise; the manual says so.
+
+**Tests.** In `QueryLoweringTest`: `derivesTheCollationOfMixedOperands`, `rejectsConflictingCollations` and `endsACollateClauseAndAConflictAtTheOutputOfAQuery`.

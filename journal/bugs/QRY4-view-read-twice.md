@@ -11,7 +11,7 @@ each with its own transaction time.
 **Fix.** A view, a foreign table and a table with row security are not `Table.Stored`, so no rewrite copies their scans
 ([QRY3](QRY3-copied-domain.md)), and their statements run on the session's first connection. 
 
-**Open, and no exact fix exists.** A view's `now()` differs from `now()` in the query. Three attempts to set the server's time failed on PostgreSQL 18.6.
+**Verdict: defined.** A backend's view has its own engine's result, and backends share no instant. A view's `now()` differs from `now()` in the query. Three attempts to set the server's time failed on PostgreSQL 18.6.
 A function `now()` earlier in `search_path` changes a statement's own call, but not a view's, which is bound by OID. A transaction that
 imports a snapshot keeps its own time, 1 s later. No setting changes the time. So views on two servers return two times, and
 their rows do not show which values depend on them. Adopting the backend's time fails for views on two servers, and for the second query of a
@@ -20,4 +20,4 @@ in functions and policies. A view that is created in Shunter has the query's tim
 
 **Cost.** One query's statements on such relations of one backend run one after the other. Not measured.
 
-**Test.** `QueryLoweringTest.readsABackendViewOnceAndAtOneTime`, `GeneratedViewQueryTest`, and `QueryLoweringTest.showsTheQuerysTimeInABackendView`, an expected failure.
+**Test.** `QueryLoweringTest.readsABackendViewOnceAndAtOneTime`, `GeneratedViewQueryTest`, and `QueryLoweringTest.showsTheBackendsTimeInABackendView`.

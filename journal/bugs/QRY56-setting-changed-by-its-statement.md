@@ -13,7 +13,8 @@ Cost: a condition with such a read is not pushed, and such a subquery runs for e
 **Refused with 0A000.** Constants and fragments get the time zone before the first row, so a call that changes `TimeZone` fails if a value depends on it.
 A subquery's input is buffered, so it cannot read a value that each of several rows sets.
 
-**Open.** Between the inputs of a join, and in a subquery over several rows of a common table, nothing orders the change before the read.
+**Verdict: refused.** Between the inputs of a join, and in a subquery over several rows of a common table, nothing orders the change before the read.
+`SettingOrder` raises 0A000 for these, and between the inputs of a set operation, unless literals show that the settings differ.
 
 **Tests.** In `QueryLoweringTest`: `readsASettingThatTheStatementHasChanged`, `readsASettingThatEachRowChanges`,
-`readsAChangedSettingInASubqueryOfTheSelectList` and `refusesASettingChangeThatTheStatementCannotFollow`; `readsASettingThatEachRowOfACommonTableChanges` is expected to fail.
+`readsAChangedSettingInASubqueryOfTheSelectList` and `refusesASettingChangeThatTheStatementCannotFollow`; `refusesAReadOfASettingThatNothingOrdersWithItsChange` and `readsASettingThatIsUnchangedOrOrderedAfterItsChange`.

@@ -12,7 +12,6 @@ it has passed, no statement waits until a search ends in time or the queue is em
 because they would exceed `max_connections`. Cost: a statement waits for up to two round trips, and a backend that stops
 answering delays the statements of the next 3 s.
 
-**Open.** A backend that does not answer in time counts as unchanged, as an unreachable one does, so its new table is
-missed (see USER20).
+A backend that does not answer in time gives HV00N (see USER20).
 
 **Test.** `RelationSearchTest.sendsAllQueuedNamesInOneSearch` and `StaleCatalogTest.waitsOnlyOnceForABackendWhoseSearchIsBlocked`.

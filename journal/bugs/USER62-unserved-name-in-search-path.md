@@ -10,4 +10,4 @@
 **Fix.** `TableDiscovery` records such names, until a discovery serves them or a search no longer finds them. Cost: if such
 an object becomes a table, as when a partition is detached, it takes effect in the search path only at the next discovery.
 
-**Test.** `StaleCatalogTest.waitsForOneDiscoveryOfANameThatIsNotServed`.
+**Undone,** because that cost is a wrong answer: see [USER20](USER20-shadowing-table.md). A qualified name avoids the wait.

@@ -1,4 +1,4 @@
-# USER75: SQLAlchemy cannot read a range column (open)
+# USER75: SQLAlchemy cannot read a range column
 
 **Found by.** Independent testing of clients, views and access control.
 
@@ -6,9 +6,7 @@
 
 **Cause.** The catalogs name the type, so SQLAlchemy expects a range object. The result describes it as `text`, so the driver returns a string.
 
-**Why it is open.** Both sides are documented behaviour of the last release: "Results describe opaque types as `text`. The catalogs and `pg_typeof` show their names."
-A fix must change one of them, so none was implemented. `pandas.read_sql_query` reads the table.
-With the type's own OID in results, psycopg programs would get range objects instead of strings, and asyncpg and pgx would request a binary form that Shunter lacks.
-Listing it as `text` in the catalogs would break a documented behaviour, and make tools compare the column as text, which is refused.
+**Verdict: fixed.** The catalogs list every opaque column as `text`, as results do. A tool may then compare the column as text, which gets 0A000 with the hint to cast.
+The other option was the type's own OID in results: asyncpg and pgx would request a binary form that Shunter lacks.
 
-**Test**, expected to fail: `HiddenValuesTest.describesARangeAsTheCatalogsDo`.
+**Tests.** `HiddenValuesTest.describesARangeAsTheCatalogsDo`, and with pandas `CatalogComparisonTest.givesSqlAlchemyTheSameDefinitions`.

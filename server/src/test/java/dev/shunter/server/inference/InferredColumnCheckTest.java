@@ -11,7 +11,10 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.inference.InferredCatalog;
 import dev.shunter.core.inference.InferredColumns;
+import dev.shunter.core.inference.InferredColumns.InferredColumn;
+import dev.shunter.core.inference.MemoryTableStore;
 import dev.shunter.core.inference.SchemaKey;
 import dev.shunter.core.type.Type;
 import dev.shunter.server.catalog.CatalogSnapshot;
@@ -34,6 +37,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class InferredColumnCheckTest {
+  private static final SchemaKey KEY = new SchemaKey("t", "");
   private static final Table TABLE =
       new Table(
           "store",
@@ -42,7 +46,9 @@ final class InferredColumnCheckTest {
           Stream.of("a", "b", "c").map(name -> new TableColumn(name, Type.BIGINT, true)).toList(),
           List.of(),
           List.of(),
-          new TestHandle(new InferredColumns(new SchemaKey("t", ""), List.of(), Map.of(), false)));
+          new TestHandle(
+              new InferredColumns(
+                  KEY, List.of(new InferredColumn("a", "a", "bigint")), Map.of(), false)));
 
   private record TestHandle(InferredColumns inferredColumns) implements InferredSchema.Handle {
     @Override
@@ -156,6 +162,26 @@ final class InferredColumnCheckTest {
     assertThatThrownBy(() -> search.searchCurrentState(new TimedOutSearch(), _ -> null, reading))
         .hasFieldOrPropertyWithValue("state", SqlState.FEATURE_NOT_SUPPORTED)
         .hasMessageContaining("column \"a\"");
+  }
+
+  @Test
+  void refusesADivisionWhoseWiderTypeCannotBeCommitted() {
+    InferredCatalog catalog = new InferredCatalog();
+    catalog.setStore(
+        new MemoryTableStore() {
+          @Override
+          public boolean isWritable() {
+            return false;
+          }
+        });
+    SchemaAssumption assumption = listAssumptions("SELECT a / 2 FROM t").getFirst();
+    assumption.rejectUncommittedFractions(catalog);
+
+    catalog.proposeType(KEY, "a", "float8");
+
+    assertThatThrownBy(() -> assumption.rejectUncommittedFractions(catalog))
+        .hasFieldOrPropertyWithValue("state", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
+        .hasMessageContaining("until every planner is upgraded");
   }
 
   /** DOC70 and KA16. A retry reads another snapshot than the pinned one. */

@@ -60,6 +60,11 @@ public final class RepeatTimeBudget {
     return shared;
   }
 
+  /** Identifies the query. A shared statement has the key of its first member. */
+  public Object getQueryKey() {
+    return members.isEmpty() ? this : members.getFirst();
+  }
+
   /** Returns a stage that completes once a read of the query has overlapped a commit. */
   public CompletionStage<Boolean> getFirstCharge() {
     return firstCharge;

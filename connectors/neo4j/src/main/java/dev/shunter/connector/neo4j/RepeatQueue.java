@@ -18,10 +18,11 @@ final class RepeatQueue {
   private static final long ABORT_POLL_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Bounds the client connections that waiting queries occupy. */
-  private static final int MAXIMUM_WAITER_COUNT = 64;
+  private static final int MAXIMUM_QUERY_COUNT = 64;
 
   private record Waiter(
       Thread thread,
+      Object queryKey,
       List<StatementRead> reads,
       long arrivalNanos,
       long spentNanos,
@@ -38,8 +39,15 @@ final class RepeatQueue {
     return !waiters.isEmpty() || (thread != null && !thread.equals(Thread.currentThread()));
   }
 
-  synchronized boolean isFull() {
-    return waiters.size() >= MAXIMUM_WAITER_COUNT;
+  /** Counts queries, not waiters: a query and its hedge occupy one client connection. */
+  synchronized boolean isFullFor(Object queryKey) {
+    return waiters.size() >= MAXIMUM_QUERY_COUNT
+        && waiters.stream()
+                .map(Waiter::queryKey)
+                .filter(key -> !key.equals(queryKey))
+                .distinct()
+                .count()
+            >= MAXIMUM_QUERY_COUNT;
   }
 
   /**
@@ -50,11 +58,16 @@ final class RepeatQueue {
    * @param reads may receive the results of other sessions while they wait
    * @param spentNanos the duration of the earlier repeats of {@code reads}
    */
-  synchronized boolean enqueue(List<StatementRead> reads, long spentNanos) {
+  synchronized boolean enqueue(Object queryKey, List<StatementRead> reads, long spentNanos) {
     Thread thread = Thread.currentThread();
     waiters.add(
         new Waiter(
-            thread, reads, System.nanoTime(), spentNanos, SnapshotProof.sumDurations(reads)));
+            thread,
+            queryKey,
+            reads,
+            System.nanoTime(),
+            spentNanos,
+            SnapshotProof.sumDurations(reads)));
     if (owner == null || thread.equals(owner)) {
       selectOwner();
     }
@@ -82,6 +95,7 @@ final class RepeatQueue {
           waiters.add(
               new Waiter(
                   waiter.thread,
+                  waiter.queryKey,
                   waiter.reads,
                   waiter.arrivalNanos,
                   waiter.spentNanos,

@@ -209,6 +209,7 @@ final class SnapshotProof {
 
   private void waitForQueue(List<StatementRead> reads) {
     long durationNanos = sumDurations(reads);
+    Object queryKey = options.repeatBudget().getQueryKey();
     RepeatQueue nextQueue =
         reads.stream().anyMatch(StatementRead::isSmallScan)
             ? smallScans.getQueue()
@@ -216,14 +217,14 @@ final class SnapshotProof {
     if (!nextQueue.equals(queue)) {
       leaveQueue();
       // The backlog of a restarted server is no overload, and the time budget bounds its wait.
-      if (nextQueue.isFull() && !runner.getBackend().isWarmingUp()) {
+      if (nextQueue.isFullFor(queryKey) && !runner.getBackend().isWarmingUp()) {
         throw new BackendOverloadedException(
             runner.getBackend().getName(),
             "too many reads are waiting for an interval without commits");
       }
     }
     queue = nextQueue;
-    if (!nextQueue.enqueue(reads, repeatNanos)) {
+    if (!nextQueue.enqueue(queryKey, reads, repeatNanos)) {
       options
           .spareConnections()
           .lendOwnConnections(() -> nextQueue.waitForOwnership(() -> checkWait(durationNanos)));

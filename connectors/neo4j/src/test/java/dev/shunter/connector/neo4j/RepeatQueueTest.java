@@ -2,6 +2,8 @@ package dev.shunter.connector.neo4j;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.core.connector.RepeatTimeBudget;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -14,12 +16,12 @@ final class RepeatQueueTest {
 
   @Test
   void yieldsToShorterRepeatsAndSkipsAnAbortedOne() throws InterruptedException {
-    assertThat(queue.enqueue(List.of(), 20)).isTrue();
-    Thread longer = startWaiter(30, false);
-    startWaiter(10, false);
-    startWaiter(1, true).join();
+    assertThat(queue.enqueue("owner", List.of(), 20)).isTrue();
+    Thread longer = startWaiter("longer", 30, false);
+    startWaiter("shorter", 10, false);
+    startWaiter("aborted", 1, true).join();
 
-    queue.enqueue(List.of(), 20);
+    queue.enqueue("owner", List.of(), 20);
     queue.waitForOwnership(() -> true);
     startedDurations.add(20L);
     queue.release();
@@ -28,8 +30,30 @@ final class RepeatQueueTest {
     assertThat(startedDurations).containsExactly(10L, 20L, 30L);
   }
 
+  /** Each query waits twice: in its own statement, and with its hedge in a shared one. */
+  @Test
+  void countsEachWaitingQueryOnce() throws InterruptedException {
+    queue.enqueue("owner", List.of(), 0);
+    List<Thread> waiters = new ArrayList<>();
+    for (int index = 0; index < 64; index++) {
+      RepeatTimeBudget query = new RepeatTimeBudget();
+      for (RepeatTimeBudget budget :
+          List.of(query, RepeatTimeBudget.createShared(List.of(query)))) {
+        assertThat(queue.isFullFor(budget.getQueryKey())).as("query %d", index).isFalse();
+        waiters.add(startWaiter(budget.getQueryKey(), 1, false));
+      }
+    }
+    assertThat(queue.isFullFor(new RepeatTimeBudget().getQueryKey())).isTrue();
+
+    queue.release();
+    for (Thread waiter : waiters) {
+      waiter.join();
+    }
+    assertThat(startedDurations).hasSize(128);
+  }
+
   /** Returns once the new thread waits in the queue. */
-  private Thread startWaiter(long durationNanos, boolean isAborted) {
+  private Thread startWaiter(Object queryKey, long durationNanos, boolean isAborted) {
     CompletableFuture<Boolean> arrival = new CompletableFuture<>();
     Runnable abortCheck =
         () -> {
@@ -42,7 +66,7 @@ final class RepeatQueueTest {
         Thread.startVirtualThread(
             () -> {
               try {
-                queue.enqueue(List.of(), durationNanos);
+                queue.enqueue(queryKey, List.of(), durationNanos);
                 queue.waitForOwnership(
                     () -> {
                       abortCheck.run();

@@ -70,3 +70,22 @@ eight concurrent parts, on spare connections, to shorten that interval.
 From their third repeat on, reads that take over two round trips queue on each planner, the shortest first, and share the results of
 equal statements. Beyond 64 waiting reads, a query gets 53000. After the last repeat, a long read of tables with up to 50,000 elements runs again with less
 pushed, and any other query fails with 40001.
+
+## The limit counts queries
+
+**Problem.** In one run on 24 cores, 8 of `Neo4jWriterTest`'s 48 clients got 53000, although the queue admits 64.
+
+**Cause.** The limit exists to bound occupied client connections, but it counted waiting threads. A query that waits in the queue is
+late, so it gets a hedge, whose read queues too. A trace showed 81 waiters of 48 queries. This is rare because the hedge must fall into
+the same queue as its query, and lost hedges delay further ones: seven runs of the unchanged test never exceeded 48 waiters, and one of two runs with seven bursts of queries exceeded 64.
+A wrong guess was the site queue's rule of 32 long waiters, since 48 - 8 slots - 32 is also 8.
+
+| Option | Verdict |
+|---|---|
+| A higher limit | Still depends on the number of hedges and retries |
+| No limit, since the time budget bounds each wait | Not measured. Waiting reports could fill a client's pool for 5 s |
+| Count distinct queries | Chosen. It refuses a subset of what was refused before, and adds no work to the check below 64 waiters |
+
+A shared statement counts as its first member. The test is `RepeatQueueTest.countsEachWaitingQueryOnce`.
+
+Beside five other test classes on 10 cores, 19 of the 48 queries once reached their timeout of 20 s instead. That is the open KC3, so the class has reserved cores.

@@ -155,18 +155,41 @@ final class DeltaTest extends MockS3Suite {
           size: %s::BIGINT, modificationTime: 0::BIGINT, dataChange: true} AS "add"
         """
             .formatted(
-                createMetadata("none", "id", "id").get("metaData").get("schemaString"), size));
+                createMetadata(
+                        "none",
+                        formatField("id", "long", 1, "id"),
+                        formatField("n", "void", 3, "n"))
+                    .get("metaData")
+                    .get("schemaString"),
+                size));
     version = 10;
     commitActions(Map.of("commitInfo", Map.of()));
     commitActions(addFile("2.parquet", "SELECT 2 AS id", "y"));
     assertThat(readRows(connector, createScan(connector, "silver_rates")))
-        .containsExactly("1|x", "2|y");
+        .containsExactly("1|NULL|x", "2|NULL|y");
   }
 
   @Test
   void namesAnUnsupportedFeature() throws Exception {
     commitActions(createProtocol("futureFeature"), createMetadata("none", "id", "id"));
     assertThat(findReasons(connector).get("silver_rates")).contains("futureFeature");
+  }
+
+  /** PUB36. Spark gives an untyped NULL the type {@code void}, and stores it in no file. */
+  @Test
+  void readsVoidColumnsAsNull() throws Exception {
+    String partition = "{\"type\":\"void\"}";
+    Object members =
+        createStruct(formatField("a", "long", 4, "a"), formatField("b", "void", 5, "b"));
+    commitActions(
+        createProtocol(),
+        createMetadata(
+            "none", formatField("void", "void", 3, "void"), formatField("s", members, 1, "s")),
+        addFile("1.parquet", "SELECT {'a': 1} AS s", partition));
+    Scan scan = createScan(connector, "silver_rates");
+    assertThat(scan.columns().getFirst().name()).isEqualTo("void");
+    assertThat(readRows(connector, scan))
+        .containsExactly("NULL|{\"a\": 1, \"b\": null}|" + partition);
   }
 
   /** FILE8. */

@@ -91,6 +91,7 @@ record DeltaEngine(DeltaFiles files) implements Engine, ParquetHandler {
                     IntStream.range(0, names.size())
                         .mapToObj(index -> "\"" + names.get(index) + "\":" + row.get(index))
                         .collect(Collectors.joining(",", "{", "}")))
+            .map(VoidColumns::replaceVoidTypes)
             .iterator();
     return Iterators.transform(
         Iterators.partition(actions, Batch.TARGET_ROW_COUNT),

@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake.delta;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
@@ -82,7 +84,12 @@ final class DeltaFiles implements FileIO {
         if (location.endsWith("/_last_checkpoint")) {
           throw new FileNotFoundException(location);
         }
-        return new ContentStream(ByteBuffer.wrap(files.readBytes(findObject(location))));
+        byte[] content = files.readBytes(findObject(location));
+        if (location.endsWith(".json")) {
+          content =
+              VoidColumns.replaceVoidTypes(new String(content, ISO_8859_1)).getBytes(ISO_8859_1);
+        }
+        return new ContentStream(ByteBuffer.wrap(content));
       }
     };
   }

@@ -1,17 +1,16 @@
 package dev.shunter.systemtest.sql;
 
+import static dev.shunter.systemtest.sql.ViewReader.readOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.Sql;
-import dev.shunter.systemtest.support.AccountCommands;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +103,7 @@ class HiddenValuesTest {
       Sql.executeStatement(
           administrator,
           "CREATE VIEW reports.whole AS SELECT * FROM sales.staff WHERE cbrt(salary::float8) < 4");
-      addViewer();
+      ViewReader.addAccount(sandbox);
       Sql.executeStatement(administrator, "SELECT pg_reload_conf()");
     }
   }
@@ -599,6 +598,36 @@ class HiddenValuesTest {
     }
   }
 
+  /**
+   * The backend rejects the reader's template, and the fallback must not push only the comparison.
+   */
+  @Test
+  void revealsNoHiddenRowAfterARejectedFragment() throws SQLException {
+    TwoBackendFixture.runScript(
+        SharedFixtures.openConnection(sandbox, 0),
+        "CREATE VIEW reports.due AS SELECT id, salary FROM sales.details WHERE due IS NULL OR due < '2100-01-01'");
+    try (Connection viewer = connectViewer()) {
+      String text = "SELECT count(*) FROM reports.due WHERE to_char(id, '9G9') <> '' AND salary > ";
+      assertThat(readOutcome(viewer, text + 89)).isEqualTo(readOutcome(viewer, text + 90));
+    }
+  }
+
+  /** Only west of UTC does the row 1 reach the division. */
+  @Test
+  @KnownBug(id = "USER106", symptom = "the outcome in another time zone")
+  void revealsNoHiddenTimeThroughTheTimeZone() throws SQLException {
+    replaceSearchedView(
+        "sales.details WHERE id < 5 AND due > timestamptz '2020-01-01 00:00+00' AND 1 / (id - 1) > 0");
+    try (Connection viewer = connectViewer()) {
+      Sql.executeStatement(viewer, "SET TimeZone = 'Asia/Tokyo'");
+      String expected = readOutcome(viewer, "TABLE reports.searched");
+      Sql.executeStatement(viewer, "SET TimeZone = 'America/New_York'");
+      assertThat(readOutcome(viewer, "TABLE reports.searched"))
+          .as("the outcome in another time zone")
+          .isEqualTo(expected);
+    }
+  }
+
   /** USER121. */
   @Test
   void revealsNoHiddenTextThroughAnyPatternWithoutColumns() throws SQLException {
@@ -843,14 +872,6 @@ class HiddenValuesTest {
     assertThat(leaks).as("the views that reveal a row").isEmpty();
   }
 
-  private static String readOutcome(Connection connection, String text) {
-    try {
-      return Queries.readRows(connection, text).toString();
-    } catch (SQLException error) {
-      return error.getSQLState();
-    }
-  }
-
   /** USER40. PostgreSQL's estimator applies a pattern to the most common values of a column. */
   @Test
   void revealsNoHiddenRowThroughTheBackendsStatistics() throws SQLException {
@@ -867,19 +888,7 @@ class HiddenValuesTest {
     }
   }
 
-  /** Adds a user with the administrator's password and a grant on the views only. */
-  private static void addViewer() {
-    AccountCommands.runCommand(
-        sandbox, sandbox.getSecrets().readPassword(), "user add viewer --grant reports");
-  }
-
   private static Connection connectViewer() throws SQLException {
-    return DriverManager.getConnection(
-        sandbox
-            .getCluster()
-            .planners()
-            .getFirst()
-            .jdbcUrl()
-            .replace("user=" + SandboxSecrets.ADMINISTRATOR, "user=viewer"));
+    return ViewReader.openConnection(sandbox);
   }
 }

@@ -4,7 +4,9 @@ import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.SandboxOptions;
+import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Dataset;
+import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.FreightGenerator;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.sandbox.support.Tasks;
@@ -15,6 +17,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -58,6 +61,16 @@ public final class SharedFixtures {
   public static SandboxOptions.Builder createSandboxOptions(String name) {
     return SandboxOptions.createBuilder(createDirectory(name))
         .dataDirectory(getDataset().directory());
+  }
+
+  /** Starts the options of one planner over real {@code backends} without tables. */
+  public static SandboxOptions.Builder createEmptySandboxOptions(
+      String name, Map<String, BackendKind> backends) {
+    return SandboxOptions.createBuilder(createDirectory(name))
+        .schema(new DatasetSchema(backends, List.of()))
+        .dataDirectory(createDirectory(name + "-data"))
+        .engines(Engines.REAL)
+        .plannerCount(1);
   }
 
   /** Connects to a planner, counted from 0, as the administrator. */

@@ -1,0 +1,152 @@
+package dev.shunter.systemtest.sql;
+
+import static dev.shunter.systemtest.sql.ViewReader.readOutcome;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.data.DuckDb;
+import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.engine.ClickHouseServer;
+import dev.shunter.sandbox.engine.ManagedServer;
+import dev.shunter.sandbox.engine.MongoDbServer;
+import dev.shunter.sandbox.engine.Neo4jServer;
+import dev.shunter.sandbox.engine.SeaweedFsServer;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.bson.Document;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * USER22 in the engines other than PostgreSQL. Each has a table {@code staff} whose hidden row 9,
+ * with the salary 90, has a {@code label} that cannot be decoded.
+ */
+class HiddenEngineValuesTest {
+  private static final List<String> QUERIES =
+      List.of(
+          "SELECT * FROM reports.probed WHERE id = 9 AND salary > %d",
+          "SELECT count(label) FROM reports.probed WHERE salary > %d",
+          "SELECT id FROM reports.probed WHERE salary > %d AND label <> 'x' LIMIT 1",
+          "SELECT label FROM (VALUES (%d + 1)) v(salary) JOIN reports.probed USING (salary)");
+
+  private static Sandbox sandbox;
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws Exception {
+    Map<String, BackendKind> backends =
+        Map.of(
+            "warehouse",
+            BackendKind.WAREHOUSE,
+            "events",
+            BackendKind.DOCUMENT_STORE,
+            "routes",
+            BackendKind.GRAPH_STORE,
+            "lake",
+            BackendKind.LAKE);
+    sandbox =
+        Sandbox.up(
+            SharedFixtures.createEmptySandboxOptions("hidden-engine-values", backends).build());
+    for (ManagedServer server : sandbox.getServers()) {
+      addRows(server, directory.resolve("staff.parquet"));
+    }
+    ViewReader.addAccount(sandbox);
+  }
+
+  private static void addRows(ManagedServer server, Path file) throws Exception {
+    String rows = "(1, 1, 10, 'a'), (2, 1, 20, 'b'), (9, 3, 90, %s)";
+    String maps =
+        "[{id: 1, team: 1, salary: 10, label: 'a'}, {id: 2, team: 1, salary: 20, label: 'b'},"
+            + " {id: 9, team: 3, salary: 90, label: %s}]";
+    switch (server) {
+      case ClickHouseServer warehouse ->
+          warehouse.executeStatement(
+              "CREATE TABLE warehouse.staff ENGINE = MergeTree ORDER BY id AS SELECT * FROM"
+                  + " values('id Int32, team Int32, salary Int32, label String', "
+                  + rows.formatted("'\\xff'")
+                  + ")");
+      case MongoDbServer events -> {
+        try (var client = events.openClient()) {
+          Document parsed = Document.parse("{rows: " + maps.formatted("'\\u0000'") + "}");
+          client
+              .getDatabase("events")
+              .getCollection("staff")
+              .insertMany(parsed.getList("rows", Document.class));
+        }
+      }
+      case Neo4jServer routes -> {
+        try (var driver = routes.openDriver()) {
+          driver
+              .executableQuery(
+                  "UNWIND " + maps.formatted(7) + " AS row CREATE (n:staff) SET n = row")
+              .execute();
+        }
+      }
+      case SeaweedFsServer lake -> {
+        TwoBackendFixture.runScript(
+            DuckDb.openInMemory(),
+            "COPY (FROM (VALUES %s) t(id, team, salary, label)) TO %s"
+                .formatted(rows.formatted("chr(0)"), Sql.quoteLiteral(file)));
+        lake.putObject("staff.parquet", file);
+      }
+      default -> {}
+    }
+  }
+
+  @AfterAll
+  static void stopServers() {
+    sandbox.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"warehouse", "events", "routes", "lake"})
+  void revealsNoHiddenRow(String backend) throws SQLException {
+    try (Connection viewer = ViewReader.openConnection(sandbox);
+        Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      assertThat(readOutcome(administrator, "SELECT label FROM " + backend + ".staff"))
+          .isEqualTo("HV004");
+      for (String condition :
+          List.of(
+              "WHERE team = 1",
+              "WHERE label IN ('a', 'b')",
+              "WHERE cbrt(team::float8) = 1",
+              "JOIN (VALUES (1), (2)) t(team) USING (team) WHERE label <> 'x'",
+              "WHERE md5(label) <> '' AND cbrt(team::float8) = 1")) {
+        replaceView(administrator, backend + ".staff " + condition);
+        for (String query : QUERIES) {
+          assertThat(readOutcome(viewer, query.formatted(89)))
+              .as("%s in %s", condition, query)
+              .isIn("[]", "[[0]]", "HV004")
+              .isEqualTo(readOutcome(viewer, query.formatted(90)));
+        }
+      }
+    }
+  }
+
+  /** ClickHouse compares the bytes of a String, so only a returned value can fail. */
+  @ParameterizedTest
+  @ValueSource(strings = {"WHERE label < 'c'", "JOIN (VALUES (1), (2)) t(team) USING (team)"})
+  void keepsAViewOfClickHouseOpen(String condition) throws SQLException {
+    try (Connection viewer = ViewReader.openConnection(sandbox);
+        Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      replaceView(administrator, "warehouse.staff " + condition);
+      assertThat(readOutcome(administrator, "SELECT barrier FROM shunter.views"))
+          .isEqualTo("[[open]]");
+      assertThat(readOutcome(viewer, "SELECT label FROM reports.probed WHERE salary > 10"))
+          .isEqualTo("[[b]]");
+    }
+  }
+
+  private static void replaceView(Connection administrator, String source) throws SQLException {
+    Sql.executeStatement(administrator, "DROP VIEW IF EXISTS reports.probed");
+    Sql.executeStatement(
+        administrator, "CREATE VIEW reports.probed AS SELECT id, salary, label FROM " + source);
+  }
+}

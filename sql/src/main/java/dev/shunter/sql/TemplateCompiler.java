@@ -2,6 +2,7 @@ package dev.shunter.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.function.FunctionRegistry;
@@ -47,6 +48,10 @@ final class TemplateCompiler {
         CollationResolver.resolveCollations(
             SettingChanges.applyToPlan(
                 binding.defineStatementRelations(bound.projectOutputs(binding)), binding));
+    if (binding.getTables().stream()
+        .anyMatch(table -> table.handle() instanceof Table.DerivedTypes)) {
+      boundPlan = DivisionOperands.addTypeVerification(boundPlan, factory);
+    }
     PlanNormalizer.NormalForms forms =
         PlanNormalizer.normalizePlan(boundPlan, factory, environment.hasFixedOffset());
     PlanNode plan = forms.plan();

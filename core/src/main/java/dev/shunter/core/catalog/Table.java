@@ -55,6 +55,12 @@ public record Table(
     boolean isStored();
   }
 
+  /** A handle of a table whose types can widen through rows that a scan does not read. */
+  public interface DerivedTypes {
+    /** Returns the handle whose scans verify the types against the whole table. */
+    DerivedTypes withTypeVerification();
+  }
+
   /** A handle of an engine in which a column can have a collation other than the default. */
   public interface Collated {
     /** Returns each such collation, by column name. */
@@ -79,10 +85,11 @@ public record Table(
 
   /** Returns the table that {@code FROM ONLY} reads. */
   public Table withoutChildren() {
-    return handle instanceof InheritanceMember member
-        ? new Table(
-            backend, schema, name, columns, primaryKey, accessPaths, member.withoutChildren())
-        : this;
+    return handle instanceof InheritanceMember member ? withHandle(member.withoutChildren()) : this;
+  }
+
+  public Table withHandle(Object newHandle) {
+    return new Table(backend, schema, name, columns, primaryKey, accessPaths, newHandle);
   }
 
   /** Returns the enum, citext and opaque types of the columns and of their array elements. */

@@ -1,5 +1,7 @@
 package dev.shunter.sandbox.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shunter.sandbox.data.DuckDb;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.data.TableDefinition;
@@ -8,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -52,11 +55,12 @@ record LakeWriteSession(Bucket bucket) implements WriteSession {
     String column = table.partitionColumn();
     Sql.executeStatement(connection, rows.formatInsert());
     LakeLayout.writeSortedFile(connection, table, "FROM " + table.getQuotedName(), file);
+    String key = rows.getFirstValue(table.columns().getFirst().name()).toString();
     bucket.putObject(
-        "%swritten-%s.parquet"
+        "%spart-%s.parquet"
             .formatted(
                 formatDirectory(table, column == null ? "" : rows.getFirstValue(column)),
-                rows.getFirstValue(table.columns().getFirst().name())),
+                UUID.nameUUIDFromBytes(key.getBytes(UTF_8))),
         file);
   }
 

@@ -28,12 +28,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Follows the operands of integer divisions back to the inferred columns that give their type. */
+/** Follows the operands of integer divisions back to the scanned columns that give their type. */
 public final class DivisionOperands {
   private final TypeDependencies dependencies;
   private final Map<Integer, List<Column>> columnsByRelationId = new HashMap<>();
   private final List<PlanNode.Reference> references = new ArrayList<>();
-  private final List<PlanNode.Scan> inferredScans = new ArrayList<>();
+  private final List<PlanNode.Scan> scans = new ArrayList<>();
 
   private DivisionOperands(PlanNode bound, TypeDependencies dependencies) {
     this.dependencies = dependencies;
@@ -47,11 +47,31 @@ public final class DivisionOperands {
   }
 
   /**
-   * Returns the indexes of those columns, by table.
+   * Returns the indexes of those columns, by inferred table.
    *
    * @param bound the plan before normalization, which removes operands that only contribute a type
    */
   public static Map<Table, Set<Integer>> findColumnIndexes(PlanNode bound, PlanFactory factory) {
+    Map<Table, Set<Integer>> indexesByTable = new LinkedHashMap<>(findAllIndexes(bound, factory));
+    indexesByTable.keySet().removeIf(table -> !InferredSchema.isInferred(table));
+    return indexesByTable;
+  }
+
+  /** Makes the scans of those columns verify their {@link Table.DerivedTypes}. */
+  public static PlanNode addTypeVerification(PlanNode bound, PlanFactory factory) {
+    Set<Table> tables = findAllIndexes(bound, factory).keySet();
+    return tables.isEmpty() ? bound : replaceHandles(bound, tables);
+  }
+
+  private static PlanNode replaceHandles(PlanNode node, Set<Table> tables) {
+    return node instanceof PlanNode.Scan(var table, var columns, var indexes)
+            && table.handle() instanceof Table.DerivedTypes handle
+            && tables.contains(table)
+        ? new PlanNode.Scan(table.withHandle(handle.withTypeVerification()), columns, indexes)
+        : Plans.mapChildren(node, child -> replaceHandles(child, tables));
+  }
+
+  private static Map<Table, Set<Integer>> findAllIndexes(PlanNode bound, PlanFactory factory) {
     if (listOperandColumns(bound).isEmpty()) {
       return Map.of();
     }
@@ -63,7 +83,7 @@ public final class DivisionOperands {
   private Map<Table, Set<Integer>> findSourceIndexes(List<Column> operandColumns) {
     Set<Column> sources = dependencies.findSources(operandColumns);
     Map<Table, Set<Integer>> indexesByTable = new LinkedHashMap<>();
-    for (PlanNode.Scan scan : inferredScans) {
+    for (PlanNode.Scan scan : scans) {
       for (int index = 0; index < scan.columns().size(); index++) {
         if (sources.contains(scan.columns().get(index))) {
           indexesByTable
@@ -91,8 +111,7 @@ public final class DivisionOperands {
 
   private void addDefinitions(PlanNode node) {
     switch (node) {
-      case PlanNode.Scan scan when InferredSchema.isInferred(scan.table()) ->
-          inferredScans.add(scan);
+      case PlanNode.Scan scan -> scans.add(scan);
       case PlanNode.Values(var columns, var rows) -> rows.forEach(row -> addRow(columns, row));
       case PlanNode.Project project ->
           project.assignments().forEach(one -> addSources(one.column(), List.of(one.expression())));

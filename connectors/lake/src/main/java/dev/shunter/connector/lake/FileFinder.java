@@ -12,6 +12,8 @@ import dev.shunter.connector.lake.table.LogEntry;
 import dev.shunter.connector.lake.table.TableEntries;
 import dev.shunter.connector.lake.table.TableFiles;
 import dev.shunter.connector.lake.table.TableHandle;
+import dev.shunter.connector.lake.table.TableHandle.ColumnOrigin;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -85,6 +87,7 @@ final class FileFinder {
     Directory wholeKey = createWholeKey(fragment.getHandle().prefix());
     Set<TableColumn> unverifiedColumns = new HashSet<>(fragment.getScannedColumns());
     List<Directory> keys = List.of(createKey(fragment.getHandle().prefix(), Set.of(), snapshot));
+    boolean hasListedWholeTable = false;
     while (!keys.isEmpty()) {
       List<ListedObjects> listings = snapshot.pinListings(addPredictedKeys(keys, snapshot));
       List<Directory> nextKeys = new ArrayList<>();
@@ -96,8 +99,8 @@ final class FileFinder {
         }
         TableEntries entries =
             getEntries(listings.get(index), key.equals(wholeKey), tableFiles, scope);
-        unverifiedColumns.removeIf(
-            column -> key.equals(wholeKey) || entries.storedColumns().contains(column));
+        hasListedWholeTable |= key.equals(wholeKey);
+        unverifiedColumns.removeAll(entries.storedColumns());
         List<Directory> innerKeys = findInnerKeys(key, entries, snapshot);
         nextKeys.addAll(innerKeys);
         if (!innerKeys.contains(new Directory(key.prefix(), true))) {
@@ -106,8 +109,15 @@ final class FileFinder {
       }
       keys = nextKeys;
     }
-    if (!files.isEmpty()) {
-      tableFiles.verifyColumns(fragment.getTable(), unverifiedColumns, scope);
+    ColumnOrigin origin = fragment.getHandle().columnOrigin();
+    if (hasListedWholeTable || origin == ColumnOrigin.DECLARATION) {
+      return files;
+    }
+    Table table = fragment.getTable();
+    if (origin == ColumnOrigin.ALL_FILES || fragment.readsAllColumns()) {
+      rejectNewColumn(!tableFiles.readCurrentColumns(table, scope).equals(table.columns()));
+    } else if (!files.isEmpty()) {
+      tableFiles.verifyColumns(table, unverifiedColumns, scope);
     }
     return files;
   }
@@ -116,16 +126,21 @@ final class FileFinder {
   private TableEntries getEntries(
       ListedObjects listing, boolean isWholeTable, TableFiles tableFiles, ReadScope scope) {
     TableEntries entries = listing.getEntries(fragment.getTable(), isWholeTable, tableFiles, scope);
-    if (entries.hasNewColumn() && fragment.readsAllColumns()) {
+    rejectNewColumn(entries.hasNewColumn());
+    return entries;
+  }
+
+  /** A scan of all columns may stand for {@code *}. */
+  private void rejectNewColumn(boolean hasNewColumn) {
+    if (hasNewColumn && fragment.readsAllColumns()) {
       throw new SqlException(
           SqlState.FDW_ERROR,
           "table " + fragment.getTable() + " has a new column; repeat the query");
     }
-    return entries;
   }
 
   private static Directory createWholeKey(String prefix) {
-    return new Directory(prefix, DataPaths.isDirectory(prefix));
+    return new Directory(prefix, DataPaths.isDirectory(DataPaths.removeStem(prefix)));
   }
 
   /** Appends the listings that earlier ones led to, so that all levels are listed concurrently. */

@@ -2,9 +2,14 @@ package dev.shunter.connector.lake;
 
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.store.S3Options;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.ByteSize;
+import dev.shunter.core.type.DeclaredTypes;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,13 +59,18 @@ public record LakeConfiguration(
    * @param primaryKey the columns by which single rows are looked up
    * @param sortedBy the columns by which rows are clustered
    * @param partitionedBy the columns that directories define; if omitted, those that a file lacks
+   * @param columns all columns of a plain table; if empty, the union of those of its files
    */
   public record TableDeclaration(
       @Nullable String path,
       List<String> primaryKey,
       List<String> sortedBy,
-      @Nullable List<String> partitionedBy) {
+      @Nullable List<String> partitionedBy,
+      List<ColumnDeclaration> columns) {
     public TableDeclaration {
+      if (columns.stream().map(ColumnDeclaration::name).distinct().count() < columns.size()) {
+        throw new IllegalArgumentException("two entries of columns have the same name");
+      }
       if (path != null) {
         if (path.matches("/.*|.*//.*|(.*/)?\\.\\.(/.*)?|.*\\*.*")) {
           throw new IllegalArgumentException(
@@ -68,6 +78,45 @@ public record LakeConfiguration(
         }
         path = path.replaceFirst("^\\.(/|$)", "").replaceFirst("/$", "");
       }
+    }
+
+    List<TableColumn> createColumns() {
+      return columns.stream()
+          .map(
+              column ->
+                  new TableColumn(column.name(), ColumnDeclaration.parseType(column.type()), true))
+          .toList();
+    }
+  }
+
+  /** A column with its SQL {@code type}, such as {@code numeric(12,2)} or {@code text[]}. */
+  public record ColumnDeclaration(String name, String type) {
+    private static final Set<TypeKind> SUPPORTED_KINDS =
+        EnumSet.of(
+            TypeKind.BOOLEAN,
+            TypeKind.SMALLINT,
+            TypeKind.INTEGER,
+            TypeKind.BIGINT,
+            TypeKind.REAL,
+            TypeKind.DOUBLE,
+            TypeKind.NUMERIC,
+            TypeKind.TEXT,
+            TypeKind.DATE,
+            TypeKind.TIME,
+            TypeKind.TIMESTAMP,
+            TypeKind.TIMESTAMPTZ,
+            TypeKind.INTERVAL,
+            TypeKind.UUID,
+            TypeKind.BYTEA,
+            TypeKind.JSON,
+            TypeKind.JSONB);
+
+    public ColumnDeclaration {
+      Type _ = parseType(type);
+    }
+
+    private static Type parseType(String text) {
+      return DeclaredTypes.parseType(text, SUPPORTED_KINDS);
     }
   }
 

@@ -51,7 +51,9 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
             backendName,
             Maps.transformValues(
                 configuration.tables(), table -> List.of(table.primaryKey(), table.sortedBy())),
-            configuration.getDeclaredPartitionNames());
+            configuration.getDeclaredPartitionNames(),
+            Maps.transformValues(
+                configuration.tables(), LakeConfiguration.TableDeclaration::createColumns));
     FooterCache footers = new FooterCache(backendName, store);
     TableFiles tableFiles =
         new TableFiles(

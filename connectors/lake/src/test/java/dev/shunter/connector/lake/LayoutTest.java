@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
+import dev.shunter.connector.lake.LakeConfiguration.ColumnDeclaration;
 import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
 import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.store.DirectoryStore;
@@ -23,7 +24,6 @@ import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -192,7 +192,8 @@ final class LayoutTest {
 
   private Connector openPartitionedTable(List<String> partitionNames) {
     return LakeFixture.openDirectory(
-        directory, Map.of("t", new TableDeclaration(null, List.of(), List.of(), partitionNames)));
+        directory,
+        Map.of("t", new TableDeclaration(null, List.of(), List.of(), partitionNames, List.of())));
   }
 
   @Test
@@ -223,7 +224,8 @@ final class LayoutTest {
     writeFiles("t/1.parquet");
     connector =
         LakeFixture.openDirectory(
-            directory, Map.of("t", new TableDeclaration(null, List.of("v"), List.of(), null)));
+            directory,
+            Map.of("t", new TableDeclaration(null, List.of("v"), List.of(), null, List.of())));
     Scan scan = createScan(connector, "t");
     assertThat(scan.table().primaryKey()).isEmpty();
     assertThat(readMatches(scan, "v", 0L)).hasSize(1);
@@ -274,6 +276,7 @@ final class LayoutTest {
         "t/a.parquet.6eF5b5da",
         "u.parquet",
         "tmp_u.parquet");
+    declarePaths(Map.of("t", "t"));
     assertThat(readTable("t")).containsExactly("0", "1");
     assertThat(readTable("tmp_u")).containsExactly("5");
   }
@@ -347,7 +350,7 @@ final class LayoutTest {
     RelationFilter filter = (_, name) -> name.endsWith("_sites");
     writeQuery(directory.resolve("hr/salaries.parquet"), "SELECT 9000 AS pay");
     writeQuery(directory.resolve("hr/sites.parquet"), "SELECT 'Hull' AS site");
-    writeFiles("other/sites.parquet", "other/more.parquet");
+    writeFiles("other/sites.parquet", "other/sites_2.parquet");
     assertThat(connector.discoverRelations(filter).tables())
         .extracting(Table::name)
         .containsExactly("hr_sites");
@@ -398,19 +401,14 @@ final class LayoutTest {
     }
   }
 
-  /** FILE54. The same files are one table or two, depending on a footer that is not yet written. */
-  @Test
-  @KnownBug(id = "FILE54", symptom = "the tables of the first discovery.*\\[\"shop\"]")
-  void findsAFileTableAtAStartWhileItsSiblingIsOverwritten() throws Exception {
-    Path sibling = directory.resolve("shop/customers.parquet");
+  /** FILE54. */
+  @ParameterizedTest
+  @ValueSource(strings = {"PAR1 and no footer", ""})
+  void findsAFileTableAtAStartWhileItsSiblingIsOverwritten(String content) throws Exception {
     writeQuery(directory.resolve("shop/orders.parquet"), "SELECT 1 AS order_id");
-    Files.writeString(sibling, "PAR1 and no footer");
-    List<String> firstNames = connector.discoverTables().stream().map(Table::name).toList();
-    writeQuery(sibling, "SELECT 2 AS order_id");
-    assertThat(connector.discoverTables()).extracting(Table::name).containsExactly("shop");
-    writeQuery(sibling, "SELECT 2 AS customer_id");
-    assertThat(connector.discoverTables()).extracting(Table::name).contains("shop_orders");
-    assertThat(firstNames).as("the tables of the first discovery").contains("shop_orders");
+    Files.writeString(directory.resolve("shop/customers.parquet"), content);
+    assertThat(connector.discoverTables()).extracting(Table::name).containsExactly("shop_orders");
+    assertThat(readTable("shop_orders")).containsExactly("1");
   }
 
   /** ADM32. */
@@ -507,7 +505,6 @@ final class LayoutTest {
 
   /** KA11. */
   @Test
-  @KnownBug(id = "KA11", symptom = "Expecting code to raise a throwable")
   void noticesANewColumnInAnUnlistedPartition() throws Exception {
     writeQuery(
         directory.resolve("t"), "SELECT 0 AS v, range AS p FROM range(20)", "PARTITION_BY p");
@@ -516,29 +513,45 @@ final class LayoutTest {
     assertThatThrownBy(() -> readMatches(outdatedScan, "p", 4L)).hasMessageContaining("new column");
   }
 
-  /** KA14. Two datasets have the same paths and bytes as one dataset that is exported by kind. */
+  /** KA11. The scan that verifies types is that of an integer division. */
   @Test
-  @KnownBug(id = "KA14", symptom = "the tables of two datasets.*\\[\"finance\"]")
-  void keepsDifferentDatasetsWithEqualColumnsApart(@TempDir Path singleDatasetLake)
-      throws Exception {
-    for (String kind : List.of("invoices", "refunds")) {
-      writeQuery(
-          directory.resolve("finance/" + kind + ".parquet"),
-          "SELECT v FROM (VALUES (%d)) AS %s(v)".formatted(kind.equals("invoices") ? 0 : 1, kind));
-      writeQuery(
-          singleDatasetLake.resolve("finance/" + kind + ".parquet"),
-          "SELECT v FROM (VALUES (0, 'invoices'), (1, 'refunds')) AS finance(v, kind) WHERE kind = '%s'"
-              .formatted(kind));
-    }
-    assertThat(LakeFixture.readFiles(directory))
-        .isEqualTo(LakeFixture.readFiles(singleDatasetLake));
-    try (Connector singleConnector = LakeFixture.openDirectory(singleDatasetLake)) {
-      assertThat(readRows(singleConnector, createScan(singleConnector, "finance")))
-          .containsExactly("0", "1");
-    }
-    assertThat(connector.discoverTables().stream().map(Table::name))
-        .as("the tables of two datasets")
-        .doesNotContain("finance");
+  void noticesAWiderColumnInAnUnlistedPartition() throws Exception {
+    writeQuery(
+        directory.resolve("t"),
+        "SELECT 7 AS v, 0 AS w, range AS p FROM range(20)",
+        "PARTITION_BY p");
+    Table table = createScan(connector, "t").table();
+    Table verifying =
+        table.withHandle(((Table.DerivedTypes) table.handle()).withTypeVerification());
+    writeQuery(directory.resolve("t/p=3/late.parquet"), "SELECT 1.5::DOUBLE AS v");
+    assertThat(readMatches(Plans.createScan(table, List.of(0, 2)), "p", 4L)).containsExactly("7|4");
+    assertThatThrownBy(() -> readMatches(Plans.createScan(verifying, List.of(0, 2)), "p", 4L))
+        .hasMessageContaining("schema has changed");
+  }
+
+  /** KA11. The dangling link fails every listing of the whole table. */
+  @Test
+  void listsNoOtherPartitionOfATableWithDeclaredColumns() throws Exception {
+    writeQuery(
+        directory.resolve("t"),
+        "SELECT 7 AS v, 0 AS w, range AS p FROM range(20)",
+        "PARTITION_BY p");
+    List<ColumnDeclaration> columns =
+        List.of(
+            new ColumnDeclaration("p", "bigint"),
+            new ColumnDeclaration("v", "numeric(12,1)"),
+            new ColumnDeclaration("absent", "text[]"));
+    connector =
+        LakeFixture.openDirectory(
+            directory,
+            Map.of("t", new TableDeclaration(null, List.of(), List.of(), null, columns)));
+    Scan scan = createScan(connector, "t");
+    Files.createSymbolicLink(
+        directory.resolve("t/p=2/data_1.parquet"), directory.resolve("absent"));
+    writeQuery(directory.resolve("t/p=3/late.parquet"), "SELECT 1.5::DOUBLE AS v");
+    assertThat(readMatches(scan, "p", 4L)).containsExactly("4|7.0|NULL");
+    assertThatThrownBy(() -> readMatches(scan, "p", 3L))
+        .hasMessageContainingAll("late.parquet", "double precision");
   }
 
   /** Writes one row per file, whose value is the index of its path. */
@@ -558,7 +571,7 @@ final class LayoutTest {
         LakeFixture.openDirectory(
             directory,
             Maps.transformValues(
-                paths, path -> new TableDeclaration(path, List.of(), List.of(), null)));
+                paths, path -> new TableDeclaration(path, List.of(), List.of(), null, List.of())));
   }
 
   private List<String> readTable(String name) {

@@ -182,13 +182,13 @@ final class ParquetFormatTest {
   @Test
   void keepsNanThatStatisticsOmit() throws Exception {
     writeRecords(
-        directory.resolve("t/java.parquet"),
+        directory.resolve("t/1.parquet"),
         "optional double x;",
         Map.of(),
         WriterVersion.PARQUET_1_0,
         2,
         (row, index) -> row.add("x", index == 0 ? 1 : Double.NaN));
-    writeQuery(directory.resolve("t/duckdb.parquet"), "SELECT unnest(['1', 'NaN']::DOUBLE[]) AS x");
+    writeQuery(directory.resolve("t/2.parquet"), "SELECT unnest(['1', 'NaN']::DOUBLE[]) AS x");
     Scan scan = createScan(connector, "t");
     assertThat(
             readRows(

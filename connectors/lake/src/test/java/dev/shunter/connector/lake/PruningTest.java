@@ -197,7 +197,7 @@ final class PruningTest extends MockS3Suite {
   @EnumSource(WriterVersion.class)
   void agreesWithUnprunedEvaluationOnRandomPredicates(WriterVersion version) throws Exception {
     LakeFixture.writeRecords(
-        directory.resolve("t/java.parquet"),
+        directory.resolve("t/1.parquet"),
         "required int64 id; optional binary s (STRING); optional double x; repeated int32 list;",
         Map.of(),
         version,
@@ -212,7 +212,7 @@ final class PruningTest extends MockS3Suite {
           }
         });
     writeQuery(
-        directory.resolve("t/duckdb.parquet"),
+        directory.resolve("t/2.parquet"),
         "SELECT range::INTEGER AS id, nullif(range // 3000, 2)::DOUBLE AS x FROM range(9000)",
         "ROW_GROUP_SIZE 2048");
     Scan scan = createScan(connector, "t");

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
+import dev.shunter.connector.lake.store.DirectoryStore;
+import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -20,6 +22,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +40,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,7 +49,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SnapshotTest extends MockS3Suite {
   @BeforeEach
   void writeTables() throws Exception {
-    writeQuery(directory.resolve("t/a b+ü.parquet"), "SELECT 1 AS v");
+    writeQuery(directory.resolve("t/a.parquet.a b+ü"), "SELECT 1 AS v");
     copyFile("u/1.parquet");
   }
 
@@ -54,19 +58,52 @@ final class SnapshotTest extends MockS3Suite {
   void seesEveryEarlierChangeAndPinsFilesPerSession(boolean isS3) throws Exception {
     selectStore(isS3);
     Scan scan = createScan(connector, "t");
+    // A session keeps the content of a newer file, and then has no need to detect its overwrite.
+    awaitStableVersions();
     try (BackendSession session = openSession(connector, true)) {
       assertThat(readRows(connector, session, scan, 1)).containsExactly("1");
       writeQuery(directory.resolve("t/b.parquet"), "SELECT 2 AS v");
       assertThat(readRows(connector, session, scan, 1)).containsExactly("1");
       assertThat(readRows(connector, scan)).containsExactly("1", "2");
 
-      writeQuery(directory.resolve("t/a b+ü.parquet"), "SELECT 3 AS v");
+      writeQuery(directory.resolve("t/a.parquet.a b+ü"), "SELECT 3 AS v");
       assertThatThrownBy(() -> readRows(connector, session, scan, 1))
           .isInstanceOf(SnapshotChangedException.class);
       assertThat(readRows(connector, scan)).containsExactly("3", "2");
     }
     Files.delete(directory.resolve("t/b.parquet"));
     assertThat(readRows(connector, scan)).containsExactly("3");
+  }
+
+  /**
+   * A session that reads a file within 20 ms of its rename keeps the content, and otherwise detects
+   * the overwrite. It never reads the later rows.
+   */
+  @RepeatedTest(5)
+  void neverReadsALaterVersionOfAFileThatWasJustRenamed() throws Exception {
+    selectStore(false);
+    Scan scan = createScan(connector, "u");
+    Path file = Files.move(directory.resolve("u/1.parquet"), directory.resolve("u/2.parquet"));
+    try (BackendSession session = openSession(connector, true)) {
+      assertThat(readRows(connector, session, scan, 1)).containsExactly("1");
+      awaitStableVersions();
+      assertThat(readRows(connector, session, scan, 1)).containsExactly("1");
+      writeQuery(file, "SELECT 3 AS v");
+      try {
+        assertThat(readRows(connector, session, scan, 1)).containsExactly("1");
+      } catch (SnapshotChangedException _) {
+        // The first read came too late to keep the content.
+      }
+      assertThat(readRows(connector, scan)).containsExactly("3");
+    }
+  }
+
+  private void awaitStableVersions() {
+    try (DirectoryStore store = new DirectoryStore("lake", directory)) {
+      store
+          .listObjects("", true)
+          .forEach(object -> store.awaitStableVersion(object, ReadScope.createWithoutDeadline()));
+    }
   }
 
   @Test
@@ -176,7 +213,7 @@ final class SnapshotTest extends MockS3Suite {
       copyFile("w/p=" + index + "x/1.parquet");
     }
     copyFile("w/p=a-b/1.parquet");
-    Scan scan = createScan(connector, "w");
+    Scan scan = Plans.createScan(createScan(connector, "w").table(), List.of(1));
     copyFile("w/p=a%2Db/1.parquet");
     copyFile("w/2024/%70=a-b/1.parquet");
     server.takeListedPrefixes();
@@ -217,7 +254,9 @@ final class SnapshotTest extends MockS3Suite {
     copyFile("w/" + MockS3Server.EMPTY_SEGMENT + "/p=3/2.parquet");
     try (Connector declared =
         server.openConnector(
-            Map.of("tables", Map.of("w", new TableDeclaration("w", List.of(), List.of(), null))))) {
+            Map.of(
+                "tables",
+                Map.of("w", new TableDeclaration("w", List.of(), List.of(), null, List.of()))))) {
       Scan scan = createScan(declared, "w");
       assertThat(readRows(declared, new Filter(scan, matchKeys(scan, "p", List.of(3L)))))
           .hasSize(2);
@@ -234,7 +273,7 @@ final class SnapshotTest extends MockS3Suite {
     assertThatThrownBy(connector::discoverTables).isInstanceOf(BackendUnavailableException.class);
     assertThatThrownBy(connector::checkHealth).isInstanceOf(BackendUnavailableException.class);
     server.setEmptyListings(false);
-    Files.delete(directory.resolve("t/a b+ü.parquet"));
+    Files.delete(directory.resolve("t/a.parquet.a b+ü"));
     Files.delete(directory.resolve("u/1.parquet"));
     connector.checkHealth();
     assertThat(connector.discoverTables()).isEmpty();
@@ -318,7 +357,7 @@ final class SnapshotTest extends MockS3Suite {
 
   private Path copyFile(String path) throws IOException {
     Files.createDirectories(directory.resolve(path).getParent());
-    return Files.copy(directory.resolve("t/a b+ü.parquet"), directory.resolve(path));
+    return Files.copy(directory.resolve("t/a.parquet.a b+ü"), directory.resolve(path));
   }
 
   private CompletableFuture<List<String>> startReading(Scan scan) {

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class StoreFaultTest extends MockS3Suite {
   @BeforeEach
   void writeTable() throws Exception {
-    writeQuery(directory.resolve("t/a b+ü.parquet"), "SELECT 1 AS v");
+    writeQuery(directory.resolve("t/a.parquet.a b+ü"), "SELECT 1 AS v");
   }
 
   @ParameterizedTest
@@ -88,7 +88,7 @@ final class StoreFaultTest extends MockS3Suite {
   void readsManyFilesOnBorrowedConnections() throws Exception {
     for (int index = 0; index < 15; index++) {
       Files.copy(
-          directory.resolve("t/a b+ü.parquet"), directory.resolve("t/" + index + ".parquet"));
+          directory.resolve("t/a.parquet.a b+ü"), directory.resolve("t/" + index + ".parquet"));
     }
     Scan scan = createScan(connector, "t");
     MockS3Server.Pause pause = server.pauseNextResponse(true);

@@ -18,7 +18,9 @@ public sealed interface ListingKey {
   record Directory(String prefix, boolean isRecursive) implements ListingKey {
     @Override
     public List<StoredObject> listObjects(ObjectStore store) {
-      return DataPaths.removePendingReplacements(store.listObjects(prefix, isRecursive)).stream()
+      return DataPaths.removePendingReplacements(
+              DataPaths.listCoveredObjects(store, prefix, isRecursive))
+          .stream()
           .filter(object -> TableFiles.isSignificant(object, prefix))
           .toList();
     }

@@ -33,7 +33,8 @@ public record DataFile(
   public static DataFile parsePath(StoredObject object, String tablePrefix) {
     Map<String, String> values = new LinkedHashMap<>();
     for (String directory :
-        DataPaths.splitDirectories(object.path().substring(tablePrefix.length()))) {
+        DataPaths.splitDirectories(
+            object.path().substring(DataPaths.removeStem(tablePrefix).length()))) {
       if (DataPaths.isPartition(directory)) {
         String[] pair = directory.split("=", 2);
         values.put(decodeEscapes(pair[0]), decodeEscapes(pair[1]));

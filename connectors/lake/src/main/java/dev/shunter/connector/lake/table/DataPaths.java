@@ -1,18 +1,28 @@
 package dev.shunter.connector.lake.table;
 
+import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What writers' conventions say about the names of files and directories. */
 public final class DataPaths {
-  private static final String CODEC = "(\\.(gz|gzip|snappy|sz|zst|zstd|lz4|lzo|br|brotli|bz2))?";
+  static final String CODEC_NAMES =
+      "gz|gzip|snappy|sz|zst|zstd|lz4|lz4raw|lz4hadoop|lzo|br|brotli|bz2";
+  static final String EXTENSION_NAMES = "parquet|parq|pq|pqt";
+
+  /** Separates the directory and the stem in the prefix of a table such as {@code shop_orders}. */
+  private static final String STEM_SEPARATOR = "**/";
+
+  private static final String CODEC = "(\\.(" + CODEC_NAMES + "))?";
   private static final Pattern EXTENSION =
-      Pattern.compile("(?i)\\.(parquet|parq|pq|pqt)" + CODEC + "$");
+      Pattern.compile("(?i)\\.(" + EXTENSION_NAMES + ")" + CODEC + "$");
   private static final Pattern HIDDEN_PATH =
       Pattern.compile(
           "(^|/)(\\.|_[^/=]*(/|$)|lost\\+found(/|$))|\\.(tmp|temp|crc|partial|inprogress|_COPYING_)$");
@@ -54,19 +64,63 @@ public final class DataPaths {
         .toList();
   }
 
-  /** Tests whether a prefix denotes a directory, as opposed to one file. */
+  /** Tests whether a prefix denotes a directory, as opposed to one file or stem. */
   public static boolean isDirectory(String prefix) {
     return prefix.isEmpty() || prefix.endsWith("/");
   }
 
+  /**
+   * Returns the prefix of the table of the files under {@code directory} that have {@code stem}.
+   */
+  static String createStemPrefix(String directory, String stem) {
+    return directory + STEM_SEPARATOR + stem + "*";
+  }
+
+  /** Returns null unless {@code prefix} is a result of {@link #createStemPrefix}. */
+  static @Nullable String findStem(String prefix) {
+    int index = prefix.endsWith("*") ? prefix.lastIndexOf(STEM_SEPARATOR) : -1;
+    return index < 0
+        ? null
+        : prefix.substring(index + STEM_SEPARATOR.length(), prefix.length() - 1);
+  }
+
+  /** Returns the path with which all the paths of the table at {@code prefix} start. */
+  public static String removeStem(String prefix) {
+    return findStem(prefix) == null
+        ? prefix
+        : prefix.substring(0, prefix.lastIndexOf(STEM_SEPARATOR));
+  }
+
   static boolean isCovered(String path, String prefix) {
+    if (findStem(prefix) instanceof String stem) {
+      return path.startsWith(removeStem(prefix))
+          && findOwningStem(path).map(stem::equals).orElse(true);
+    }
     return isDirectory(prefix) ? path.startsWith(prefix) : path.equals(prefix);
+  }
+
+  /** Returns no stem for a marker or a directory, which concerns the tables of all stems. */
+  static Optional<String> findOwningStem(String path) {
+    return isDirectory(path) || isHidden(path) || TableFormat.findRoot(path) != null
+        ? Optional.empty()
+        : Optional.of(FileStems.computeStem(path));
+  }
+
+  /** Lists the objects that {@code prefix} covers. */
+  public static List<StoredObject> listCoveredObjects(
+      ObjectStore store, String prefix, boolean isRecursive) {
+    return store.listObjects(removeStem(prefix), isRecursive).stream()
+        .filter(object -> isCovered(object.path(), prefix))
+        .toList();
+  }
+
+  static boolean hasParquetExtension(StoredObject object) {
+    return EXTENSION.matcher(object.path()).find();
   }
 
   /** Tests whether a file holds rows even if it is not Parquet, so that it must not be skipped. */
   static boolean hasDataName(StoredObject object) {
-    return EXTENSION.matcher(object.path()).find()
-        || DATA_NAME.matcher(object.getFileName()).matches();
+    return hasParquetExtension(object) || DATA_NAME.matcher(object.getFileName()).matches();
   }
 
   static boolean hasTextName(StoredObject object) {

@@ -13,8 +13,9 @@ final class FileExclusions {
   /** Names that writers give to the content of a directory, and that identify no dataset. */
   private static final Pattern GENERIC_NAME =
       Pattern.compile(
-          "(?i)(data|dataset|part|file|table|rows|output|export|result|snapshot|current|latest|all|full)s?");
+          "(?i)(data|dataset|part|file|table|rows|output|export|result|snapshot|current|latest|all|full|compacted|load|run|run-part)s?");
 
+  private static final Pattern WORDS = Pattern.compile("[\\p{L}_ -]{3,}");
   private static final String SEPARATE_TABLE_ATTRIBUTE = "separate table";
 
   private final LakeLayout layout;
@@ -50,17 +51,27 @@ final class FileExclusions {
    */
   boolean isExcluded(StoredObject file, String prefix) {
     if (!isAmbiguousMatch(file, prefix)) {
-      return test.test(layout.getTableName(file.path()));
+      return (!FileStems.computeStem(file.path()).isEmpty()
+              && test.test(layout.getStemTableName(prefix, file)))
+          || hasExcludedFileName(file, prefix);
     }
     return separateTablePaths.contains(file.path())
         || (facts instanceof Facts stored
             && stored.containsFact(file.path(), SEPARATE_TABLE_ATTRIBUTE));
   }
 
+  /** Release 38670cd3 named such a file's table after its whole name, as in {@code hr_pay_may}. */
+  private boolean hasExcludedFileName(StoredObject file, String prefix) {
+    return WORDS
+            .matcher(DataPaths.removeExtension(file.path().substring(prefix.length())))
+            .matches()
+        && test.test(layout.getTableName(file.path()));
+  }
+
   /** Tests whether a wildcard matches the table name of a file with a generic name. */
   private boolean isAmbiguousMatch(StoredObject file, String prefix) {
-    String tableName = layout.getTableName(file.path());
-    String baseName = DataPaths.removeExtension(file.getFileName());
+    String tableName = layout.getStemTableName(prefix, file);
+    String baseName = FileStems.computeStem(file.path());
     // No table name has a slash, so only a wildcard matches one.
     return test.test(tableName)
         && (test.test(tableName + "/") || test.test("/" + tableName))

@@ -84,7 +84,11 @@ public final class LakeLayout {
 
   private void searchDirectory(
       Set<String> names, ObjectStore store, String directory, Set<String> found) {
-    for (StoredObject object : store.listObjects(directory, false)) {
+    List<StoredObject> objects = store.listObjects(directory, false);
+    if (!directory.isEmpty() && !isDeclared(directory)) {
+      searchStems(names, store, directory, directory, objects, found);
+    }
+    for (StoredObject object : objects) {
       String path = object.path();
       if (path.equals(directory) || DataPaths.isHidden(path)) {
         continue;
@@ -98,6 +102,30 @@ public final class LakeLayout {
       if (object.isDirectory() && names.stream().anyMatch(name -> name.startsWith(namePrefix))) {
         searchDirectory(names, store, path, found);
       }
+    }
+  }
+
+  /** Searches {@code objects}, the listing of {@code listedPath}, and then its last partition. */
+  private void searchStems(
+      Set<String> names,
+      ObjectStore store,
+      String directory,
+      String listedPath,
+      List<StoredObject> objects,
+      Set<String> found) {
+    String partition = listedPath;
+    for (StoredObject object : objects) {
+      if (!directory.equals(findTablePrefix(object.path()))) {
+        continue;
+      }
+      if (object.isDirectory()) {
+        partition = object.path();
+      } else if (mayHoldRows(object) && names.contains(getStemTableName(directory, object))) {
+        found.add(getStemTableName(directory, object));
+      }
+    }
+    if (!partition.equals(listedPath)) {
+      searchStems(names, store, directory, partition, store.listObjects(partition, false), found);
     }
   }
 
@@ -133,8 +161,18 @@ public final class LakeLayout {
   /** Returns the declared name, or else the prefix with underscores; empty for the location. */
   String getTableName(String prefix) {
     String declaredName = declaredNames.get(prefix);
-    return declaredName != null
-        ? declaredName
-        : DataPaths.removeExtension(prefix.replaceFirst("/$", "")).replace('/', '_');
+    if (declaredName != null) {
+      return declaredName;
+    }
+    String path =
+        DataPaths.findStem(prefix) instanceof String stem
+            ? DataPaths.removeStem(prefix) + stem
+            : DataPaths.removeExtension(prefix.replaceFirst("/$", ""));
+    return path.replace('/', '_');
+  }
+
+  /** Returns the name that the stem of {@code file} has as a table of {@code directory}. */
+  String getStemTableName(String directory, StoredObject file) {
+    return getTableName(DataPaths.createStemPrefix(directory, FileStems.computeStem(file.path())));
   }
 }

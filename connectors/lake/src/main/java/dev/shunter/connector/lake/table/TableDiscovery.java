@@ -2,6 +2,9 @@ package dev.shunter.connector.lake.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.ReadScope;
@@ -24,11 +27,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of discovery: derives the tables from a listing of the whole store. */
@@ -44,6 +49,8 @@ public final class TableDiscovery {
   private final RelationFilter filter;
   private final IcebergDataPaths icebergDataPaths;
   private final NavigableMap<String, StoredObject> objects = new TreeMap<>();
+  private final Map<String, ListMultimap<Optional<String>, StoredObject>> stemIndexesByDirectory =
+      new HashMap<>();
   private final Map<String, TableFormat> formatsByPrefix = new HashMap<>();
   private final Set<String> icebergPrefixes = new HashSet<>();
   private final Map<String, TableLog> catalogLogs = new TreeMap<>();
@@ -160,7 +167,7 @@ public final class TableDiscovery {
     return layout.getTableName(prefix).isEmpty() ? backendName : layout.getTableName(prefix);
   }
 
-  /** Adds the file tables of directories that are not included, unless their names are taken. */
+  /** Adds the stem tables of directories that are not included, unless their names are taken. */
   private void addIncludedFiles(List<String> prefixes) {
     Set<String> takenNames = Set.copyOf(prefixesByName.keySet());
     Consumer<String> fileAdder =
@@ -176,12 +183,14 @@ public final class TableDiscovery {
         String _ =
             runAdder(
                 getTableName(prefix),
-                _ -> addSeparateTables(prefix, selectFiles(prefix), fileAdder));
+                _ ->
+                    requireCommonStem(
+                        prefix, TableFiles.selectParquetFiles(selectFiles(prefix)), fileAdder));
       }
     }
   }
 
-  /** Tests whether {@code include} omits a directory, and has the name of one of its files. */
+  /** Tests whether {@code include} omits a directory, and has the name of one of its stems. */
   private boolean includesOnlyFiles(String prefix) {
     String name = getTableName(prefix);
     return !filter.isIncluded(backendName, name)
@@ -189,12 +198,26 @@ public final class TableDiscovery {
         && listCoveredObjects(prefix).stream()
             .anyMatch(
                 object ->
-                    object.path().equals(prefix + object.getFileName())
-                        && !object.isDirectory()
-                        && filter.isIncluded(backendName, layout.getTableName(object.path())));
+                    !object.isDirectory()
+                        && DataPaths.isDirectory(prefix)
+                        && filter.isIncluded(backendName, layout.getStemTableName(prefix, object)));
   }
 
   private List<StoredObject> listCoveredObjects(String prefix) {
+    if (DataPaths.findStem(prefix) instanceof String stem) {
+      ListMultimap<Optional<String>, StoredObject> objectsByStem =
+          stemIndexesByDirectory.computeIfAbsent(
+              DataPaths.removeStem(prefix),
+              directory ->
+                  Multimaps.index(
+                      listCoveredObjects(directory),
+                      object -> DataPaths.findOwningStem(object.path())));
+      return Stream.concat(
+              objectsByStem.get(Optional.of(stem)).stream(),
+              objectsByStem.get(Optional.empty()).stream())
+          .sorted(Comparator.comparing(StoredObject::path))
+          .toList();
+    }
     return objects.tailMap(prefix).values().stream()
         .takeWhile(object -> DataPaths.isCovered(object.path(), prefix))
         .toList();
@@ -208,19 +231,43 @@ public final class TableDiscovery {
   }
 
   /**
-   * If each of {@code files} is a table, passes their paths to {@code fileAdder} and refuses their
-   * directory. A file that is being overwritten counts with its last readable columns.
+   * Returns the common stem of {@code files}, or null unless {@code prefix} is an undeclared
+   * directory. If they have several, passes the prefix of each to {@code stemAdder}, and refuses
+   * the directory. No footer matters, so a file that is being overwritten changes nothing.
    */
-  private void addSeparateTables(
-      String prefix, Map<DataFile, Summary> files, Consumer<String> fileAdder) {
-    SchemaChanges schemaChanges = tableFiles.getSchemaChanges();
-    Map<DataFile, Summary> restoredFiles =
-        schemaChanges.restoreListedSummaries(prefix, listCoveredObjects(prefix), files);
-    if (tableFiles.hasFilePerTable(prefix, restoredFiles)) {
-      schemaChanges.recordDiscovery(prefix, restoredFiles);
-      files.keySet().forEach(file -> fileAdder.accept(file.object().path()));
+  private @Nullable String requireCommonStem(
+      String prefix, Set<DataFile> files, Consumer<String> stemAdder) {
+    if (!DataPaths.isDirectory(prefix) || layout.isDeclared(prefix)) {
+      return null;
     }
-    tableFiles.rejectSeparateTables(prefix, restoredFiles);
+    List<DataFile> namedFiles = new ArrayList<>(files);
+    for (StoredObject object : DataPaths.removePendingReplacements(listCoveredObjects(prefix))) {
+      if (object.size() == 0
+          && store.hasPartialWrites()
+          && DataPaths.hasParquetExtension(object)
+          && prefix.equals(layout.findTablePrefix(object.path()))) {
+        namedFiles.add(DataFile.parsePath(object, prefix));
+      }
+    }
+    if (FileStems.findCommonStem(prefix, namedFiles) instanceof String stem) {
+      return stem;
+    }
+    tableFiles.recordSeparateTables(prefix, files);
+    Map<String, String> examplesByStem = new TreeMap<>();
+    namedFiles.forEach(
+        file ->
+            examplesByStem.putIfAbsent(
+                FileStems.computeStem(file.object().path()), file.object().getFileName()));
+    examplesByStem.keySet().stream()
+        .filter(stem -> !stem.isEmpty())
+        .forEach(stem -> stemAdder.accept(DataPaths.createStemPrefix(prefix, stem)));
+    throw new UnservedTableException(
+        "\"%s\" holds files with different names, such as \"%s\", so each name is a table; to read them as one, declare tables: {%s: {path: %s}}"
+            .formatted(
+                prefix,
+                examplesByStem.values().stream().limit(2).collect(Collectors.joining("\" and \"")),
+                TextNode.valueOf(getTableName(prefix)),
+                TextNode.valueOf(prefix.isEmpty() ? "." : prefix)));
   }
 
   /**
@@ -296,6 +343,8 @@ public final class TableDiscovery {
             Map.of(),
             Set.of(),
             TableHandle.canSplitFiles(version.files()),
+            null,
+            TableHandle.ColumnOrigin.DECLARATION,
             log);
     tables.add(schemas.createTable(name, version.columns(), handle));
   }
@@ -326,9 +375,9 @@ public final class TableDiscovery {
         && files.values().stream()
             .anyMatch(summary -> summary.hasFailed(SqlState.SERIALIZATION_FAILURE))) {
       listed.forEach(object -> objects.remove(object.path()));
-      store.listObjects(prefix, true).stream()
-          .filter(object -> DataPaths.isCovered(object.path(), prefix))
+      DataPaths.listCoveredObjects(store, prefix, true)
           .forEach(object -> objects.put(object.path(), object));
+      stemIndexesByDirectory.clear();
       addParquetTable(name, prefix, relistingCount - 1);
       return;
     }
@@ -353,7 +402,9 @@ public final class TableDiscovery {
           prefix + object.getFileName().replaceFirst(".*\\.", "*."),
           "it is not Parquet, so it is no part of table " + name);
     }
-    addSeparateTables(prefix, files, this::addStoredRelation);
+    String stem =
+        requireCommonStem(prefix, TableFiles.selectParquetFiles(files), this::addStoredRelation);
+    tableFiles.rejectExcludedFiles(prefix, files.keySet());
     for (StoredObject object : Sets.difference(new LinkedHashSet<>(listed), Set.copyOf(covered))) {
       addUnserved(
           object.path(),
@@ -363,7 +414,7 @@ public final class TableDiscovery {
     SchemaChanges schemaChanges = tableFiles.getSchemaChanges();
     Map<DataFile, Summary> restoredFiles = schemaChanges.restoreSummaries(prefix, covered, files);
     schemaChanges.recordDiscovery(prefix, restoredFiles);
-    tables.add(schemas.createTable(name, prefix, restoredFiles));
+    tables.add(schemas.createTable(name, prefix, stem, restoredFiles));
   }
 
   private void addUnserved(String name, String reason) {

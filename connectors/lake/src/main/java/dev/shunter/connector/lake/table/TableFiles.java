@@ -2,6 +2,7 @@ package dev.shunter.connector.lake.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.ReadScope;
@@ -30,7 +31,6 @@ import java.util.regex.Pattern;
  * change of layout or schema is noticed by the first query that lists it.
  */
 public final class TableFiles {
-  private static final Pattern WORDS = Pattern.compile("[\\p{L}_ -]{3,}");
   private static final Pattern COMMIT_MARKER = Pattern.compile("(.*/|)_(started|committed)_(\\d+)");
 
   private final LakeLayout layout;
@@ -56,12 +56,11 @@ public final class TableFiles {
     this.unfinishedFiles = unfinishedFiles;
   }
 
-  /** Tests whether an object under {@code prefix} can affect which files are selected. */
+  /** Tests whether an object that {@code prefix} covers can affect which files are selected. */
   public static boolean isSignificant(StoredObject object, String prefix) {
-    return DataPaths.isCovered(object.path(), prefix)
-        && (!DataPaths.isHidden(object.path().substring(prefix.length()))
-            || TableFormat.findRoot(object.path()) != null
-            || COMMIT_MARKER.matcher(object.path()).matches());
+    return !DataPaths.isHidden(object.path().substring(DataPaths.removeStem(prefix).length()))
+        || TableFormat.findRoot(object.path()) != null
+        || COMMIT_MARKER.matcher(object.path()).matches();
   }
 
   static void requireReadable(StoredObject object) {
@@ -101,16 +100,26 @@ public final class TableFiles {
    */
   public void verifyColumns(Table table, Set<TableColumn> columns, ReadScope scope) {
     String prefix = ((TableHandle) requireNonNull(table.handle())).prefix();
-    if (schemaChanges.hasDefiningFiles(prefix, columns, scope)) {
-      return;
+    if (!schemaChanges.hasDefiningFiles(prefix, columns, scope)) {
+      List<TableColumn> _ = readCurrentColumns(table, scope);
     }
+  }
+
+  /**
+   * Lists the whole of {@code table}, and returns the columns that its files give it. Throws HV000
+   * unless they include each of its columns with its type. Needs no snapshot either.
+   */
+  public List<TableColumn> readCurrentColumns(Table table, ReadScope scope) {
+    String prefix = ((TableHandle) requireNonNull(table.handle())).prefix();
     try {
       List<StoredObject> objects =
-          DataPaths.removePendingReplacements(store.listObjects(prefix, true));
+          DataPaths.removePendingReplacements(DataPaths.listCoveredObjects(store, prefix, true));
       Map<DataFile, Summary> files =
           schemaChanges.restoreSummaries(prefix, objects, selectFiles(prefix, objects, scope));
-      SchemaChanges.rejectChangedColumns(table, TableSchemas.deriveColumns(files));
+      List<TableColumn> columns = TableSchemas.deriveColumns(files);
+      SchemaChanges.rejectChangedColumns(table, columns);
       schemaChanges.updateDefiningFiles(prefix, files);
+      return columns;
     } catch (UnservedTableException e) {
       throw createFailure(table, e);
     }
@@ -146,7 +155,8 @@ public final class TableFiles {
     boolean isStable =
         objects.stream().allMatch(object -> object.isDirectory() || store.hasStableVersion(object));
     Map<DataFile, Summary> files = selectFiles(handle.prefix(), objects, scope);
-    rejectSeparateTables(handle.prefix(), files);
+    rejectExcludedFiles(handle.prefix(), files.keySet());
+    rejectOtherStems(handle, selectParquetFiles(files));
     for (StoredObject object : objects) {
       if (object.size() == 0
           && !object.isDirectory()
@@ -154,6 +164,9 @@ public final class TableFiles {
           && layout.findTablePrefix(object.path()) != null) {
         unfinishedFiles.awaitWriter(object, scope);
       }
+    }
+    if (files.isEmpty() && DataPaths.findStem(handle.prefix()) != null) {
+      throw new UnservedTableException("its files were removed or renamed");
     }
     Set<String> newNames = new HashSet<>();
     files.forEach(
@@ -182,7 +195,9 @@ public final class TableFiles {
         });
     table.columns().forEach(column -> newNames.remove(column.name()));
     boolean hasNewColumn = !newNames.isEmpty();
-    if (isWholeTable
+    if (handle.columnOrigin() == TableHandle.ColumnOrigin.DECLARATION) {
+      hasNewColumn = false;
+    } else if (isWholeTable
         && !files.isEmpty()
         && files.values().stream().allMatch(summary -> summary.failure() == null)) {
       List<TableColumn> currentColumns = TableSchemas.deriveColumns(files);
@@ -237,16 +252,17 @@ public final class TableFiles {
    */
   Map<DataFile, Summary> selectFiles(
       String prefix, Collection<StoredObject> objects, ReadScope scope) {
+    String directory = DataPaths.removeStem(prefix);
     List<StoredObject> ownObjects =
         objects.stream()
-            .filter(object -> !layout.isInNestedDeclaration(object.path(), prefix))
+            .filter(object -> !layout.isInNestedDeclaration(object.path(), directory))
             .toList();
     rejectOverwrittenOutput(ownObjects);
     List<DataFile> candidates = new ArrayList<>();
     for (StoredObject object : ownObjects) {
       if (TableFormat.findRoot(object.path()) instanceof TableFormat.Root root) {
-        throw root.prefix().length() > prefix.length() && !layout.isDeclared(prefix)
-            ? createAmbiguity(prefix, root.prefix())
+        throw root.prefix().length() > directory.length() && !layout.isDeclared(prefix)
+            ? createAmbiguity(directory, root.prefix())
             : new UnservedTableException(root.format().describeRefusal());
       }
       if (object.size() != 0 && layout.findTablePrefix(object.path()) != null) {
@@ -272,42 +288,43 @@ public final class TableFiles {
                   "\"%s\" has field ids and a UUID in its name, like the data files of Iceberg, which include deleted rows; set iceberg_catalog, or declare the path under tables if it is plain Parquet"
                       .formatted(file.object().path()));
             }
-            rejectNamedDirectory(prefix, file.object().path());
+            rejectNamedDirectory(directory, file.object().path());
           }
         });
     return files;
   }
 
-  /** Tests whether a directory's files are named in words and have unrelated columns. */
-  boolean hasFilePerTable(String prefix, Map<DataFile, Summary> files) {
-    if (!files.keySet().stream().allMatch(file -> canBeTable(file, prefix))) {
-      return false;
-    }
-    List<List<TableColumn>> schemas = files.values().stream().map(Summary::columns).toList();
-    long columnCount =
-        schemas.stream().flatMap(List::stream).map(TableColumn::name).distinct().count();
-    return columnCount > 0 && schemas.stream().noneMatch(schema -> schema.size() == columnCount);
+  /** Omits the files of other formats, which fail the table that they lie in. */
+  static Set<DataFile> selectParquetFiles(Map<DataFile, Summary> files) {
+    return Maps.filterValues(files, summary -> !summary.hasFailed(ParquetFile.OTHER_FORMAT_STATE))
+        .keySet();
   }
 
-  /** Tests whether {@code file} is a table of its own beside files with unrelated columns. */
-  private boolean canBeTable(DataFile file, String prefix) {
-    return !layout.isDeclared(prefix)
-        && WORDS
-            .matcher(DataPaths.removeExtension(file.object().path().substring(prefix.length())))
-            .matches();
+  private static void rejectOtherStems(TableHandle handle, Set<DataFile> files) {
+    for (DataFile file : files) {
+      if (handle.stem() instanceof String stem && !FileStems.hasStem(handle.prefix(), file, stem)) {
+        throw new UnservedTableException(
+            "the name of \"%s\" differs from those of its other files, so it may be another dataset; %s"
+                .formatted(
+                    file.object().path(),
+                    "to read them as one table, declare \""
+                        + handle.prefix()
+                        + "\" as a path under tables"));
+      }
+    }
   }
 
-  void rejectSeparateTables(String prefix, Map<DataFile, Summary> files) {
-    if (hasFilePerTable(prefix, files)) {
-      files.keySet().forEach(file -> exclusions.recordSeparateTable(file.object(), prefix));
-      throw new UnservedTableException(
-          "the files in \"%s\" have different columns, so each is a table; to read them as one, declare that path under tables"
-              .formatted(prefix));
-    }
-    // The other files decide whether a file is a table, but must not decide whether it is hidden.
-    if (files.keySet().stream()
-        .anyMatch(
-            file -> canBeTable(file, prefix) && exclusions.isExcluded(file.object(), prefix))) {
+  /** Records that each stem of {@code files}, which are under {@code directory}, is a table. */
+  void recordSeparateTables(String directory, Set<DataFile> files) {
+    files.forEach(file -> exclusions.recordSeparateTable(file.object(), directory));
+  }
+
+  /** The other files decide whether a file is a table, but must not decide whether it is hidden. */
+  void rejectExcludedFiles(String prefix, Set<DataFile> files) {
+    String directory = DataPaths.removeStem(prefix);
+    if (DataPaths.isDirectory(directory)
+        && !layout.isDeclared(prefix)
+        && files.stream().anyMatch(file -> exclusions.isExcluded(file.object(), directory))) {
       throw new UnservedTableException(
           "\"%s\" holds a file whose own table name is excluded; declare the paths that are tables under tables"
               .formatted(prefix));

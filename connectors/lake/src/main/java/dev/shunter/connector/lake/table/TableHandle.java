@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The physical description of a table.
  *
- * @param prefix the table's directory with a trailing slash, or the path of its only file
+ * @param prefix the table's directory with a trailing slash, the path of its only file, or the
+ *     pattern of its files' stem
  * @param partitionNames the columns whose directories state their values, so that no file differs
  * @param inferredTypes the types of the partition columns that no file stores
  * @param listingNames the partition names by which listings are narrowed. An unlisted file could
  *     store any value, so their directories define these columns, and a file that differs is an
  *     error
  * @param isSplittable whether the files suffice for two splits
+ * @param stem the stem of all files of an undeclared directory; null for any other table
+ * @param columnOrigin which files determine the columns
  * @param log null for plain Parquet files
  */
 public record TableHandle(
@@ -26,14 +29,41 @@ public record TableHandle(
     Map<String, Type> inferredTypes,
     Set<String> listingNames,
     boolean isSplittable,
+    @Nullable String stem,
+    ColumnOrigin columnOrigin,
     @Nullable TableLog log)
-    implements Table.Stored, ReadGuarantees.Handle {
+    implements Table.DerivedTypes, Table.Stored, ReadGuarantees.Handle {
+  /** Where a table's columns come from, and so what a scan must verify. */
+  public enum ColumnOrigin {
+    /** The configuration or a log. */
+    DECLARATION,
+    /** The union of all files, of which a scan verifies those that it lists. */
+    LISTED_FILES,
+    /** The union of all files, which each scan verifies. */
+    ALL_FILES
+  }
+
   /** A smaller split would not repay the round trip to another planner. */
   public static final long MINIMUM_SPLIT_BYTE_COUNT = 32 << 20;
 
   static boolean canSplitFiles(Collection<DataFile> files) {
     return files.stream().mapToLong(file -> file.object().size()).sum()
         >= 2 * MINIMUM_SPLIT_BYTE_COUNT;
+  }
+
+  @Override
+  public TableHandle withTypeVerification() {
+    return columnOrigin == ColumnOrigin.LISTED_FILES && !listingNames.isEmpty()
+        ? new TableHandle(
+            prefix,
+            partitionNames,
+            inferredTypes,
+            listingNames,
+            isSplittable,
+            stem,
+            ColumnOrigin.ALL_FILES,
+            log)
+        : this;
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,19 +41,26 @@ public final class TableSchemas {
   private final String backendName;
   private final Map<String, List<List<String>>> declaredAccessPaths;
   private final Map<String, List<String>> declaredPartitionNames;
+  private final Map<String, List<TableColumn>> declaredColumns;
   private final Map<String, Table> previousTables = new ConcurrentHashMap<>();
 
-  /** Takes the column names of each declared key and of the declared partitions, by table name. */
+  /**
+   * Takes the column names of the declared keys and partitions, and the declared columns, by table
+   * name.
+   */
   public TableSchemas(
       String backendName,
       Map<String, List<List<String>>> declaredAccessPaths,
-      Map<String, List<String>> declaredPartitionNames) {
+      Map<String, List<String>> declaredPartitionNames,
+      Map<String, List<TableColumn>> declaredColumns) {
+    this.declaredColumns = declaredColumns;
     this.backendName = backendName;
     this.declaredAccessPaths = declaredAccessPaths;
     this.declaredPartitionNames = declaredPartitionNames;
   }
 
-  Table createTable(String tableName, String prefix, Map<DataFile, Summary> files) {
+  Table createTable(
+      String tableName, String prefix, @Nullable String stem, Map<DataFile, Summary> files) {
     if (files.values().stream().allMatch(summary -> summary.columns().isEmpty())) {
       SqlException failure = files.values().iterator().next().failure();
       // A table does not vanish while its only file is replaced; reading a bad file still fails.
@@ -62,22 +70,29 @@ public final class TableSchemas {
       throw new UnservedTableException(
           failure == null ? "its files have no column" : requireNonNull(failure.getMessage()));
     }
-    Map<String, Type> inferredTypes = inferPartitionTypes(files, mergeColumns(files.values()));
+    List<TableColumn> columns = declaredColumns.getOrDefault(tableName, List.of());
+    Map<String, Type> inferredTypes =
+        columns.isEmpty() ? inferPartitionTypes(files, mergeColumns(files.values())) : Map.of();
     Set<String> partitionNames = new LinkedHashSet<>();
     files.keySet().forEach(file -> partitionNames.addAll(file.partitionValues().keySet()));
     files.values().forEach(summary -> partitionNames.removeAll(summary.independentNames()));
-    Set<String> listingNames = findListingNames(tableName, files);
+    Set<String> listingNames =
+        DataPaths.isDirectory(prefix) ? findListingNames(tableName, files) : Set.of();
     partitionNames.addAll(listingNames);
 
     return createTable(
         tableName,
-        deriveColumns(files),
+        columns.isEmpty() ? deriveColumns(files) : columns,
         new TableHandle(
             prefix,
             Collections.unmodifiableSet(partitionNames),
             Map.copyOf(inferredTypes),
             listingNames,
             TableHandle.canSplitFiles(files.keySet()),
+            stem,
+            columns.isEmpty()
+                ? TableHandle.ColumnOrigin.LISTED_FILES
+                : TableHandle.ColumnOrigin.DECLARATION,
             null));
   }
 

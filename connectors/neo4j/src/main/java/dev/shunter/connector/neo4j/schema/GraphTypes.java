@@ -1,29 +1,20 @@
 package dev.shunter.connector.neo4j.schema;
 
 import dev.shunter.connector.neo4j.bolt.Structure;
-import dev.shunter.core.error.SqlException;
+import dev.shunter.core.type.DeclaredTypes;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.Types;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The types that a column of a graph can have, declared or inferred. */
 public final class GraphTypes {
-  private static final Pattern TYPE_NAME =
-      Pattern.compile("([a-z][a-z0-9 ]*?) *(?:\\((\\d{1,4})(?:, *(\\d{1,4}))?\\))?(\\[])?");
-
   /** The types that have a counterpart in Cypher's comparisons and arithmetic. */
   private static final Set<TypeKind> OPERABLE_KINDS =
       EnumSet.of(
@@ -63,29 +54,7 @@ public final class GraphTypes {
 
   /** Throws {@code IllegalArgumentException} for a type that no property can hold. */
   static Type parseType(String text) {
-    Matcher matcher = TYPE_NAME.matcher(text.strip().toLowerCase(Locale.ROOT));
-    Type type = matcher.matches() ? Types.findByName(matcher.group(1)) : null;
-    if (type == null
-        || !SUPPORTED_KINDS.contains(type.kind())
-        || (matcher.group(2) != null && type.kind() != TypeKind.NUMERIC)) {
-      throw new IllegalArgumentException(
-          "unsupported type \""
-              + text
-              + "\"; expected one of "
-              + SUPPORTED_KINDS.stream().map(TypeKind::getSqlName).toList()
-              + ", numeric(p,s), or an array of one");
-    }
-    List<Integer> modifiers =
-        Stream.of(matcher.group(2), matcher.group(3))
-            .filter(Objects::nonNull)
-            .map(Integer::valueOf)
-            .toList();
-    try {
-      Type modified = modifiers.isEmpty() ? type : Types.applyModifiers(type, modifiers);
-      return matcher.group(4) == null ? modified : Type.createArray(modified);
-    } catch (SqlException exception) {
-      throw new IllegalArgumentException(exception.getMessage(), exception);
-    }
+    return DeclaredTypes.parseType(text, SUPPORTED_KINDS);
   }
 
   /** Returns the most frequent type of sampled values, or null if none of them has a SQL type. */

@@ -1,0 +1,146 @@
+package dev.shunter.connector.lake.table;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells datasets apart by the stems of their files' names. A stem is a name without its extension,
+ * numbers, dates and generated ids. See journal/lake-file-stems.md.
+ */
+final class FileStems {
+  private static final Pattern EXTENSIONS =
+      Pattern.compile(
+          "(?i)([._-]("
+              + DataPaths.CODEC_NAMES
+              + "))?\\.("
+              + DataPaths.EXTENSION_NAMES
+              + ")(\\..*)?$");
+
+  /** A Trino query id, a UUID, a ULID, a hash, or letters and digits that alternate. */
+  private static final Pattern GENERATED_ID =
+      Pattern.compile(
+          """
+          (?x) (?<![\\p{L}\\d])
+          ( \\d{8}_\\d{6}_\\d{5}_[a-z\\d]{5}
+          | \\p{XDigit}{8}([-_]\\p{XDigit}{4}){3}[-_]\\p{XDigit}{12}
+          | [0-7][A-Z\\d]{25}
+          | \\p{XDigit}{8,} | (?=[a-f]*\\d)\\p{XDigit}{6,7}
+          | [a-zA-Z]*+(\\d++[a-zA-Z]++){3,}+\\d*+
+          ) (?![\\p{L}\\d])""");
+
+  private static final Pattern CALENDAR_WORD =
+      Pattern.compile(
+          """
+          (?xi) (?<!\\p{L})
+          ( jan(uary)? | feb(ruary)? | mar(ch)? | apr(il)? | may | june? | july? | aug(ust)?
+          | sep(t|tember)? | oct(ober)? | nov(ember)? | dec(ember)?
+          | (mon|tues|wednes|thurs|fri|satur|sun)day
+          ) (?!\\p{L})""");
+
+  /** What labels a number, as in {@code c000}, {@code Q1}, {@code T10Z} and {@code copy_2}. */
+  private static final Pattern NUMBER_LABEL =
+      Pattern.compile(
+          """
+          (?xi) (?<!\\p{L})
+          ( [cdhmqtvwy](?=\\d) | (?<=\\d)z(?!\\p{L})
+          | ((?<!^)part|[mr]|tid|copy|bucket|block|chunk|shard|batch|of|fy|year|quarter|month|week|day|hour)
+            (?=[-_.=]?\\d)
+          )""");
+
+  /** A number with the separators before it, unless it is inside a word such as {@code b2b}. */
+  private static final Pattern NUMBER =
+      Pattern.compile("(^|[^\\p{L}\\d]++)\\d++\\)?|\\d++(?!\\p{L})");
+
+  private static final Pattern OUTER_SEPARATORS = Pattern.compile("^[-_.+ ]++|[-_.+ ]++$");
+
+  /** What writers call the numbered files of any table. */
+  private static final Pattern WRITER_STEM =
+      Pattern.compile("(?i)part|data|file|load|compacted|run(-part)?");
+
+  /** The common stem of a partitioned table, to which any file in its partitions belongs. */
+  private static final String ANY_PARTITIONED_STEM = "*/";
+
+  private FileStems() {}
+
+  /** Returns the stem of the file at {@code path}, which is empty if its name has no word. */
+  static String computeStem(String path) {
+    String fileName = path.substring(path.lastIndexOf('/') + 1);
+    Matcher extensions = EXTENSIONS.matcher(fileName);
+    String name =
+        fileName.substring(
+            0, extensions.find() ? extensions.start() : (fileName + ".").indexOf('.'));
+    for (Pattern variablePart : List.of(GENERATED_ID, CALENDAR_WORD, NUMBER_LABEL)) {
+      name = variablePart.matcher(name).replaceAll("0");
+    }
+    String stem = OUTER_SEPARATORS.matcher(NUMBER.matcher(name).replaceAll("")).replaceAll("");
+    return stem.length() == 1 && stem.charAt(0) < 0x80 ? "" : stem;
+  }
+
+  /** Returns the stem for which all {@code files} under {@code directory} pass {@link #hasStem}. */
+  static @Nullable String findCommonStem(String directory, Collection<DataFile> files) {
+    if (files.stream()
+        .anyMatch(
+            file ->
+                !file.partitionValues().isEmpty() && isDefaultName(file.object().getFileName()))) {
+      return files.stream().allMatch(file -> hasStem(directory, file, ANY_PARTITIONED_STEM))
+          ? ANY_PARTITIONED_STEM
+          : null;
+    }
+    return files.isEmpty()
+        ? ""
+        : streamStems(directory, files.iterator().next())
+            .filter(stem -> files.stream().allMatch(file -> hasStem(directory, file, stem)))
+            .findFirst()
+            .orElse(null);
+  }
+
+  /**
+   * Tests whether {@code file} has {@code stem}, with or without the partition values in its name.
+   * The empty stem also stands for a writer's default names, and for the name of {@code directory}.
+   */
+  static boolean hasStem(String directory, DataFile file, String stem) {
+    return stem.equals(ANY_PARTITIONED_STEM)
+        ? !file.partitionValues().isEmpty() || hasStem(directory, file, "")
+        : streamStems(directory, file).anyMatch(stem::equals);
+  }
+
+  /** Tests for a name such as {@code part-0.parquet}, which a writer of one table generates. */
+  private static boolean isDefaultName(String fileName) {
+    String stem = computeStem(fileName);
+    return stem.isEmpty()
+        || (WRITER_STEM.matcher(stem).matches()
+            && !stem.equals(DataPaths.removeExtension(fileName)));
+  }
+
+  private static Stream<String> streamStems(String directory, DataFile file) {
+    return Stream.<Supplier<String>>of(
+            file.object()::getFileName, () -> removePartitionValues(file))
+        .map(Supplier::get)
+        .map(
+            name -> {
+              String stem = computeStem(name);
+              boolean namesDirectory =
+                  isDefaultName(name)
+                      || stem.equals("data")
+                      || ("/" + directory).endsWith("/" + stem + "/");
+              return namesDirectory ? "" : stem;
+            });
+  }
+
+  private static String removePartitionValues(DataFile file) {
+    String name = file.object().getFileName();
+    for (String value : file.partitionValues().values()) {
+      if (!value.isEmpty()) {
+        name =
+            name.replaceFirst(
+                "(?iu)(?<![\\p{L}\\d])" + Pattern.quote(value) + "(?![\\p{L}\\d])", "0");
+      }
+    }
+    return name;
+  }
+}

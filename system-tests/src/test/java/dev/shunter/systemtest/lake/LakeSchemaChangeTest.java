@@ -1,0 +1,82 @@
+package dev.shunter.systemtest.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.data.DuckDb;
+import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.engine.SeaweedFsServer;
+import dev.shunter.systemtest.support.Queries;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A query sees the tables and columns that the lake's files have, without a periodic discovery. */
+final class LakeSchemaChangeTest {
+  @TempDir static Path scratchDirectory;
+  private static Sandbox sandbox;
+
+  @BeforeAll
+  static void startServers() {
+    sandbox =
+        Sandbox.up(
+            SharedFixtures.createEmptySandboxOptions(
+                    "lake-changes", Map.of("lake", BackendKind.LAKE))
+                .build());
+  }
+
+  @AfterAll
+  static void stopServers() {
+    sandbox.close();
+  }
+
+  /** KA11. */
+  @Test
+  void seesANewOrWiderColumnInAnotherPartition() throws Exception {
+    for (int day = 0; day < 14; day++) {
+      putFile("days/day=" + day + "/0.parquet", "SELECT 7 AS v, 0 AS w");
+    }
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      String division = "SELECT max(v) / 2 FROM lake.days WHERE day = 4";
+      assertThat(Queries.readValue(connection, division)).isEqualTo("3");
+      putFile("days/day=3/1.parquet", "SELECT 0.5::DOUBLE AS v");
+      assertThat(Queries.readValue(connection, division)).isEqualTo("3.5");
+      putFile("days/day=3/2.parquet", "SELECT 1 AS added");
+      assertThat(Queries.readValue(connection, "SELECT to_jsonb(d) FROM lake.days d WHERE day = 4"))
+          .contains("\"added\": null");
+    }
+  }
+
+  /** KA14. */
+  @Test
+  void splitsADirectoryThatGainsASecondDataset() throws Exception {
+    putFile("finance/invoices_2024.parquet", "SELECT 1 AS amount");
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      assertThat(Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance"))
+          .isEqualTo("1");
+      putFile("finance/refunds_2024.parquet", "SELECT 2 AS amount");
+      assertThatThrownBy(
+              () -> Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance"))
+          .hasMessageContaining("{\"finance\": {path: \"finance/\"}}");
+      assertThat(Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance_refunds"))
+          .isEqualTo("2");
+    }
+  }
+
+  private static void putFile(String key, String query) throws Exception {
+    Path file = scratchDirectory.resolve("rows.parquet");
+    try (Connection connection = DuckDb.openInMemory()) {
+      Sql.executeStatement(connection, "COPY (" + query + ") TO " + Sql.quoteLiteral(file));
+    }
+    Iterables.getOnlyElement(Iterables.filter(sandbox.getServers(), SeaweedFsServer.class))
+        .putObject(key, file);
+  }
+}

@@ -1,13 +1,17 @@
 package dev.shunter.bench.answer;
 
+import dev.shunter.bench.answer.ExpectedAnswers.Mismatch;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +37,9 @@ public record AnswerCheck(int checkedCount, List<String> failures, List<String> 
    */
   private static final int WRITTEN_GROUP_SIZE = 32;
 
+  private static final int FIRST_EVALUATION_LIMIT = 4;
+  private static final int LAST_EVALUATION_LIMIT = 65_536;
+
   private interface ReferenceAction<T> {
     void run(Connection connection, T element) throws SQLException;
   }
@@ -44,16 +51,31 @@ public record AnswerCheck(int checkedCount, List<String> failures, List<String> 
   /** Runs each distinct query once on the reference, and compares all its recorded answers. */
   public static AnswerCheck checkAnswers(
       List<QueryRecord> records, Callable<Connection> reference) {
-    return checkAnswers(records, reference, WriteHistory.EMPTY);
+    return checkAnswers(records, reference, (_, _) -> {});
   }
 
   /**
    * Checks answers that ran beside {@code history}, which the reference has in {@link
-   * VersionedTables}.
+   * VersionedTables}. Each pass tries more states for the undecided answers, until {@code
+   * searchTimeout} after the first.
    */
   public static AnswerCheck checkAnswers(
-      List<QueryRecord> records, Callable<Connection> reference, WriteHistory history) {
-    return checkAnswers(records, reference, history, (_, _) -> {});
+      List<QueryRecord> records,
+      Callable<Connection> reference,
+      WriteHistory history,
+      Duration searchTimeout) {
+    Map<QueryRecord, Mismatch> mismatches = Collections.synchronizedMap(new IdentityHashMap<>());
+    updateMismatches(mismatches, records, reference, history, FIRST_EVALUATION_LIMIT, Instant.MAX);
+    Instant deadline = Instant.now().plus(searchTimeout);
+    for (int limit = 4 * FIRST_EVALUATION_LIMIT; limit <= LAST_EVALUATION_LIMIT; limit *= 4) {
+      List<QueryRecord> undecided =
+          mismatches.entrySet().stream()
+              .filter(entry -> !entry.getValue().isCertain())
+              .map(Map.Entry::getKey)
+              .toList();
+      updateMismatches(mismatches, undecided, reference, history, limit, deadline);
+    }
+    return summarizeMismatches(records, mismatches);
   }
 
   /** Also passes each wrong answer and its difference to {@code listener}, on several threads. */
@@ -61,24 +83,46 @@ public record AnswerCheck(int checkedCount, List<String> failures, List<String> 
       List<QueryRecord> records,
       Callable<Connection> reference,
       BiConsumer<QueryRecord, String> listener) {
-    return checkAnswers(records, reference, WriteHistory.EMPTY, listener);
+    Map<QueryRecord, Mismatch> mismatches = Collections.synchronizedMap(new IdentityHashMap<>());
+    updateMismatches(mismatches, records, reference, WriteHistory.EMPTY, 1, Instant.MAX);
+    mismatches.forEach((record, mismatch) -> listener.accept(record, mismatch.description()));
+    return summarizeMismatches(records, mismatches);
   }
 
-  private static AnswerCheck checkAnswers(
+  private static AnswerCheck summarizeMismatches(
+      List<QueryRecord> records, Map<QueryRecord, Mismatch> mismatches) {
+    List<String> failures = new ArrayList<>();
+    List<String> undecided = new ArrayList<>();
+    for (QueryRecord record : records) {
+      if (mismatches.get(record) instanceof Mismatch mismatch) {
+        (mismatch.isCertain() ? failures : undecided)
+            .add(
+                record.query().templateName()
+                    + ": "
+                    + mismatch.description()
+                    + "\n    "
+                    + record.query());
+      }
+    }
+    int answerCount = (int) records.stream().filter(record -> record.answer() != null).count();
+    return new AnswerCheck(answerCount - undecided.size(), failures, undecided);
+  }
+
+  private static void updateMismatches(
+      Map<QueryRecord, Mismatch> mismatches,
       List<QueryRecord> records,
       Callable<Connection> reference,
       WriteHistory history,
-      BiConsumer<QueryRecord, String> listener) {
+      int evaluationLimit,
+      Instant deadline) {
     Map<Query, List<QueryRecord>> recordsByQuery = new LinkedHashMap<>();
     for (QueryRecord record : records) {
       if (record.answer() != null) {
         recordsByQuery.computeIfAbsent(record.query(), _ -> new ArrayList<>(1)).add(record);
       }
     }
-    Queue<String> failures = new ConcurrentLinkedQueue<>();
-    Queue<String> undecided = new ConcurrentLinkedQueue<>();
     int groupSize =
-        history.listBackends().isEmpty() ? Math.max(1, records.size()) : WRITTEN_GROUP_SIZE;
+        history.getStreams().isEmpty() ? Math.max(1, records.size()) : WRITTEN_GROUP_SIZE;
     List<List<QueryRecord>> groups = new ArrayList<>();
     for (List<QueryRecord> equal : recordsByQuery.values()) {
       for (int start = 0; start < equal.size(); start += groupSize) {
@@ -92,17 +136,12 @@ public record AnswerCheck(int checkedCount, List<String> failures, List<String> 
           Query query = group.getFirst().query();
           var expected = new ExpectedAnswers(connection, query, history);
           for (QueryRecord record : group) {
-            if (expected.findMismatch(record) instanceof ExpectedAnswers.Mismatch mismatch) {
-              (mismatch.isCertain() ? failures : undecided)
-                  .add(query.templateName() + ": " + mismatch.description() + "\n    " + query);
-              listener.accept(record, mismatch.description());
+            if (Instant.now().isBefore(deadline)) {
+              Mismatch mismatch = expected.findMismatch(record, evaluationLimit, deadline);
+              mismatches.compute(record, (_, _) -> mismatch);
             }
           }
         });
-    return new AnswerCheck(
-        groups.stream().mapToInt(List::size).sum() - undecided.size(),
-        List.copyOf(failures),
-        List.copyOf(undecided));
   }
 
   /** Returns the reference's answer to each query. */

@@ -3,6 +3,7 @@ package dev.shunter.bench.answer;
 import dev.shunter.bench.workload.Query;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AnswerComparison {
   private static final double RELATIVE_TOLERANCE = 1e-9;
+
+  private static final Pattern DECIMAL = Pattern.compile("-?\\d+(\\.\\d+)?(E-?\\d+)?");
 
   private AnswerComparison() {}
 
@@ -53,6 +56,38 @@ public final class AnswerComparison {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns a measure that grows with the number of different cells, and with their differences.
+   */
+  static double computeDistance(Answer first, Answer second) {
+    Answer firstSorted = sortRows(first);
+    Answer secondSorted = sortRows(second);
+    int columnCount = Math.min(first.columns().size(), second.columns().size());
+    double distance = Math.abs(first.rows().size() - second.rows().size()) * columnCount;
+    for (int rowIndex = 0;
+        rowIndex < Math.min(first.rows().size(), second.rows().size());
+        rowIndex++) {
+      List<String> firstCells = firstSorted.getCells(rowIndex);
+      List<String> secondCells = secondSorted.getCells(rowIndex);
+      for (int index = 0; index < columnCount; index++) {
+        distance += computeCellDistance(firstCells.get(index), secondCells.get(index));
+      }
+    }
+    return distance;
+  }
+
+  private static double computeCellDistance(String first, String second) {
+    if (first.equals(second)) {
+      return 0;
+    }
+    if (!DECIMAL.matcher(first).matches() || !DECIMAL.matcher(second).matches()) {
+      return 1;
+    }
+    double difference =
+        Math.log1p(Math.abs(Double.parseDouble(first) - Double.parseDouble(second)));
+    return difference / (1 + difference);
   }
 
   private static boolean areCellsEqual(

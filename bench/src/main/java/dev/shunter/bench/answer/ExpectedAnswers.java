@@ -8,16 +8,18 @@ import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The reference's answers to one query, in each state of a history. Not thread-safe. */
 final class ExpectedAnswers {
-  private static final int EVALUATION_LIMIT = 2000;
 
   /**
    * How an answer differs from that of the earliest possible state.
@@ -41,30 +43,45 @@ final class ExpectedAnswers {
   }
 
   /** Returns null if the answer equals that of a state which existed while {@code record} ran. */
-  @Nullable Mismatch findMismatch(QueryRecord record) {
-    List<List<Integer>> possibleStates = history.listPossibleStates(record);
+  @Nullable Mismatch findMismatch(QueryRecord record, int evaluationLimit, Instant deadline) {
+    List<List<List<Integer>>> possibleStates = history.listPossibleStates(record);
+    List<Integer> stateCounts = possibleStates.stream().map(List::size).toList();
+    Function<List<Integer>, Expectation> reference =
+        indexes ->
+            getExpectation(
+                IntStream.range(0, indexes.size())
+                    .mapToObj(backend -> possibleStates.get(backend).get(indexes.get(backend)))
+                    .flatMap(List::stream)
+                    .toList());
     StateSearch.Outcome outcome =
         new StateSearch<>(
-                possibleStates,
-                this::getExpectation,
-                expectation -> findDifference(expectation, record) == null,
-                EVALUATION_LIMIT)
+                stateCounts.stream()
+                    .map(count -> IntStream.range(0, count).boxed().toList())
+                    .toList(),
+                reference,
+                expectation -> measureDistance(expectation, record),
+                evaluationLimit,
+                deadline)
             .findMatch();
     if (outcome == StateSearch.Outcome.MATCH) {
       return null;
     }
-    List<Integer> earliest = possibleStates.stream().map(List::getFirst).toList();
-    String difference = requireNonNull(findDifference(getExpectation(earliest), record));
+    Expectation earliest = reference.apply(Collections.nCopies(stateCounts.size(), 0));
     return new Mismatch(
-        earliest.isEmpty()
-            ? difference
-            : "%s; %s had the states %s to %s"
-                .formatted(
-                    difference,
-                    history.listBackends(),
-                    earliest,
-                    possibleStates.stream().map(List::getLast).toList()),
+        findDifference(earliest, record)
+            + (stateCounts.isEmpty() ? "" : "; possible states per backend: " + stateCounts),
         outcome == StateSearch.Outcome.MISMATCH && !history.followsFailedCommit(record));
+  }
+
+  private double measureDistance(Expectation expectation, QueryRecord record) {
+    if (findDifference(expectation, record) == null) {
+      return 0;
+    }
+    return expectation.answer() == null
+        ? Double.MAX_VALUE
+        : 1
+            + AnswerComparison.computeDistance(
+                expectation.answer(), requireNonNull(record.answer()));
   }
 
   private @Nullable String findDifference(Expectation expectation, QueryRecord record) {
@@ -80,13 +97,14 @@ final class ExpectedAnswers {
   }
 
   private Expectation queryReference(List<Integer> states) throws SQLException {
-    List<String> backends = history.listBackends();
-    if (!backends.isEmpty()) {
+    if (!states.isEmpty()) {
       Sql.executeStatement(
           connection,
-          IntStream.range(0, backends.size())
+          IntStream.range(0, states.size())
               .mapToObj(
-                  index -> VersionedTables.formatSetState(backends.get(index), states.get(index)))
+                  index ->
+                      VersionedTables.formatSetState(
+                          history.getStreams().get(index).getFirst().label(), states.get(index)))
               .collect(Collectors.joining()));
     }
     try {

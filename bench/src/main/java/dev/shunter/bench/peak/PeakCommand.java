@@ -88,6 +88,13 @@ public final class PeakCommand implements Callable<Integer> {
   @Option(names = "--no-writers", description = "Write to no backend during the run.")
   private boolean isStatic;
 
+  @Option(
+      names = "--check-timeout",
+      paramLabel = "SECONDS",
+      description =
+          "How long the answer check may search the many states that slow queries can have seen.")
+  private int searchSeconds = 60;
+
   @Mixin private LoadOptions loadOptions = new LoadOptions();
 
   @Option(
@@ -287,10 +294,12 @@ public final class PeakCommand implements Callable<Integer> {
             environment,
             checkedRecords,
             ledgerRecords,
-            writes == null ? WriteHistory.EMPTY : writes.createHistory());
+            writes == null ? WriteHistory.EMPTY : writes.createHistory(),
+            Duration.ofSeconds(searchSeconds));
     AnswerCheck check = run.answers();
     check.printSummary();
     if (writes != null) {
+      writes.printCommitTimes();
       ErrorReport.printErrors(ledgerRecords);
       System.out.printf(
           "Ledgers: %d answers checked, %d wrong%n",

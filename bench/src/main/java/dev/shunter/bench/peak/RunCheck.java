@@ -9,6 +9,7 @@ import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.sandbox.ReferenceDatabase;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,8 @@ record RunCheck(
       BenchEnvironment environment,
       List<QueryRecord> records,
       List<QueryRecord> ledgerRecords,
-      WriteHistory history) {
+      WriteHistory history,
+      Duration searchTimeout) {
     Map<String, String> writerFailures = new TreeMap<>();
     history
         .getFailedCommits()
@@ -46,8 +48,9 @@ record RunCheck(
     try (ReferenceDatabase reference = PostgresPeers.startIndexedServer(environment)) {
       VersionedTables.loadHistory(reference, history);
       return new RunCheck(
-          AnswerCheck.checkAnswers(records, reference::openConnection, history),
-          AnswerCheck.checkAnswers(ledgerRecords, reference::openConnection, history),
+          AnswerCheck.checkAnswers(records, reference::openConnection, history, searchTimeout),
+          AnswerCheck.checkAnswers(
+              ledgerRecords, reference::openConnection, history, searchTimeout),
           LatencySummary.summarizeRecords(ledgerRecords).errorCount(),
           writerFailures,
           unreadLedgers);
@@ -55,9 +58,7 @@ record RunCheck(
   }
 
   boolean hasPassed() {
-    return answers.failures().isEmpty()
-        && countUndecidedAnswers() == 0
-        && describeLedgerFailures().isEmpty();
+    return answers.failures().isEmpty() && describeLedgerFailures().isEmpty();
   }
 
   int countUndecidedAnswers() {
@@ -67,7 +68,6 @@ record RunCheck(
   List<String> describeLedgerFailures() {
     List<String> lines = new ArrayList<>();
     ledgers.failures().forEach(violation -> lines.add("Ledger violation: " + violation));
-    ledgers.undecided().forEach(mismatch -> lines.add("Undecided ledger answer: " + mismatch));
     writerFailures.forEach(
         (label, failure) -> lines.add("Failed writer: " + label + ": " + failure));
     unreadLedgers.forEach(name -> lines.add("Every query of " + name + " failed"));

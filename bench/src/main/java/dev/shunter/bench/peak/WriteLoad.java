@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -76,6 +77,20 @@ final class WriteLoad implements AutoCloseable {
             .mapToDouble(commit -> (commit.endNanos() - commit.scheduledNanos()) / 1e6)
             .max()
             .orElse(Double.NaN);
+  }
+
+  void printCommitTimes() {
+    commits.stream()
+        .collect(
+            Collectors.groupingBy(
+                Commit::label,
+                TreeMap::new,
+                Collectors.summarizingLong(commit -> commit.endNanos() - commit.startNanos())))
+        .forEach(
+            (label, nanos) ->
+                System.out.printf(
+                    "Commits of %s: %d, of %.1f ms on average%n",
+                    label, nanos.getCount(), nanos.getAverage() / 1e6));
   }
 
   /** Returns the ledger queries. Call after {@link #close}. */

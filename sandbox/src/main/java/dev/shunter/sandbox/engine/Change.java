@@ -2,6 +2,7 @@ package dev.shunter.sandbox.engine;
 
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.data.TableDefinition;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,9 +51,13 @@ public sealed interface Change {
 
     public String formatAssignments() {
       return values.keySet().stream()
-          .map(
-              name -> Sql.quoteIdentifier(name) + " = " + TableRows.formatLiteral(values.get(name)))
+          .map(name -> Sql.quoteIdentifier(name) + " = " + formatValue(values.get(name)))
           .collect(Collectors.joining(", "));
+    }
+
+    /** ClickHouse would read an unquoted decimal as a float, and truncate that. */
+    private static String formatValue(@Nullable Object value) {
+      return value instanceof BigDecimal ? Sql.quoteLiteral(value) : TableRows.formatLiteral(value);
     }
   }
 

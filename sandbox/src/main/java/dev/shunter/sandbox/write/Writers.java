@@ -13,20 +13,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * Runs every stream of commits on its own thread and connection until closed. The commits to one
- * backend do not overlap, so its states have a known order. A stream that falls behind its schedule
- * commits without pauses. After a failed commit it reconnects and continues with the next one.
+ * Runs every stream of commits on its own thread and connection until closed. A stream that falls
+ * behind its schedule commits without pauses. After a failed commit it reconnects and continues
+ * with the next one.
  */
 public final class Writers implements AutoCloseable {
   /** Connects to the server that holds a backend's tables. */
@@ -37,7 +34,6 @@ public final class Writers implements AutoCloseable {
 
   private final List<WriteStream> streams;
   private final List<CommitSource> sources = new ArrayList<>();
-  private final Map<String, Lock> backendLocks = new ConcurrentHashMap<>();
   private final boolean changesHotRows;
   private final ScheduleReservation reservation;
   private final RowFactory rows;
@@ -64,7 +60,7 @@ public final class Writers implements AutoCloseable {
    * @param hotKeys the values of each key column that are read most, in descending popularity.
    *     Unless it is empty, their rows are changed too, half of all commits are acknowledged before
    *     they are durable, and {@link #close} reverses all changes.
-   * @param listener receives each backend's commits in order, on several threads
+   * @param listener receives each stream's commits in order, on several threads
    */
   public Writers(
       Path stateFile,
@@ -199,23 +195,17 @@ public final class Writers implements AutoCloseable {
       long scheduledNanos)
       throws Exception {
     List<Change> changes = source.createChanges();
-    Lock lock = backendLocks.computeIfAbsent(source.getBackend(), _ -> new ReentrantLock(true));
-    lock.lock();
-    try {
-      long commitNanos = System.nanoTime();
-      session.commitChanges(changes, acknowledgement);
-      listener.accept(
-          new Commit(
-              source.getLabel(),
-              source.getBackend(),
-              changes,
-              scheduledNanos,
-              commitNanos,
-              System.nanoTime(),
-              null));
-    } finally {
-      lock.unlock();
-    }
+    long commitNanos = System.nanoTime();
+    session.commitChanges(changes, acknowledgement);
+    listener.accept(
+        new Commit(
+            source.getLabel(),
+            source.getBackend(),
+            changes,
+            scheduledNanos,
+            commitNanos,
+            System.nanoTime(),
+            null));
   }
 
   /** Transactions arrive at random, and batch jobs periodically. */

@@ -15,6 +15,7 @@ import dev.shunter.sandbox.support.Tasks;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -142,7 +143,8 @@ class WriteLoadTest {
           Thread.sleep(10);
         }
       }
-      return RunCheck.checkRun(environment, records, List.of(), load.createHistory());
+      return RunCheck.checkRun(
+          environment, records, List.of(), load.createHistory(), Duration.ofMinutes(1));
     }
   }
 }

@@ -22,6 +22,15 @@ import java.util.Map;
  * all tables of a dataset. It stops, and its files are deleted, on close or when the JVM exits.
  */
 public final class ReferenceDatabase implements AutoCloseable {
+  /** The data is temporary, so it need not survive a power loss. */
+  private static final List<String> TUNED_SETTINGS =
+      List.of(
+          "--random_page_cost=1.1",
+          "--jit=off",
+          "--fsync=off",
+          "--wal_level=minimal",
+          "--max_wal_senders=0");
+
   private final PostgresServer server;
 
   private ReferenceDatabase(PostgresServer server) {
@@ -47,7 +56,8 @@ public final class ReferenceDatabase implements AutoCloseable {
             HostAssignment.LOOPBACK_HOST,
             PortAllocator.allocateRange(1));
     ReferenceDatabase database =
-        new ReferenceDatabase(new PostgresServer(address, dataset.schema(), version));
+        new ReferenceDatabase(
+            new PostgresServer(address, dataset.schema(), version, TUNED_SETTINGS));
     Runtime.getRuntime().addShutdownHook(new Thread(database::close));
     try {
       Tasks.runStep("start the reference database", () -> database.server.create(dataset));

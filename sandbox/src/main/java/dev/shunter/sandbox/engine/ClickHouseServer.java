@@ -33,8 +33,6 @@ public final class ClickHouseServer extends BackendServer {
         <logger><console>true</console><level>fatal</level></logger>
         <timezone>UTC</timezone>
         <listen_backlog>4096</listen_backlog>
-        <keep_alive_timeout>600</keep_alive_timeout>
-        <max_keep_alive_requests>100000000</max_keep_alive_requests>
       </clickhouse>
       """;
 

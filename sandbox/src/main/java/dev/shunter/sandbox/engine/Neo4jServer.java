@@ -40,13 +40,11 @@ public final class Neo4jServer extends BackendServer {
       server.fleet_discovery.enabled=false
       dbms.security.auth_enabled=false
       server.memory.pagecache.size=1g
-      server.memory.query_cache.per_db_cache_num_entries=5000
       db.tx_log.preallocate=false
       internal.server.bolt.thread_pool_shutdown_wait_time=1s
       internal.server.bolt.connection_shutdown_wait_time=1s
       db.shutdown_transaction_end_timeout=1s
       db.tx_log.rotation.retention_policy=keep_none
-      db.transaction.monitor.check.interval=200ms
       """;
 
   public Neo4jServer(ServerAddress address, DatasetSchema schema) {

@@ -31,25 +31,22 @@ public final class PostgresServer extends BackendServer {
           "--shared_buffers=1GB",
           "--work_mem=32MB",
           "--maintenance_work_mem=256MB",
-          "--random_page_cost=1.1",
-          "--jit=off",
           // A container's /dev/shm is often too small for parallel queries.
           "--dynamic_shared_memory_type=mmap",
-          // The data is reloadable. It survives a killed process, but not a power loss.
-          "--fsync=off",
-          "--wal_level=minimal",
-          "--max_wal_senders=0",
           "--max_wal_size=4GB");
 
   private final String version;
+  private final List<String> addedSettings;
 
   public PostgresServer(ServerAddress address, DatasetSchema schema) {
-    this(address, schema, VersionedEngine.POSTGRESQL.getSelectedVersion());
+    this(address, schema, VersionedEngine.POSTGRESQL.getSelectedVersion(), List.of());
   }
 
-  public PostgresServer(ServerAddress address, DatasetSchema schema, String version) {
+  public PostgresServer(
+      ServerAddress address, DatasetSchema schema, String version, List<String> addedSettings) {
     super(address, schema);
     this.version = version;
+    this.addedSettings = addedSettings;
   }
 
   public String getJdbcUrl() {
@@ -102,7 +99,8 @@ public final class PostgresServer extends BackendServer {
             dataDirectory,
             "--listen_addresses=" + address.host(),
             "--port=" + address.port(),
-            SETTINGS));
+            SETTINGS,
+            addedSettings));
     process.waitUntilReady(() -> openConnection().close());
   }
 

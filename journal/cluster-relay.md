@@ -33,6 +33,7 @@ A leader now also counts only the peers that hear it.
 
 A relayed message is a delayed one, which the protocol already tolerates. It names the incarnations of both ends, in place of the connection's process id. Heartbeats list only the links
 that have failed. Without a failure nothing is relayed, and a statement sends no further message. A member of 38670cd3 reports no links, and gets no relayed message.
+The median commit among three local nodes took 580, 642 and 520 µs before, and 556, 554 and 555 µs after, alternately on a busy machine.
 
 ## Found on the way
 

@@ -16,3 +16,8 @@ and an old process overtook its successor while it was cut off, or on a stale pe
 **Cost.** Heartbeats grow by about 35 bytes per member, and a restart can take one more exchange of them; not measured. No stored format changes.
 
 **Tests.** `SplitBrainTest.stopsTheOldProcessOfAMemberThatWasStartedElsewhere`, and the simulation's `REPLACE_PROCESS`. With ADM2's fault, it failed 46 of 300 seeds before the fixes.
+
+**A later fork** showed in 1 of about 37,000 simulated runs. Of three members, one was replaced while its old process was cut off, a second was then replaced with an empty disk, and the third restarted.
+No witness remembered the successor's claim. The old process saw in the view that another incarnation had joined, restarted its replication, and then counted as an ordinary restarted witness.
+It now reports its log as outdated until it joins again, and counts like an empty disk (`SimulationTest.countsNoReplacedProcessAsAnIntactWitness`).
+It does not stop for good, since the other incarnation can be a dead predecessor whose `Join` was delayed.

@@ -37,6 +37,7 @@ public sealed interface Message {
    * @param claim the sender's own; null from a release without claims
    * @param knownClaims per name, the highest claim that the sender has received
    * @param isDraining also true for a removed node, whose {@code state} does not show it
+   * @param isLogOutdated whether another incarnation has joined since this process last did
    * @param isContested whether the sender refuses statements only because of a rival cluster
    * @param links null from a release that relays no messages
    * @param uptimesNanos for the sender and each process that it hears, how long that has run; empty
@@ -58,7 +59,8 @@ public sealed interface Message {
       Map<String, Long> uptimesNanos,
       boolean isDraining,
       @Nullable LinkReport links,
-      boolean isContested)
+      boolean isContested,
+      boolean isLogOutdated)
       implements Message {
     public Status {
       knownClaims = Objects.requireNonNullElse(knownClaims, Map.of());

@@ -85,6 +85,11 @@ public final class Peers implements Router {
         name, heartbeats.get(name) instanceof Status status ? status.incarnation() : incarnation);
   }
 
+  /** See {@link Status#isLogOutdated}. */
+  boolean isLogOutdated() {
+    return environment.getProcessRegistry().isLogOutdated();
+  }
+
   public long getTickCount() {
     return tickCount;
   }

@@ -44,6 +44,7 @@ public final class ProcessRegistry {
   private ProcessClaim localClaim;
   private boolean isClaimUsed;
   private boolean isReplaced;
+  private boolean isLogOutdated;
   private boolean hasNewReport;
   private int suspendedTicks;
   private long silentTicks;
@@ -90,6 +91,7 @@ public final class ProcessRegistry {
     assignedClusterId = view.getClusterId();
 
     claims.clear();
+    isLogOutdated = false;
     foreignProcessIds.clear();
     isDiskCurrent = false;
     // There, this process counts as starting. An epoch from elsewhere would supersede its
@@ -116,6 +118,15 @@ public final class ProcessRegistry {
   /** Returns false if the disk may have been restored from a backup. */
   boolean isDiskCurrent() {
     return isDiskCurrent;
+  }
+
+  /** Records that another process may have acknowledged entries under this member's name. */
+  void markLogOutdated() {
+    isLogOutdated = true;
+  }
+
+  boolean isLogOutdated() {
+    return isLogOutdated;
   }
 
   ProcessClaim getLocalClaim() {
@@ -268,6 +279,7 @@ public final class ProcessRegistry {
   }
 
   void recordJoin(long epoch) {
+    isLogOutdated = false;
     localClaim =
         new ProcessClaim(localClaim.epoch(), localClaim.counter(), localClaim.processId(), epoch);
     markDiskCurrent();

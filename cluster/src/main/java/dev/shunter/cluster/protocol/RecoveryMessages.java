@@ -37,7 +37,7 @@ final class RecoveryMessages {
       String cause =
           witnesses.isSufficient()
               ? "only a node that was being added or removed has the latest log"
-              : String.join(", ", witnesses.findEmptyNames()) + " have lost their data";
+              : String.join(", ", witnesses.findNamesWithLostData()) + " have lost their data";
       return "node %s cannot recover, because %s; see \"shunter cluster force-recover\""
           .formatted(name, cause);
     }

@@ -347,6 +347,9 @@ public final class Replica<M> {
   private void adoptView(View view, Map<String, Long> incarnations) {
     if (view.isNewerThan(peers.getView())) {
       peers.setView(view, incarnations);
+      if (raftRecovery.hasJoined() && peers.isOutdatedMember(peers.getLocalName())) {
+        environment.getProcessRegistry().markLogOutdated();
+      }
       // Covers every version that was reported in earlier views, including by a forgetful member.
       versions.raiseFloor(view.version());
       committer.handleViewChange();
@@ -442,7 +445,8 @@ public final class Replica<M> {
             peers.collectUptimes(),
             isDraining,
             peers.getLinks().createReport(),
-            status.isContested()));
+            status.isContested(),
+            peers.isLogOutdated()));
   }
 
   private ReplicaStatus computeStatus() {

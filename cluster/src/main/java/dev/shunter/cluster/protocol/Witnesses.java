@@ -22,11 +22,15 @@ final class Witnesses {
   private final Peers peers;
   private final Map<String, RaftStatus> logs = new TreeMap<>();
   private final Set<String> joinedNames = new HashSet<>();
+  private final Set<String> outdatedNames = new HashSet<>();
 
   /** Collects the peers that have answered this node's current token and meet {@code condition}. */
   Witnesses(Peers peers, Predicate<RaftAdmission> condition) {
     this.peers = peers;
     logs.put(peers.getLocalName(), peers.getRaftStatus());
+    if (peers.isLogOutdated()) {
+      outdatedNames.add(peers.getLocalName());
+    }
     Predicate<RaftAdmission> hasAnswered =
         admission ->
             Objects.equals(admission.peerTokens().get(peers.getLocalName()), peers.getToken());
@@ -37,6 +41,9 @@ final class Witnesses {
               if (status.raft().matchesAdmission(hasAnswered.and(condition))
                   && !(status.hasJoined() && peers.isOutdatedMember(name))) {
                 logs.put(name, status.raft());
+                if (status.isLogOutdated()) {
+                  outdatedNames.add(name);
+                }
                 if (status.hasJoined()) {
                   joinedNames.add(name);
                 }
@@ -136,7 +143,8 @@ final class Witnesses {
     long restartedCount = present.size() - countAmong(present, joinedNames);
 
     long suspectCount =
-        Math.max(Math.min(restartedCount, oldDiskLimit), countAmong(present, findEmptyNames()));
+        Math.max(
+            Math.min(restartedCount, oldDiskLimit), countAmong(present, findNamesWithLostData()));
     return present.size() - suspectCount > getMinoritySize(voters);
   }
 
@@ -152,8 +160,13 @@ final class Witnesses {
     return names;
   }
 
-  List<String> findEmptyNames() {
-    return findVoters(RaftStatus::isLogEmpty);
+  /**
+   * Returns the voters that are known to lack entries which their members may have acknowledged.
+   */
+  Set<String> findNamesWithLostData() {
+    Set<String> names = new TreeSet<>(findVoters(RaftStatus::isLogEmpty));
+    outdatedNames.stream().filter(this::isVoter).forEach(names::add);
+    return names;
   }
 
   /** Returns the founding members whose configurations list other members than this node's. */

@@ -30,6 +30,7 @@ class SlowNodeDetectorTest {
         Map.of(),
         false,
         null,
+        false,
         false);
   }
 

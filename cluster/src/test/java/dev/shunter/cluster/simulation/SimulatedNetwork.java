@@ -169,7 +169,8 @@ final class SimulatedNetwork {
         status.uptimesNanos(),
         status.isDraining(),
         status.links(),
-        status.isContested());
+        status.isContested(),
+        status.isLogOutdated());
   }
 
   private Message applyBug(SimulatedNode sender, Message message) {

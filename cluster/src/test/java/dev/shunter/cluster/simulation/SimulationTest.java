@@ -48,6 +48,12 @@ class SimulationTest {
     assertThat(runSeed(5889).committedCount()).isPositive();
   }
 
+  /** CORE9: a replaced process, an empty disk and a restarted member formed a second history. */
+  @Test
+  void countsNoReplacedProcessAsAnIntactWitness() {
+    assertThat(runSeed(34_795).committedCount()).isPositive();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "ACKNOWLEDGE_BEFORE_FSYNC, DURABILITY, 0",

@@ -98,3 +98,12 @@ S3 has no atomic listing and keeps no trace of a deleted object, so agreeing lis
 only if objects live longer than a second. Once a planner sees a shorter life, it requires 18 equal
 listings, and fails with 40001 if the files keep changing. It cannot detect an object that no listing
 has shown. Names that start with `_`, Delta Lake, Iceberg and local directories are not affected.
+
+## An overwrite that raised nothing
+
+`SnapshotTest.seesEveryEarlierChangeAndPinsFilesPerSession` once got no error when a session read a local file again after its overwrite.
+The guess was `PinnedContents`, but 600 tries with new and renamed files all raised the error. The missing step was a second read after
+the version had become stable, which caches the file's summary, so that the third read needs only the pinned content. With it, 25 of 100 tries with a
+new file and 100 of 100 with a renamed one raised nothing. All 125 returned the session's own earlier rows, and a new session the new ones, so no answer
+was wrong. The test had assumed that its file was over 20 ms old; it now waits for that, and keeps its assertion.
+`neverReadsALaterVersionOfAFileThatWasJustRenamed` covers the other case.

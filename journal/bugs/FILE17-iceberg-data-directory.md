@@ -16,3 +16,5 @@ without changing a byte or a name, and a later delete changes only the metadata.
 **Test.** `IcebergTest.neverServesADataDirectoryAsAPlainTable`, `LayoutTest.servesDeclaredFilesWithFieldIdsAndAUuid`.
 Expected to fail: `IcebergTest.refusesIcebergDataWithoutItsMetadataOrAUuid`. It first writes both lakes, and asserts that their paths and bytes are equal,
 that the plain table has two rows, and that the Iceberg table has one.
+
+**Verdict.** Impossible, by the argument above.

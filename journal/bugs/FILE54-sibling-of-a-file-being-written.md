@@ -14,3 +14,5 @@ the start for all tables, and listing both forms would serve the rows under a na
 **Cost.** Not measured.
 
 **Test.** `LayoutTest.keepsAFileTableWhileItsSiblingIsOverwritten`. `findsAFileTableAtAStartWhileItsSiblingIsOverwritten` builds both outcomes, and is an expected failure for the limit.
+
+**Verdict.** Fixed by [file stems](../lake-file-stems.md), which need no footer.

@@ -12,3 +12,5 @@ The argument holds for any sequence of requests: once a table exceeds one page o
 
 **Test.** `SnapshotTest.findsAFileThatMovesDuringEveryListing` builds both histories, a table of 3 files and one that has 4 at every instant. It asserts that
 their requests and responses are equal and that the first gives 3 rows. Its last assertion, 4 rows for the second, is expected to fail.
+
+**Verdict.** Impossible, by the argument above.

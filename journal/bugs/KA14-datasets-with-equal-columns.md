@@ -1,4 +1,4 @@
-# KA14: files with equal columns in one directory are one table (open)
+# KA14: files with equal columns in one directory are one table
 
 **Found by** review of the lake connector. `finance/invoices.parquet` and `finance/refunds.parquet` are the table `finance`.
 
@@ -9,3 +9,5 @@ It is served correctly, and must stay served, so no rule on names or content can
 
 **Test.** `LayoutTest.keepsDifferentDatasetsWithEqualColumnsApart` writes both lakes. It asserts that their paths and bytes are equal and that the single table
 is served whole. Its last assertion, that the two datasets are not one table, is expected to fail.
+
+**Verdict.** Fixed by [file stems](../lake-file-stems.md): the ambiguous directory is refused, and each stem is a table.

@@ -13,3 +13,5 @@ hidden from such readers.
 
 **Test**, expected to fail: `HiddenValuesTest.transfersTheSameRowsWhetherOrNotAHiddenRowMatches`. It counts rows, since no threshold of
 time is reliable on a busy machine.
+
+**Verdict.** Defined: time is outside the guarantee, as in PostgreSQL. `hidesTheRowsThatAMatchOfAHiddenRowTransfers` asserts that the reader sees no counter of that work.

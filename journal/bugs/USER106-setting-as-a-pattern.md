@@ -13,3 +13,5 @@
 **Open.** A reader can still choose a setting that makes another operation fail on hidden rows: a pattern that also has a column, a regular expression, or arithmetic.
 
 **Tests.** In `HiddenValuesTest`: `revealsNoHiddenTextThroughASettingAsAPattern`; `revealsNoHiddenTextThroughASettingInAPatternWithAColumn` is expected to fail.
+
+**Verdict.** A closed view that reads `current_setting` is refused with 42501 (`refusesAClosedViewThatReadsASetting`). Still open: `TimeZone` can decide whether a closed view reaches a failing row (`revealsNoHiddenTimeThroughTheTimeZone`, an expected failure). See [the proof of a barrier](../view-barrier-proofs.md).

@@ -1,4 +1,4 @@
-# USER113: a hidden row still fails every look-up in some views (partly fixed)
+# USER113: a hidden row still fails every look-up in some views
 
 **Found by** independent testing of the fix of [USER103](USER103-hidden-row-fails-every-look-up.md).
 
@@ -11,3 +11,5 @@
 **Open.** It does not leave an inner view, whose barrier protects another owner's rows, nor pass a recursive subquery, a join that can fail, or a cross join, as with a table function of constants. Admitting comparisons there would restore the leak.
 
 **Tests.** In `HiddenValuesTest`: `evaluatesATableFunctionOnlyForTheRowsThatItsJoinsKeep`; `evaluatesATableFunctionOfAnInnerViewOnlyForVisibleRows` is expected to fail.
+
+**Verdict.** Refused equally for all filters (`failsOnATableFunctionOfAnInnerViewWhateverTheFilter`). An answer needs the error to travel as a value through the outer view's operators. `security_barrier = false` on both views gives the plan of a user with table grants.

@@ -9,3 +9,5 @@
 **Kept.** The other order fails every query for one invalid hidden row, where PostgreSQL answers.
 
 **Test.** `HiddenValuesTest.evaluatesATableFunctionOnlyForTheRowsThatItsJoinsKeep` requires this order.
+
+**Verdict.** Fixed: only the run that follows an error lifts the function. The query took 68 ms instead of 1,498 (`ViewLookupTest.filtersTheOutputOfATableFunctionBeforeAJoin`).

@@ -21,3 +21,5 @@ view that can fail stopped these leaks, but made look-ups scans, and was undone 
 **Cost.** In the second run, one statement per visible row of a table with a primary key. A view with such an expression is read whole by readers without table grants. Not measured.
 
 **Test.** `HiddenValuesTest`, whose `revealsNoHiddenRowThroughAnErrorThatNoSecondRunAvoids` is an expected failure, and `HiddenRowsTest.revealsNoHiddenRowThroughAnErrorBelowTheBarrier`.
+
+**Verdict.** Fixed, with USER73 and USER82, by [the proof of a barrier](../view-barrier-proofs.md). The expected failures are now assertions, and `HiddenEngineValuesTest` covers the other engines.

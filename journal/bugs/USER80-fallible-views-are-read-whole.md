@@ -12,3 +12,5 @@ visibility is undefined: the query must fail for all of the reader's values, whi
 Failing all queries only after a first error does not help, since a linear search finds the value. Cost: parts of USER22, USER73 and USER82 are open.
 
 **Test.** `ViewLookupTest`.
+
+**Verdict.** The cost is accepted for MongoDB, Neo4j and the lake, unless the owner sets `security_barrier = false`. See [the proof of a barrier](../view-barrier-proofs.md).

@@ -17,3 +17,5 @@ An error only for the filters that match it reveals its columns; omitting it is 
 
 **Test.** `ViewLookupTest.admitsAFilterAboveIntegerArithmeticInAnAggregate` and `admitsNoFilter`; `HiddenValuesTest.revealsNoHiddenRowThroughAnOverflowInAnAggregate`.
 `ViewLookupTest.admitsAFilterAboveADifferenceOfDatesInACondition` is an expected failure.
+
+**Verdict.** Impossible, by the argument above. `shunter.views` names the expression, and the owner can rewrite it or set `security_barrier = false`. See [the proof of a barrier](../view-barrier-proofs.md).

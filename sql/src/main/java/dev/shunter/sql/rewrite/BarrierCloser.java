@@ -29,7 +29,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * Closes each barrier without a {@link BarrierProof}. The proof is about the plan of a query's last
- * run, since the reader sees no error of an earlier one. See journal/view-barriers.md.
+ * run, since the reader sees no error of an earlier one. See journal/view-barrier-proofs.md.
  */
 final class BarrierCloser {
   private final PlanFactory factory;

@@ -606,9 +606,16 @@ class HiddenValuesTest {
     TwoBackendFixture.runScript(
         SharedFixtures.openConnection(sandbox, 0),
         "CREATE VIEW reports.due AS SELECT id, salary FROM sales.details WHERE due IS NULL OR due < '2100-01-01'");
+    // No table copy can answer for a view of the backend.
+    replaceSearchedView("sales.staff_view");
     try (Connection viewer = connectViewer()) {
-      String text = "SELECT count(*) FROM reports.due WHERE to_char(id, '9G9') <> '' AND salary > ";
-      assertThat(readOutcome(viewer, text + 89)).isEqualTo(readOutcome(viewer, text + 90));
+      String text = "SELECT id FROM reports.due WHERE salary > ";
+      String rejectedBranch =
+          " UNION ALL SELECT id FROM reports.searched WHERE to_char(id, upper('9g9')) = ''";
+      for (int bound : List.of(89, 90)) {
+        assertThat(readOutcome(viewer, text + bound)).isEqualTo("[]");
+        assertThat(readOutcome(viewer, text + bound + rejectedBranch)).isEqualTo("22008");
+      }
     }
   }
 

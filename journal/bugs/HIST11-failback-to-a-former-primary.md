@@ -24,3 +24,6 @@ the promotion leave equal states on both servers, and need different answers. A 
 
 **Test.** `PostgresStandbyTest.keepsAStandbyOfAnotherPrimary` and `ignoresAFormerPrimaryAtItsStart`.
 `refusesAFormerPrimaryWhoseSuccessorIsDown` and `leavesAPrimaryWhoseStandbyIsPromotedWhileThePlannerRuns` are expected failures.
+
+**Verdict.** Refused once any planner has reached both primaries, or has moved to the successor; see [the accepted primary](../accepted-primary.md). The tests are `PostgresStandbyTest.refusesTheFirstQueryAfterAPromotionBesideThePrimary`, `refusesAFormerPrimaryWhoseSuccessorIsDown` and `PostgresFailoverClusterTest`.
+Impossible if no planner has reached the successor: every readable state equals that of a healthy primary whose standby is down, and refusing that would make each standby a single point of failure. `refusesAFormerPrimaryWhoseSuccessorNoPlannerHasReached` is an expected failure.

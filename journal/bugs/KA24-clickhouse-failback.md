@@ -1,4 +1,4 @@
-# KA24 in ClickHouse: a planner stays on a lagging replica (open)
+# KA24 in ClickHouse: a planner stays on a lagging replica
 
 **Found by** a review of the documented limits.
 
@@ -13,3 +13,5 @@ The answers while `host` is down cannot be fixed. Replication is asynchronous, s
 Refusing every replica that may lack such rows would refuse every failover.
 
 **Test.** `ClickHouseReplicaTest.returnsToTheFirstHostIfTheFailoverHostLags` is expected to fail.
+
+**Verdict.** Refused unless the configuration has `allow_stale_reads: true`. A planner then always returns to `host`; see [the accepted primary](../accepted-primary.md). The expected failure is now an assertion.

@@ -1,4 +1,4 @@
-# KA24: a planner stayed on a lagging standby (partly fixed)
+# KA24: a planner stayed on a lagging standby
 
 **Found by.** A review of the documented limits.
 
@@ -17,3 +17,5 @@ replayed so far". `synchronous_commit = remote_apply` prevents the lag at its so
 
 **Test.** `PostgresStandbyTest.returnsFromALaggingStandbyToThePrimary` and `keepsAPromotedStandby`.
 `neverAnswersWithOlderDataAfterAFailover` is expected to fail.
+
+**Verdict.** Refused. Without a primary, queries get HV00N; see [the accepted primary](../accepted-primary.md). `PostgresStandbyTest.refusesALaggingStandbyUntilThePrimaryIsBack` replaces the tests above.

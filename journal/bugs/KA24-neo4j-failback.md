@@ -13,3 +13,5 @@ Edition, and are untested. Open: while the first host is down, its latest commit
 to the copy's documented answers is a refusal. Cost: running queries restart once.
 
 **Test.** `Neo4jFailbackTest`.
+
+**Verdict.** Refused unless the configuration has `allow_stale_reads: true`. A planner then always returns to `host`, and the policy above is deleted; see [the accepted primary](../accepted-primary.md).

@@ -17,3 +17,5 @@ The states are those of a copy that is [promoted for a test](HIST11-failback-to-
 
 **Test.** `PostgresStandbyTest.returnsToTheSuccessorFromAStandbyOfTheFormerPrimary` and `doesNotReturnFromAStandbyToAFormerPrimary`.
 `leavesAStandbyAfterThePromotionOfAnother` is an expected failure.
+
+**Verdict.** Fixed. With `failover_hosts`, no standby is read; see [the accepted primary](../accepted-primary.md). `PostgresStandbyTest.findsTheSuccessorBehindAStandby` replaces the tests above.

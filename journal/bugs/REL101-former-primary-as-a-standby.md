@@ -1,4 +1,4 @@
-# REL101 (open): a new planner reads a diverged former primary that runs as a standby
+# REL101: a new planner reads a diverged former primary that runs as a standby
 
 **Found by.** Independent testing of the connectors.
 
@@ -10,3 +10,5 @@
 which extends [REL91](REL91-promoted-copy-displaces-the-primary.md). An additional comparison of transaction ids was not tried; it would exclude only a copy with few writes.
 
 **Test.** `PostgresStandbyTest.ignoresADivergedFormerPrimaryThatRunsAsAStandby` is an expected failure. `keepsAStandbyBesideAPromotedCopyWhileItsPrimaryIsDown` fails with the attempt.
+
+**Verdict.** Fixed. With `failover_hosts`, no standby is read; see [the accepted primary](../accepted-primary.md). The expected failure is now an assertion.

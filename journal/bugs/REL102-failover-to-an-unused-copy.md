@@ -1,4 +1,4 @@
-# REL102 (open): a pause of the primary moves a planner to an unused promoted copy
+# REL102: a pause of the primary moves a planner to an unused promoted copy
 
 **Found by.** Independent testing of the connectors.
 
@@ -12,3 +12,5 @@ Returning only from a copy that the planner had classified before the pause was 
 and would not help a planner that ran during the promotion.
 
 **Test.** `PostgresStandbyTest.returnsFromAPromotedCopyAfterAPauseOfThePrimary` is an expected failure. `keepsTheSuccessorAfterAPauseOfTheFormerPrimary` fails with the attempt.
+
+**Verdict.** Refused. The promotion commits a conflict, which outlasts the pause; see [the accepted primary](../accepted-primary.md). `PostgresStandbyTest.refusesAPromotedCopyDuringAndAfterAPauseOfThePrimary` replaces the tests above. A copy that is first reached while no planner reaches the primary has the state of a successor, and is read until the primary responds, which is the limit of HIST11.

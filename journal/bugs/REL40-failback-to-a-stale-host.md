@@ -15,3 +15,5 @@ They do not order databases that were filled separately; there the planner trust
 **Cost.** A planner keeps a ClickHouse failover host until that fails or the planner restarts.
 
 **Test.** `ClickHouseClusterTest.keepsTheFailoverHostWhileTheFirstHostLags` and `Neo4jFailbackTest.keepsTheCopyWhileTheFirstHostLacksItsCommits`.
+
+**Verdict.** Superseded by [the accepted primary](../accepted-primary.md): `allow_stale_reads` now permits this answer, and the manual says so. The tests above are deleted.

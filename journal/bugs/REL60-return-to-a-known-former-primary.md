@@ -14,3 +14,5 @@ Asking all hosts all the time was rejected: promoting a standby for a test would
 See also [REL90](REL90-former-primary-after-a-failover.md) and [REL91](REL91-promoted-copy-displaces-the-primary.md).
 
 **Test.** `PostgresStandbyTest.returnsToASuccessorThatWasDown`.
+
+**Verdict.** Superseded by [the accepted primary](../accepted-primary.md), and covered by `PostgresStandbyTest.refusesAFormerPrimaryWhoseSuccessorIsDown`.

@@ -12,3 +12,5 @@ A promotion of the current host is read within about 2 s.
 **Cost.** One more query per candidate of a failover; not measured. [REL91](REL91-promoted-copy-displaces-the-primary.md) also follows a failover to a copy that is promoted for a test.
 
 **Test.** `PostgresStandbyTest.refusesTheFormerPrimaryAfterAFailoverToItsSuccessor`.
+
+**Verdict.** Superseded by [the accepted primary](../accepted-primary.md), and covered by `PostgresStandbyTest.refusesAFormerPrimaryWhoseSuccessorIsDown`.

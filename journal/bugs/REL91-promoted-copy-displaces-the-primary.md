@@ -1,4 +1,4 @@
-# REL91 (partly open): a copy that is promoted for a test displaces the primary
+# REL91: a copy that is promoted for a test displaces the primary
 
 **Found by.** Independent testing of the fix of [REL60](REL60-return-to-a-known-former-primary.md), which caused it.
 
@@ -18,3 +18,5 @@ The error names the skipped host and the remedy.
 
 **Test.** `PostgresStandbyTest.keepsThePrimaryBesideAPromotedCopy`, `movesToAPromotedServerThatGetsTheWrites` and `movesToASuccessorThatHasRecoveredFromACrash`.
 `returnsToThePrimaryAfterARestartedCopyStops` is an expected failure.
+
+**Verdict.** Refused. Two primaries are a conflict, which gives HV00N until an operator ends it; see [the accepted primary](../accepted-primary.md). `PostgresStandbyTest.keepsAConflictAfterOneServerStopsUntilTheReset` replaces the tests above.

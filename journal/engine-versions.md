@@ -44,5 +44,8 @@ MongoDB and Neo4j get one translation for all versions. `$dateAdd` only measures
 MongoDB's minimum rose to 6.0: 5.1 to 5.3 were short-lived releases on which no test had run. Untested are MongoDB's releases between the listed ones, all but two of Neo4j's monthly releases,
 Neo4j Enterprise Edition, and PostgreSQL after 18.6, which conda-forge did not serve.
 
+On MongoDB 6.0, a capped collection failed with 40001 and "concurrent changes"; it now gets 0A000 with the required version. That version also rejects some joins with a sharded collection, which Shunter then evaluates.
+Outside the pushdown suites, several test classes need a recent engine for their own set-up: ICU, virtual columns or fail points.
+
 The sandbox had selected MongoDB's classic query engine, with a parameter that 6.0 lacks. It now runs the default engine, as users do.
 It had also set `client_connection_check_interval` for the whole server, which hid that a killed planner's statements kept running (SCALE5). Each connection now sets it.

@@ -108,6 +108,21 @@ final class PostgresPoolerTest {
   }
 
   @Test
+  void recognizesOnePrimaryBehindAPoolerAndAtItsOwnAddress() throws Exception {
+    // Only the pooler has the database "sessions", so the second address then has no role.
+    server.executeStatement("CREATE TABLE balances AS SELECT 1 AS amount");
+    List<?> failoverHosts = List.of(Map.of("host", "127.0.0.1", "port", server.getPort()));
+    for (String database : List.of("postgres", "sessions")) {
+      Map<String, Object> keys =
+          Map.of("port", poolerPort, "database", database, "failover_hosts", failoverHosts);
+      try (ConnectorHarness harness = server.createHarness(keys).discoverTables()) {
+        harness.getConnector().checkHealth();
+        assertThat(harness.readRows("TABLE balances")).containsExactly("1");
+      }
+    }
+  }
+
+  @Test
   void returnsEachClientsOwnRowsAndLeavesNoSessionState() throws Exception {
     for (int index = 0; index < CLIENT_COUNT; index++) {
       server.executeStatement(

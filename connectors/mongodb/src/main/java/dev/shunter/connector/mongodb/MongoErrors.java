@@ -51,6 +51,9 @@ final class MongoErrors {
    */
   private static final Set<Integer> UNREACHABLE_CODES = Set.of(6, 7, 89, 133, 9001);
 
+  /** Its code is SnapshotUnavailable, which is otherwise transient. */
+  private static final String CAPPED_SNAPSHOT_MESSAGE = "Reading from capped collections";
+
   private static final Pattern CONNECTION_ERROR_PATTERN = Pattern.compile("caused by \\{([^}]*)}");
 
   private MongoErrors() {}
@@ -72,7 +75,12 @@ final class MongoErrors {
       return new BackendUnavailableException(backend, describe(exception), exception);
     }
     if (SNAPSHOT_CODES.contains(error.getErrorCode())) {
-      return new SnapshotChangedException(backend);
+      return error.getErrorMessage().contains(CAPPED_SNAPSHOT_MESSAGE)
+          ? new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "backend \"" + backend + "\" needs MongoDB 8.0 or later to read a capped collection",
+              error)
+          : new SnapshotChangedException(backend);
     }
     MismatchException mismatch =
         fragment == null ? null : fragment.findMismatch(error.getErrorMessage());

@@ -15,5 +15,5 @@ constant searches an index from 9 to 11. An `IN` list or a join on such a cast u
 Cost: Neo4j uses no index for an integer property that is compared
 with a numeric; not measured.
 
-**Test.** `InferredQueriesTest.findsAFractionInAnInferredIntegerColumn` and `roundsAFractionThatACastToBigintSelects`,
+**Test.** `MongoInferredFractionTest.findsAFractionInAnInferredIntegerColumn` and `MongoInferredCastTest.roundsAFractionThatACastToBigintSelects`,
 `MongoChangingCollectionsTest.widensAColumnWhoseFractionIsNotExactlyTheDecimal`.

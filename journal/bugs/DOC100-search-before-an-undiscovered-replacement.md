@@ -8,6 +8,6 @@
 
 **Not fixed.** Inheriting such columns [failed other queries](DOC91-inherited-column-does-not-fit.md), and was deleted. No further fix was attempted.
 
-**Test.** `InferredQueriesTest.findsASubdocumentAfterAnUndiscoveredReplacement` is expected to fail.
+**Test.** `MongoInferredReplacementTest.findsASubdocumentAfterAnUndiscoveredReplacement` is expected to fail.
 
-**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. The discovery after a search repeats it under the identity that it has listed. Test: `InferredQueriesTest.findsASubdocumentAfterAnUndiscoveredReplacement`.
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. The discovery after a search repeats it under the identity that it has listed. Test: `MongoInferredReplacementTest.findsASubdocumentAfterAnUndiscoveredReplacement`.

@@ -8,6 +8,6 @@
 
 **Not fixed.** Inheriting such columns [failed other queries](DOC91-inherited-column-does-not-fit.md), and was deleted. No further fix was attempted.
 
-**Test.** `InferredQueriesTest.bindsASubdocumentOfAReplacementWithinItsSubquery` is expected to fail.
+**Test.** `MongoInferredScopeTest.bindsASubdocumentOfAReplacementWithinItsSubquery` is expected to fail.
 
-**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. The names of subdocuments and of absent fields are dormant, and stay in scope, also through `*` in a derived table or a common table. They do not pass through a view. Tests: `InferredQueriesTest.bindsASubdocumentOfAReplacementWithinItsSubquery` and `bindsADormantNameWithinItsSubquery`.
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. The names of subdocuments and of absent fields are dormant, and stay in scope, also through `*` in a derived table or a common table. They do not pass through a view. Tests: `MongoInferredScopeTest.bindsASubdocumentOfAReplacementWithinItsSubquery` and `bindsADormantNameWithinItsSubquery`.

@@ -8,6 +8,6 @@
 
 **Not fixed.** Inheriting such columns [failed other queries](DOC91-inherited-column-does-not-fit.md), and was deleted. No further fix was attempted.
 
-**Test.** `InferredQueriesTest.keepsTheColumnNameOfASubdocumentInAReplacement` is expected to fail.
+**Test.** `MongoInferredNameTest.keepsTheColumnNameOfASubdocumentInAReplacement` is expected to fail.
 
-**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. A subdocument gets its name together with its first child. Test: `InferredQueriesTest.keepsTheColumnNameOfASubdocumentInAReplacement`.
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. A subdocument gets its name together with its first child. Test: `MongoInferredNameTest.keepsTheColumnNameOfASubdocumentInAReplacement`.

@@ -11,4 +11,4 @@ because it must round a hidden fraction. Two spellings, or one bound before and 
 groups keeps it around the key, so that `HAVING k::bigint = 10` still finds 10.4. Cost: beside an inferred table, a written
 `k::numeric::bigint` has the same form and the same value, and also matches `k`, which PostgreSQL refuses.
 
-**Test.** `InferredQueriesTest.matchesARedundantCastWithItsOperand` and `roundsAFractionThatACastToBigintSelects`.
+**Test.** `MongoInferredCastTest.matchesARedundantCastWithItsOperand` and `roundsAFractionThatACastToBigintSelects`.

@@ -10,4 +10,4 @@
 **Fix.** A scan of such columns is a `find`, whose documents the decoder checks. Samples add at most 64 of them, as for the
 keys of a subdocument; a query that names another one adds it. Cost: that `find` fetches whole documents; not measured.
 
-**Test.** `InferredQueriesTest.servesACollectionWithDottedKeys`.
+**Test.** `MongoInferredRareFieldTest.servesACollectionWithDottedKeys`.

@@ -12,5 +12,5 @@ with an unknown field.
 arrives between the two runs appears in the next query, which is part of KA15. A query with `/` on an inferred `bigint`
 still repeats while its columns change. Cost: documents with an unknown field are parsed twice; not measured.
 
-**Test.** `InferredQueriesTest.returnsARareFieldOfAnOldDocument` and `repeatsAQueryOnlyOnceForNewFields`,
+**Test.** `MongoInferredRareFieldTest.returnsARareFieldOfAnOldDocument` and `repeatsAQueryOnlyOnceForNewFields`,
 `MongoChangingCollectionsTest.findsAllUnknownFieldsInOneRead`.

@@ -14,4 +14,4 @@ again, or is answered by a challenger or a hedge, reads a new one and searches i
 
 **Cost.** Such a query omits the writes that arrive during its scan, after its own start, and its statements are not merged with those of other queries.
 
-**Tests.** `InferredQueriesTest.searchesEachTableOnceBesideAWriter` and `InferredColumnCheckTest.searchesEachSnapshotOnce`.
+**Tests.** `MongoInferredFractionTest.searchesEachTableOnceBesideAWriter` and `InferredColumnCheckTest.searchesEachSnapshotOnce`.

@@ -13,4 +13,4 @@ that document lacked it. A view that named it kept getting 42703. 98c91eca answe
 
 **Limits.** A field that this search misses returns when a query or a view names it (KA15, DOC85).
 
-**Test.** `InferredQueriesTest.keepsARareFieldOfAReplacedCollection`.
+**Test.** `MongoInferredReplacementTest.keepsARareFieldOfAReplacedCollection`.

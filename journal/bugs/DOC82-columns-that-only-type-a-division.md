@@ -17,4 +17,4 @@ That plan does not distinguish them from `ON a = b` or `IN`, and following all e
 its `bigint` fields, a `CASE` with the form of `nullif` searches both compared columns, and `t.a / 2` can search both inputs of `USING (a)` if the query also uses the merged `a`.
 Analyzing a query that divides an integer column and has an inferred table prunes its plan once more; not measured.
 
-**Tests.** `InferredColumnCheckTest.findsTheColumnsOfIntegerDivisions` and `findsAColumnThatOnlyGivesAnOperandItsType`; `InferredQueriesTest.searchesAColumnThatOnlyGivesAnOperandItsType`.
+**Tests.** `InferredColumnCheckTest.findsTheColumnsOfIntegerDivisions` and `findsAColumnThatOnlyGivesAnOperandItsType`; `MongoInferredFractionTest.searchesAColumnThatOnlyGivesAnOperandItsType`.

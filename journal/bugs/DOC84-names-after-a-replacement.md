@@ -12,4 +12,4 @@ A view's missing column starts the same search as a query's, also for a user who
 **Cost.** Each replacement stores one more fact, and one for each nested or renamed field, under keys that older planners ignore. A suffix stays after the competing field is gone; a declaration removes it.
 Each query of a view whose field is gone searches for up to 5 s before its 42703.
 
-**Tests.** `InferredQueriesTest.keepsColumnNamesOfAReplacedCollection` and `answersAViewOfANamedColumnAfterAReplacement`; `MongoSchemaReplicationTest.keepsColumnNamesOfACollectionReplacedDuringARestart`.
+**Tests.** `MongoInferredNameTest.keepsColumnNamesOfAReplacedCollection` and `MongoInferredReplacementTest.answersAViewOfANamedColumnAfterAReplacement`; `MongoSchemaReplicationTest.keepsColumnNamesOfACollectionReplacedDuringARestart`.

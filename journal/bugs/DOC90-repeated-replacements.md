@@ -10,4 +10,4 @@
 
 **Cost.** After a query names a map's key, the next replacement needs a discovery.
 
-**Test.** `InferredQueriesTest.answersBesideReplacementsWithEqualDocuments`.
+**Test.** `MongoInferredReplacementTest.answersBesideReplacementsWithEqualDocuments`.

@@ -8,4 +8,4 @@
 
 **Fix.** That inheritance is deleted. Cost: after a replacement is discovered, such a column is missing until a query or a view names it, which takes a search.
 
-**Test.** `InferredQueriesTest.dropsAFlattenedColumnThatAReplacementDoesNotFit`.
+**Test.** `MongoInferredReplacementTest.dropsAFlattenedColumnThatAReplacementDoesNotFit`.

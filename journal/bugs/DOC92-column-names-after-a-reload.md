@@ -12,6 +12,6 @@
 reload cannot be distinguished from a migration of `user_id` to `user.id`. Reserving the name would give the migration's queries and views 42703 permanently,
 and returning it later would change the field of a served column.
 
-**Tests.** `InferredQueriesTest.keepsColumnNamesAcrossAnEmptyReplacement`; `keepsTheColumnNameOfAFieldThatAReloadInsertsLast` is expected to fail.
+**Tests.** `MongoInferredNameTest.keepsColumnNamesAcrossAnEmptyReplacement`; `keepsTheColumnNameOfAFieldThatAReloadInsertsLast` is expected to fail.
 
-**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. A name stays bound to its path for as long as the catalog has the collection's name, so the field that arrives first in a reload gets a suffix. Test: `InferredQueriesTest.keepsTheColumnNameOfAFieldThatAReloadInsertsLast`.
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. A name stays bound to its path for as long as the catalog has the collection's name, so the field that arrives first in a reload gets a suffix. Test: `MongoInferredNameTest.keepsTheColumnNameOfAFieldThatAReloadInsertsLast`.

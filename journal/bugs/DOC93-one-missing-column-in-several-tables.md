@@ -8,4 +8,4 @@
 
 **Fix.** It also compares the candidate tables. Cost: one search and one discovery per table.
 
-**Test.** `InferredQueriesTest.searchesEachTableThatLacksAColumnOfOneName`.
+**Test.** `MongoInferredRareFieldTest.searchesEachTableThatLacksAColumnOfOneName`.

@@ -12,4 +12,4 @@
 
 **Tests.** `InferredFieldsTest.inheritsOnlyTheSuffixOfADiscoveredColumn`; `InferredQueriesTest.keepsTheColumnNameOfAFieldThatAReplacementNests` is expected to fail intermittently.
 
-**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. A moved field is always a new column, whatever the timing; the former name gets 42703 with its path until `shunter.rename_column` binds it. Test: `InferredQueriesTest.givesAMovedFieldItsFormerNameOnlyOnRequest`.
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Fixed. A moved field is always a new column, whatever the timing; the former name gets 42703 with its path until `shunter.rename_column` binds it. Test: `MongoInferredNameTest.givesAMovedFieldItsFormerNameOnlyOnRequest`.

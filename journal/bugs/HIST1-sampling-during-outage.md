@@ -12,4 +12,4 @@ incomplete search.
 without the server's own error is followed by a health check. The search for an unknown column reports an outage instead of
 logging it. Cost: none known.
 
-**Test.** `SharedCheckTest`, `InferredQueriesTest.refusesQueriesThatSampleAFrozenBackend`.
+**Test.** `SharedCheckTest`, `MongoInferredOutageTest.refusesQueriesThatSampleAFrozenBackend`.

@@ -11,4 +11,4 @@ The checks of inferred columns are retried by the same rule.
 
 **Cost.** In that second, the refusal of a dead backend waits for up to 1 s.
 
-**Test.** `InferredQueriesTest.answersQueriesThatShareAReadFromBeforeAPause`.
+**Test.** `MongoInferredOutageTest.answersQueriesThatShareAReadFromBeforeAPause`.

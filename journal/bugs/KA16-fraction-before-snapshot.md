@@ -26,7 +26,7 @@ The second search was made to end at the bookmark of the query's reads, with up 
 Beside 20 commits/s to another label, all 4 got 40001 after about 7 s; without the change, all 76 were answered, in a median of 0.3 s. It was not kept.
 `Neo4jSnapshotTest.findsAFractionThatOnlyTheSnapshotHas` is expected to fail.
 
-**Tests.** `InferredQueriesTest.dividesAsFloatsIfTheSnapshotHasAFraction` and `dividesAsFloatsIfOnlyTheSnapshotHasAFraction`, and
+**Tests.** `MongoInferredFractionTest.dividesAsFloatsIfTheSnapshotHasAFraction` and `dividesAsFloatsIfOnlyTheSnapshotHasAFraction`, and
 `MongoShardedClusterTest.searchesTheSnapshotOfASessionForFractions`. `MongoChangingCollectionsTest.findsAFractionThatOnlyTheSnapshotHas`
 builds both cases on a standalone server, and is expected to fail.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The written form gets a redundant cast from `numeric` to `numeric`, which no user can write. Cost: not measured.
 
-**Test.** `InferredQueriesTest.distinguishesAWrittenCastThroughNumericFromItsOperand`.
+**Test.** `MongoInferredCastTest.distinguishesAWrittenCastThroughNumericFromItsOperand`.

@@ -11,4 +11,4 @@ columns. A sample has at most 20,000 nested shapes, with paths of up to 1,000 ch
 bytes without decoding them. Cost: past those limits a subdocument is `jsonb`, and a top-level field with a longer name has
 no column.
 
-**Test.** `InferredQueriesTest.infersNestedMapsInBoundedMemory`.
+**Test.** `MongoInferredRareFieldTest.infersNestedMapsInBoundedMemory`.

@@ -1,0 +1,157 @@
+package dev.shunter.systemtest.conformance;
+
+import static dev.shunter.systemtest.conformance.MongoDeployment.waitUntilServed;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.bson.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGStatement;
+
+/** Fields that no sample makes a column: rare fields, subdocuments and the keys of maps. */
+final class MongoInferredRareFieldTest extends MongoInferredFixture {
+  /** DOC41. */
+  @ParameterizedTest
+  @CsvSource({"3000, 1", "1, 1400"})
+  void servesACollectionWithDottedKeys(int dottedKeyCount, int plainKeyCount) throws Exception {
+    String name = "hosts" + collectionCount++;
+    Document document = new Document("_id", 1);
+    IntStream.range(0, dottedKeyCount).forEach(index -> document.append("host." + index, index));
+    IntStream.range(0, plainKeyCount).forEach(index -> document.append("key" + index, index));
+    getCollection(name).insertOne(document);
+    waitUntilServed(() -> readValue("learned", "SELECT _id FROM store." + name));
+
+    assertThat(readValue("learned", "SELECT * FROM store." + name + " WHERE _id = 1"))
+        .isEqualTo("1");
+    getCollection(name).insertOne(new Document("_id", 2).append("status", "late"));
+    assertThat(readValue("learned", "SELECT max(status) FROM store." + name)).isEqualTo("late");
+    assertThat(
+            readValue(
+                "learned",
+                "SELECT max(\"host.%d\") FROM store.%s".formatted(dottedKeyCount - 1, name)))
+        .isEqualTo(Integer.toString(dottedKeyCount - 1));
+    getCollection(name).drop();
+  }
+
+  /** DOC44. Every read of this view meets a field that no earlier read has met. */
+  @Test
+  void repeatsAQueryOnlyOnceForNewFields() throws Exception {
+    String name = "rotating" + collectionCount++;
+    getCollection("rotation_source").insertOne(new Document("_id", 1));
+    client
+        .getDatabase(BACKEND)
+        .createView(
+            name,
+            "rotation_source",
+            List.of(
+                Document.parse(
+                    """
+                    {$replaceWith: {$arrayToObject: [[
+                      {k: '_id', v: '$_id'}, {k: {$concat: ['f', {$toString: {$toLong: '$$NOW'}}]}, v: 1}]]}}
+                    """)));
+    try {
+      waitUntilServed(() -> readValue("learned", "SELECT _id FROM store." + name));
+      try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
+          Statement statement = connection.createStatement()) {
+        statement.setQueryTimeout(30);
+        try (ResultSet rows = statement.executeQuery("SELECT * FROM store." + name)) {
+          assertThat(rows.next()).isTrue();
+          assertThat(rows.getMetaData().getColumnCount()).isLessThan(100);
+        }
+      }
+    } finally {
+      getCollection(name).drop();
+    }
+  }
+
+  /** DOC93. */
+  @Test
+  void searchesEachTableThatLacksAColumnOfOneName() throws Exception {
+    List<String> selects = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      selects.add("SELECT address FROM store." + createCollection("{address: {city: 'Oslo'}}"));
+    }
+    String query =
+        "SELECT count(address) FROM (%s) s".formatted(String.join(" UNION ALL ", selects));
+
+    assertThat(readValue("learned", query)).isEqualTo("4");
+  }
+
+  /** KA15. The first query that returns the document has the column. */
+  @Test
+  void returnsARareFieldOfAnOldDocument() throws Exception {
+    String name = createPrices(3000);
+    getCollection(name).updateOne(Filters.eq(1500), Updates.set("rare", "x"));
+
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
+        Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery("SELECT * FROM store." + name + " WHERE _id = 1500")) {
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getString("rare")).isEqualTo("x");
+    }
+  }
+
+  /**
+   * KA15. The client has the columns before the query meets the field. No sample reaches its
+   * document, since one that is repeated reads only the newest 100,000.
+   */
+  @Test
+  void refusesADescribedQueryThatMeetsARareField() throws Exception {
+    String name = createPrices(102_000);
+    getCollection(name).updateOne(Filters.eq(1500), Updates.set("rare", "x"));
+
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
+        PreparedStatement statement =
+            connection.prepareStatement("SELECT * FROM store." + name + " WHERE _id = 1500")) {
+      // The driver repeats a statement that fails with 0A000 only outside a transaction.
+      connection.setAutoCommit(false);
+      statement.unwrap(PGStatement.class).setPrepareThreshold(-1);
+      assertThat(statement.getMetaData().getColumnCount()).isEqualTo(3);
+      assertThat(catchThrowable(statement::executeQuery))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000");
+      connection.rollback();
+      try (ResultSet rows = statement.executeQuery()) {
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getString("rare")).isEqualTo("x");
+      }
+    }
+
+    getCollection(name).updateOne(Filters.eq(1500), Updates.set("other", "y"));
+    String volatileQuery = "SELECT *, random() FROM store." + name + " WHERE _id = 1500";
+    assertFailure(volatileQuery, "0A000", "volatile");
+    assertThat(readValue("learned", volatileQuery)).isEqualTo("1500");
+  }
+
+  /** STR2. A shape for each of the 6 million paths would exceed the planner's heap. */
+  @Test
+  void infersNestedMapsInBoundedMemory() throws Exception {
+    for (int day = 0; day < 1000; day++) {
+      Document shipments = new Document();
+      for (int shipment = 0; shipment < 1500; shipment++) {
+        shipments.append(day + "s" + shipment, new Document("a", 1).append("b", 1).append("c", 1));
+      }
+      getCollection("stats").insertOne(new Document("days", new Document("d" + day, shipments)));
+    }
+    try {
+      waitUntilServed(() -> readValue("learned", "SELECT days_d7_7s9_a FROM store.stats LIMIT 1"));
+      assertThat(readValue("learned", "SELECT pg_typeof(days)::text FROM store.stats LIMIT 1"))
+          .isEqualTo("jsonb");
+      assertThat(readValue("learned", "SELECT sum(days_d7_7s9_a) FROM store.stats")).isEqualTo("1");
+    } finally {
+      getCollection("stats").drop();
+    }
+  }
+}

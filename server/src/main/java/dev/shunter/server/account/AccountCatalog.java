@@ -45,6 +45,10 @@ record AccountCatalog(
       new CatalogSection<>("imports", EntryDigests.class, 8 << 20);
   static final String IMPORT_KEY = "users_file";
 
+  /** The names of removed accounts that a users file may still have, by account id. */
+  static final CatalogSection<String> REMOVED_ACCOUNTS =
+      new CatalogSection<>("removed_accounts", String.class, 8 << 20);
+
   static AccountCatalog read(CatalogTransaction transaction) {
     return new AccountCatalog(
         transaction.getEntries(ACCOUNTS),
@@ -78,6 +82,14 @@ record AccountCatalog(
                   ? existing.id()
                   : AccountId.formatId(name, UUID.randomUUID());
           nextAccounts.put(name, new Account(id, entry));
+        });
+    accounts.forEach(
+        (name, account) -> {
+          if (!nextAccounts.containsKey(name)
+              && importedFile != null
+              && importedFile.hasEntry(EntryDigests.formatUserLabel(name))) {
+            transaction.putEntry(REMOVED_ACCOUNTS, account.id(), name);
+          }
         });
     replaceEntries(transaction, ACCOUNTS, nextAccounts);
     replaceEntries(transaction, ROLES, nextRoles);

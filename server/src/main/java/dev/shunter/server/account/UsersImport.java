@@ -34,6 +34,7 @@ record UsersImport(
     EntryDigests committed = EntryDigests.compute(catalog.accounts(), catalog.roles());
     EntryDigests imported = Objects.requireNonNullElse(catalog.importedFile(), EntryDigests.EMPTY);
     Set<String> labels = edited.findPendingEdits(imported, committed);
+    Set<String> removedIds = transaction.getEntries(AccountCatalog.REMOVED_ACCOUNTS).keySet();
 
     List<String> problems =
         catalog.importedFile() == null
@@ -42,7 +43,7 @@ record UsersImport(
     Maps.filterKeys(accounts, name -> labels.contains(EntryDigests.formatUserLabel(name)))
         .forEach(
             (name, account) ->
-                problems.addAll(findAccountProblems(name, account, catalog, labels)));
+                problems.addAll(findAccountProblems(name, account, catalog, labels, removedIds)));
     if (!problems.isEmpty()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -92,8 +93,17 @@ record UsersImport(
   }
 
   private static List<String> findAccountProblems(
-      String name, Account account, AccountCatalog catalog, Set<String> labels) {
+      String name,
+      Account account,
+      AccountCatalog catalog,
+      Set<String> labels,
+      Set<String> removedIds) {
     List<String> problems = new ArrayList<>();
+    if (removedIds.contains(account.id())) {
+      problems.add(
+          "a command has removed user \"%s\": delete the entry, or give it a new created_at to add another account"
+              .formatted(name));
+    }
     if (catalog.accounts().get(name) instanceof Account existing
         && !existing.id().equals(account.id())) {
       problems.add(

@@ -42,11 +42,11 @@ final class ConsoleAccess {
       HttpExchange exchange, boolean isAdministratorRequired, RequestHandler handler)
       throws IOException {
     UserDirectory users = accounts.getUsers();
-    if (users.isPasswordRequired()) {
-      users =
-          exchange.getRequestURI().getPath().matches(QUERY_DATA_PATTERN)
-              ? accounts.readCurrentUsers()
-              : accounts.readLastKnownUsers();
+    if (exchange.getRequestURI().getPath().matches(QUERY_DATA_PATTERN)) {
+      // A planner that knows no users may lack the cluster's accounts, and still reach a peer.
+      users = accounts.readCurrentUsers();
+    } else if (users.isPasswordRequired()) {
+      users = accounts.readLastKnownUsers();
     }
     if (!users.isPasswordRequired()) {
       // A web page can reach a loopback port through a DNS name that it rebinds.

@@ -73,6 +73,39 @@ class UsersImportTest {
     }
   }
 
+  /** ADM130. */
+  @Test
+  void refusesAnEditOfARemovedUser() throws Exception {
+    try (TestNode node = new TestNode(directory)) {
+      node.runCommands("user remove ana");
+      node.writeUsers(BASE_USERS.replace("[analysts]}", "[analysts], grants: [hr]}"));
+
+      assertThatThrownBy(node::importUsers)
+          .hasMessageContaining("a command has removed user \"ana\"");
+      assertThat(catchState(() -> node.connect("ana"))).isEqualTo("28P01");
+    }
+  }
+
+  /** ADM130. */
+  @Test
+  void refusesARemovedUserInAnOlderFileButAcceptsANewAccountOfItsName() throws Exception {
+    try (TestNode node = new TestNode(directory)) {
+      node.runCommands("user remove ana");
+      node.writeUsers(BASE_USERS.replaceAll("  ana:.*\n", ""));
+      node.importUsers();
+
+      node.writeUsers(BASE_USERS);
+      assertThatThrownBy(node::importUsers)
+          .hasMessageContaining("a command has removed user \"ana\"");
+
+      node.writeUsers(
+          BASE_USERS.replace(
+              "[analysts]}", "[analysts], grants: ['created_at=2026-01-31T12:00:00Z']}"));
+      assertThat(node.importUsers()).contains("added user \"ana\"");
+      node.connect("ana").close();
+    }
+  }
+
   /** ADM92. No planner's file decides for the others. */
   @Test
   void foundsAClusterOnlyWithEqualFiles() throws Exception {

@@ -103,6 +103,25 @@ class ConsoleClusterTest {
     assertThat(openResource("nodes").getHeaderField(0)).contains("200");
   }
 
+  /** ADM131. The cluster may have accounts that this planner's disk and configuration lack. */
+  @Test
+  void showsNoQueriesWithoutAMajorityOrAUsersFile() throws Exception {
+    List<TestNode> nodes =
+        TestCluster.startNodes(
+            directory,
+            TestNode.BASE_CONFIGURATION.replaceAll("security:.*\n", ""),
+            "first",
+            "second");
+    observer.close();
+    observer = nodes.getFirst();
+    try (TestNode _ = nodes.getLast()) {
+      waitUntil(() -> assertThat(openResource("queries").getHeaderField(0)).contains("200"));
+    }
+
+    assertThat(openResource("queries").getHeaderField(0)).contains("503");
+    assertThat(openResource("nodes").getHeaderField(0)).contains("200");
+  }
+
   private URLConnection openResource(String path) throws Exception {
     URLConnection connection =
         URI.create("http://127.0.0.1:" + observer.node.getConsolePort() + "/api/" + path)

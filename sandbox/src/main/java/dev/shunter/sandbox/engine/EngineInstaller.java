@@ -12,6 +12,7 @@ import java.util.List;
 /** Installs pinned versions of the real engines, once, also when several processes ask at once. */
 public final class EngineInstaller {
   private static final String CHDB_VERSION = "3.4.0";
+  private static final String SEAWEEDFS_VERSION = "4.18";
   private static final String NEO4J_PROJECT =
       """
       <project xmlns="http://maven.apache.org/POM/4.0.0">
@@ -54,18 +55,19 @@ public final class EngineInstaller {
   }
 
   public Path installPostgres(String version) {
-    return installCondaPackage("postgresql", version);
+    return installCondaEngine(VersionedEngine.POSTGRESQL, version);
   }
 
   /** Returns the mongod executable. */
   public Path installMongoDb() {
-    return installCondaPackage("mongodb", VersionedEngine.MONGODB.getSelectedVersion())
+    return installCondaEngine(VersionedEngine.MONGODB, VersionedEngine.MONGODB.getSelectedVersion())
         .resolve("mongod");
   }
 
   /** Returns the weed executable. */
   public Path installSeaweedFs() {
-    return installCondaPackage("seaweedfs", "4.18").resolve("weed");
+    return installCondaPackage("seaweedfs-" + SEAWEEDFS_VERSION, "seaweedfs", SEAWEEDFS_VERSION)
+        .resolve("weed");
   }
 
   /** Returns chDB's shared library, which contains ClickHouse. */
@@ -102,7 +104,7 @@ public final class EngineInstaller {
   public Path installNeo4j() {
     String version = VersionedEngine.NEO4J.getSelectedVersion();
     return installOnce(
-            "neo4j-" + version,
+            VersionedEngine.NEO4J.formatInstallationName(version),
             target ->
                 runDependencyPlugin(
                     "copy-dependencies",
@@ -127,9 +129,14 @@ public final class EngineInstaller {
             Commands.createCommand(options)));
   }
 
-  private Path installCondaPackage(String name, String version) {
+  private Path installCondaEngine(VersionedEngine engine, String version) {
+    return installCondaPackage(
+        engine.formatInstallationName(version), engine.getPackageName(), version);
+  }
+
+  private Path installCondaPackage(String installationName, String name, String version) {
     return installOnce(
-            name + "-" + version,
+            installationName,
             target ->
                 runInstaller(
                     "micromamba (https://mamba.readthedocs.io)",

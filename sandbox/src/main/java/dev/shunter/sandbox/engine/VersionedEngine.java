@@ -29,7 +29,12 @@ public enum VersionedEngine {
     return readLine().getLast();
   }
 
-  private String getPackageName() {
+  /** Only the newest version's name starts with the engine, so that a pattern selects that one. */
+  String formatInstallationName(String version) {
+    return (version.equals(getNewestVersion()) ? "" : "other-") + getPackageName() + "-" + version;
+  }
+
+  String getPackageName() {
     return name().toLowerCase(Locale.ROOT);
   }
 

@@ -6,7 +6,7 @@
 
 **Cause.** An absent setting counted as having the required value, and no version was checked.
 
-**Verdict: refuse** a server [before 26.3](../clickhouse-proofs.md#minimum-version).
+**Verdict: refuse** a server [before 25.3](../verdict-review.md#minimum-version).
 
 **Cost.** One statement per discovery.
 

@@ -26,5 +26,6 @@ and gave wrong answers in plain use (REL80). It also disabled pruning by keys (R
 ## Verdict
 
 The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): refuse the view, naming `readonly = 2` and the settings.
+A view that keeps indexes [ignores all but text indexes](../verdict-review.md#clickhouse). Open for the indexes of invisible tables.
 
-**Test.** `ClickHousePruningTest.servesAViewWithAConditionOnlyIfTheUserCanDisableIndexes`.
+**Test.** `ClickHousePruningTest.servesAViewWithAConditionOnlyIfTheUserCanDisableIndexes` and `usesOnlyTextIndexesForTheConditionOfAView`. `findsEveryMatchingRowOfAViewOverAnInvisibleTable` is an expected failure.

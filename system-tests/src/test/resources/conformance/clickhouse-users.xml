@@ -21,6 +21,7 @@
     <read_only_cached><use_query_cache>1</use_query_cache><readonly>1</readonly></read_only_cached>
     <quoting><compatibility>25.3</compatibility><date_time_output_format>iso</date_time_output_format></quoting>
     <read_only_quoting><output_format_json_quote_64bit_integers>1</output_format_json_quote_64bit_integers><readonly>1</readonly></read_only_quoting>
+    <older_version><compatibility>25.3</compatibility></older_version>
     <ordered><optimize_aggregation_in_order>1</optimize_aggregation_in_order></ordered>
     <merge_join><join_algorithm>full_sorting_merge</join_algorithm></merge_join>
     <read_only_merge_join><profile>merge_join</profile><readonly>1</readonly></read_only_merge_join>
@@ -95,6 +96,7 @@
     </filtered>
     <quoting><password/><profile>quoting</profile></quoting>
     <read_only_quoting><password/><profile>read_only_quoting</profile></read_only_quoting>
+    <older_version><password/><profile>older_version</profile></older_version>
     <ordered><password/><profile>ordered</profile></ordered>
     <tenant>
       <password/><profile>default</profile>

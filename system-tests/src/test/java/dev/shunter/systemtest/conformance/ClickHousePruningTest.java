@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.testing.KnownBug;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -293,6 +294,44 @@ final class ClickHousePruningTest extends ClickHouseFixture {
               "ALTER USER `read_only` MODIFY SETTINGS readonly = 2",
               "use_skip_indexes = 0",
               "use_query_condition_cache = 0");
+    }
+  }
+
+  /** REL4: the view keeps skipping indexes, and its own condition meets the set index's defect. */
+  @ParameterizedTest
+  @ValueSource(strings = {"AND hasAllTokens(body, 'late')", "SETTINGS use_skip_indexes = 1"})
+  void usesOnlyTextIndexesForTheConditionOfAView(String suffix) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, v Int32, body String, INDEX `by v's` v TYPE set(10),"
+            + " INDEX by_word body TYPE text(tokenizer = splitByNonAlpha, preprocessor = lower(body))) ORDER BY k",
+        "INSERT INTO @.t SELECT number, number % 3, 'LATE' FROM numbers(300)",
+        "CREATE VIEW @.filtered AS SELECT k FROM @.t WHERE (v = 1 OR v = CAST(NULL AS Nullable(Int32))) "
+            + suffix);
+    assertThat(executeStatement("SELECT count(k) FROM @.filtered").strip()).isEqualTo("0");
+    try (ConnectorHarness own = createHarness(Map.of());
+        ConnectorHarness readOnly = createHarness(Map.of("user", "searching_read_only"))) {
+      assertThat(own.readRows("SELECT count(k) FROM filtered")).containsExactly("100");
+      assertThat(readOnly.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .singleElement()
+          .asString()
+          .contains("filtered", "MODIFY SETTINGS readonly = 2");
+    }
+  }
+
+  /** The invisible relation could be a view with a text search, so indexes stay enabled. */
+  @Test
+  @KnownBug(id = "REL4", symptom = "row count of the view")
+  void findsEveryMatchingRowOfAViewOverAnInvisibleTable() throws Exception {
+    createIndexedTable();
+    executeStatements(
+        "CREATE DATABASE hidden_@",
+        "RENAME TABLE @.t TO hidden_@.t",
+        "CREATE VIEW @.filtered DEFINER = default SQL SECURITY DEFINER AS SELECT k FROM hidden_@.t WHERE v = 1 OR v = CAST(NULL AS Nullable(Int32))");
+    try (ConnectorHarness own = createHarness(Map.of("user", "unprivileged"));
+        ConnectorHarness exact = createHarness(Map.of("user", "exact_read_only"))) {
+      String query = "SELECT count(k) FROM filtered";
+      assertThat(exact.readRows(query)).containsExactly("100");
+      assertThat(own.readRows(query)).as("row count of the view").containsExactly("100");
     }
   }
 

@@ -418,7 +418,7 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
 
   /** PUB35: the proxy replaces the start of the server's version. */
   @ParameterizedTest
-  @CsvSource({"24.8., false", "26.2., false", "26.3., true", "26.10, true", "27.1., true"})
+  @CsvSource({"24.8., false", "25.2., false", "25.3., true", "26.10, true", "27.1., true"})
   void refusesAServerBelowTheMinimumVersion(String prefix, boolean isSupported) throws Exception {
     createDatabase();
     String version = executeStatement("SELECT version()").strip();
@@ -431,7 +431,29 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
         assertThat(failure).isNull();
       } else {
         assertThat(failure)
-            .hasMessageContaining("ClickHouse 26.3 or later is required, not " + replacement);
+            .hasMessageContaining("ClickHouse 25.3 or later is required, not " + replacement);
+      }
+    }
+  }
+
+  /** PUB35: the profile has the defaults of 25.3, and the proxy hides a setting that it lacks. */
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "merged", "sharded", "latest"})
+  void hidesAReplacedRowOnAServerThatPrunesPartitionsBeforeFinal(String relation) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, day Date) ENGINE = ReplacingMergeTree(day) PARTITION BY toYYYYMM(day) ORDER BY k",
+        "INSERT INTO @.t VALUES (1, '2026-01-01'), (2, '2026-01-01'), (1, '2026-02-01')",
+        "CREATE TABLE @.merged AS @.t ENGINE = Merge(@, '^t$')",
+        "CREATE TABLE @.sharded AS @.t ENGINE = Distributed(local_shards, @, t)",
+        "CREATE VIEW @.latest AS SELECT k, day FROM @.t FINAL");
+    try (CuttingProxy proxy = createProxy()) {
+      proxy.setRewriter(chunk -> chunk.replace("defer_partition", "other_partition"));
+      try (ConnectorHarness own =
+          createHarness(Map.of("port", proxy.getPort(), "user", "older_version"))) {
+        assertThat(
+                own.readRows(
+                    "SELECT DISTINCT k FROM " + relation + " WHERE day = DATE '2026-01-01'"))
+            .containsExactly("2");
       }
     }
   }

@@ -185,7 +185,8 @@ public final class ClickHouseCatalog {
                     types,
                     resolver.listDependencies(definition),
                     sources.needsTextIndexes(definition, accesses),
-                    resolver.overridesScanSettings(definition)),
+                    resolver.overridesScanSettings(definition),
+                    client.getSettings()),
                 columns.stream()
                     .filter(row -> !row.getString(3).isEmpty())
                     .map(row -> row.getString(1))

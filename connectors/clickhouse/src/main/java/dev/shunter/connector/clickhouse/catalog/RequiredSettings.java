@@ -59,6 +59,20 @@ final class RequiredSettings {
             hasUnknownInput || hasCondition,
             inputs.stream().anyMatch(TableDefinition::hasTextSearch));
     String cause = "the query of a view could skip matching rows";
+    boolean keepsIndexes =
+        inputs.stream()
+            .anyMatch(
+                input ->
+                    input.hasTextSearch() || ServerSettings.overridesExactScans(input.query()));
+    if (hasCondition
+        && keepsIndexes
+        && !client.getSettings().canIgnoreIndexes()
+        && !TablePruning.listIgnorableIndexNames(inputs).isEmpty()) {
+      throw new SqlException(
+          SqlState.FDW_ERROR,
+          "%s unless statements can set ignore_data_skipping_indices; remove that from the profile, and run in ClickHouse: %s"
+              .formatted(cause, client.getUser().formatReadOnlyChange()));
+    }
     requireSettings(settings, cause);
     for (TableDefinition table : inputs.stream().filter(tables::isLocalShardReader).toList()) {
       List<String> ignoredNames =

@@ -71,6 +71,8 @@ record TableDefinition(
 
   private static final Pattern ELEMENT_LIST_START =
       Pattern.compile("CREATE TABLE %1$s\\.%1$s[^(]*\\(".formatted(IDENTIFIER));
+  private static final Pattern SKIPPING_INDEX =
+      Pattern.compile("INDEX " + IDENTIFIER + " .* TYPE (?<type>\\w+)");
   private static final Pattern SUMMING_ENGINE =
       Pattern.compile("\\w*SummingMergeTree(.*?)(?: (?:PARTITION BY|PRIMARY KEY|ORDER BY) |$)");
   private static final Pattern SUMMABLE_COLUMN =
@@ -141,6 +143,24 @@ record TableDefinition(
 
   boolean hasIndexes() {
     return INDEX.matcher(createStatement).find();
+  }
+
+  /**
+   * Lists the names of the text indexes if {@code isText}, and else of the other skipping indexes.
+   */
+  List<String> listIndexNames(boolean isText) {
+    return listElements().stream()
+        .map(element -> SKIPPING_INDEX.matcher(element))
+        .filter(index -> index.lookingAt() && index.group("type").equals("text") == isText)
+        .map(index -> unquoteName(index.group(1)))
+        .toList();
+  }
+
+  /** Tests whether FINAL may combine rows that {@code column} assigns to different partitions. */
+  boolean mayMergeAcrossPartitions(String column) {
+    return getRowMerging() != RowMerging.NONE
+        && listKeyExpressions(column).stream().anyMatch(splitKey(partitionKey)::contains)
+        && splitKey(sortKey).stream().map(TableDefinition::unquoteName).noneMatch(column::equals);
   }
 
   /** Returns the declarations of the columns, indexes and projections. */

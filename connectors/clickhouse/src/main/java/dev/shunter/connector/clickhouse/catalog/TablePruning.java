@@ -1,10 +1,12 @@
 package dev.shunter.connector.clickhouse.catalog;
 
 import dev.shunter.connector.clickhouse.format.NativeType;
+import dev.shunter.connector.clickhouse.http.ServerSettings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param readsParts whether the relation may read a MergeTree table, which has a condition cache
  * @param overridesSettings whether a shard or a view may override the settings that disable all of
  *     these
+ * @param ignoredIndexNames the skipping indexes that only their names can disable
  */
 public record TablePruning(
     Set<String> inexactColumns,
@@ -25,7 +28,8 @@ public record TablePruning(
     boolean hasIndexes,
     boolean needsTextIndexes,
     boolean readsParts,
-    boolean overridesSettings) {
+    boolean overridesSettings,
+    List<String> ignoredIndexNames) {
   private static final String COLUMN = "(?:\\w+|`[^`]*`)";
 
   /** These keep the order of dates and times, at least from 1971 to 2105. */
@@ -55,10 +59,17 @@ public record TablePruning(
       Map<String, NativeType> columns,
       @Nullable List<TableDefinition> dependencies,
       boolean needsTextIndexes,
-      boolean overridesSettings) {
+      boolean overridesSettings,
+      ServerSettings settings) {
     if (dependencies == null) {
       return new TablePruning(
-          Set.copyOf(columns.keySet()), Set.of(), true, needsTextIndexes, true, overridesSettings);
+          Set.copyOf(columns.keySet()),
+          Set.of(),
+          true,
+          needsTextIndexes,
+          true,
+          overridesSettings,
+          List.of());
     }
     List<TableDefinition> tables =
         dependencies.stream().filter(TableDefinition::isMergeTree).toList();
@@ -69,7 +80,9 @@ public record TablePruning(
           // A renamed or computed column can stand for any expression over any table.
           if ((!tables.isEmpty()
                   && dependencies.stream().anyMatch(relation -> relation.mayCompute(column)))
-              || tables.stream().anyMatch(table -> !hasExactKeys(table, column, type))) {
+              || tables.stream().anyMatch(table -> !hasExactKeys(table, column, type))
+              || (settings.mayPrunePartitionsBeforeFinal()
+                  && tables.stream().anyMatch(table -> table.mayMergeAcrossPartitions(column)))) {
             inexactColumns.add(column);
           }
           if (tables.stream()
@@ -84,7 +97,16 @@ public record TablePruning(
         tables.stream().anyMatch(TableDefinition::hasIndexes),
         needsTextIndexes,
         !tables.isEmpty(),
-        overridesSettings);
+        overridesSettings,
+        needsTextIndexes || overridesSettings ? listIgnorableIndexNames(tables) : List.of());
+  }
+
+  /** Lists the skipping indexes of {@code tables} whose names no text index has. */
+  static List<String> listIgnorableIndexNames(List<TableDefinition> tables) {
+    Set<String> names = new TreeSet<>();
+    tables.forEach(table -> names.addAll(table.listIndexNames(false)));
+    tables.forEach(table -> table.listIndexNames(true).forEach(names::remove));
+    return List.copyOf(names);
   }
 
   private static boolean hasExactKeys(TableDefinition table, String column, NativeType type) {

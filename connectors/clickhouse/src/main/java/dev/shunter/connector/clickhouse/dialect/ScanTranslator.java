@@ -212,7 +212,8 @@ public final class ScanTranslator {
     String item = table.sqlTable().sqlName() + " AS " + alias + (table.isFinal() ? " FINAL" : "");
     boolean isStored = STORING_ENGINE.matcher(table.sqlTable().kind()).matches();
     String restored =
-        settings.formatRestoredSettings(!isStored, table.pruning().needsTextIndexes());
+        settings.formatRestoredSettings(
+            !isStored, table.pruning().needsTextIndexes(), table.pruning().ignoredIndexNames());
     requireExactJson(scan);
     shardFilters.putAll(table.shardFilters());
     List<String> conditions = listConditions(scan, alias);

@@ -32,8 +32,8 @@ public final class ClickHouseClient implements AutoCloseable {
 
   private static final int CATALOG_TIMEOUT_MILLIS = 30_000;
 
-  /** Older versions prune partitions before FINAL, and no setting of theirs prevents that. */
-  private static final String MINIMUM_VERSION = "26.3";
+  /** The first LTS release in which {@code least} and {@code greatest} ignore NULL. */
+  private static final String MINIMUM_VERSION = "25.3";
 
   private final String backendName;
   private final Endpoint endpoint;

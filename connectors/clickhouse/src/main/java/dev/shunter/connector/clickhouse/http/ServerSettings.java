@@ -36,6 +36,7 @@ public final class ServerSettings {
 
   private static final String SHARED_SNAPSHOT = "enable_shared_storage_snapshot_in_query";
   private static final String JOIN_ALGORITHM = "join_algorithm";
+  private static final String IGNORED_INDEXES = "ignore_data_skipping_indices";
   public static final String TABLE_FILTERS = "additional_table_filters";
 
   /** This rewrite drops the rows of {@code sum(if(c, NULL, x))} on which c is NULL. */
@@ -245,6 +246,21 @@ public final class ServerSettings {
     return canApply(NO_CONDITION_CACHE);
   }
 
+  /**
+   * Tests whether a condition may prune a partition whose rows FINAL needs, as in servers before
+   * 26.3. The setting that shows otherwise exists since 26.5.
+   */
+  public boolean mayPrunePartitionsBeforeFinal() {
+    return !profile.containsKey("defer_partition_pruning_after_final");
+  }
+
+  /** Tests whether a statement may disable single indexes, without replacing the profile's list. */
+  public boolean canIgnoreIndexes() {
+    return profile.get(IGNORED_INDEXES) instanceof Setting setting
+        && setting.isChangeable
+        && setting.value.isEmpty();
+  }
+
   /** Tests whether a scan without FINAL gets it if its table has an engine that needs it. */
   public boolean canForceFinal() {
     return canApply(Map.of("final", "1"));
@@ -430,12 +446,19 @@ public final class ServerSettings {
   /**
    * Returns the assignments that give the scan of a table or a view the profile's semantics; empty
    * if it has them.
+   *
+   * @param ignoredIndexNames the skipping indexes that the scan must not use
    */
-  public String formatRestoredSettings(boolean isView, boolean needsTextIndexes) {
+  public String formatRestoredSettings(
+      boolean isView, boolean needsTextIndexes, List<String> ignoredIndexNames) {
     return Stream.of(
             listProfileAssignments(restoredNames),
             listProfileAssignments(listDeviations(isView ? Map.of("final", "1") : Map.of())),
-            needsTextIndexes ? listTextIndexSettings() : List.<String>of())
+            needsTextIndexes ? listTextIndexSettings() : List.<String>of(),
+            ignoredIndexNames.isEmpty() || !canIgnoreIndexes()
+                ? List.<String>of()
+                : List.of(
+                    IGNORED_INDEXES + " = " + quoteText(quoteTexts(ignoredIndexNames.stream()))))
         .flatMap(List::stream)
         .collect(joining(", "));
   }

@@ -1,6 +1,7 @@
 package dev.shunter.sql;
 
 import dev.shunter.core.type.Type;
+import java.time.ZoneOffset;
 import java.util.List;
 
 /** The parts of an {@link AnalysisContext} that a template depends on. */
@@ -8,6 +9,7 @@ record TemplateEnvironment(
     long catalogVersion,
     List<String> searchPath,
     boolean hasFixedOffset,
+    boolean isUtc,
     List<Type> parameterTypes,
     boolean hasViewBarriers) {
   static TemplateEnvironment extractFrom(AnalysisContext context, boolean hasViewBarriers) {
@@ -15,6 +17,7 @@ record TemplateEnvironment(
         context.catalog().getVersion(),
         List.copyOf(context.searchPath()),
         context.timeZone().getRules().isFixedOffset(),
+        context.timeZone().normalized().equals(ZoneOffset.UTC),
         List.copyOf(context.parameterTypes()),
         hasViewBarriers);
   }

@@ -1,6 +1,7 @@
 package dev.shunter.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
@@ -92,7 +93,7 @@ class ViewLookupTest {
       quoteCharacter = '`',
       textBlock =
           """
-          due + interval '5 years' > now(); +(date, interval)
+          due + interval '5 years' > now() at time zone 'UTC'; +(date, interval)
           quantity + 1 > 0; +(integer, integer)
           -quantity > 0; -(integer)
           abs(id) > 0; abs(bigint)
@@ -115,10 +116,46 @@ class ViewLookupTest {
     assertThat(hasFilterAboveBarrier(template.getPlan())).isTrue();
   }
 
+  /** USER106. The reader's time zone is Europe/Berlin. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          created > now(); TimeZone
+          due > current_date - 30; TimeZone
+          age(created) > interval '1 day'; TimeZone
+          note > to_char(now(), 'HH24'); TimeZone
+          note > (select json_agg(now())::text from customers); TimeZone
+          id < (select count(*) from generate_series(now(), now(), interval '1 day')); TimeZone
+          note > current_schema; search_path
+          to_regclass(note) is null; search_path
+          note = pg_client_encoding(); client_encoding
+          """)
+  void refusesAClosedViewWhoseConditionDependsOnASetting(String condition, String settingName) {
+    assertThatThrownBy(() -> prepareLookup("select id from orders where 1 / quantity > 0 and " + condition))
+        .hasMessageContainingAll("permission denied", settingName, "security_barrier = false");
+  }
+
+  /** USER106. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "select id, created::timestamptz, current_date from orders where 1 / quantity > 0",
+        "select id, max(created::timestamptz) from orders where 1 / quantity > 0 group by 1 order by 2",
+        "select id from orders where 1 / quantity > 0 and due > '2020-01-01'",
+        "select id from orders where (now() at time zone 'Europe/Berlin')::date - due < 30",
+        "select id from orders where 1 / quantity > 0 and created > now() at time zone 'UTC' - interval '1 day'"
+      })
+  void servesAClosedViewWhoseConditionsIgnoreTheTimeZone(String definition) {
+    assertThat(prepareLookup(definition).getBarrierVerdicts().hazards()).isNotEmpty();
+  }
+
   @Test
   @KnownBug(id = "USER90", symptom = "the filter stays above the barrier")
   void admitsAFilterAboveADifferenceOfDatesInACondition() {
-    String definition = "select id from orders where current_date - due < 9000";
+    String definition = "select id from orders where date '2030-01-01' - due < 9000";
     assertThat(hasFilterAboveBarrier(prepareLookup(definition).getPlan()))
         .as("the filter stays above the barrier")
         .isFalse();

@@ -54,9 +54,10 @@ public final class PlanNormalizer {
    * Returns normalized plans with the output columns of {@code bound}.
    *
    * @param hasFixedOffset whether the session's time zone has the same offset at all times
+   * @param isUtc whether that offset is zero
    */
   public static NormalForms normalizePlan(
-      PlanNode bound, PlanFactory factory, boolean hasFixedOffset) {
+      PlanNode bound, PlanFactory factory, boolean hasFixedOffset, boolean isUtc) {
     PlanNode plan = ConstantHoister.hoistConstants(bound, factory.getParameters());
     if (factory.getLaziness().includes(Laziness.OVERFLOWS)) {
       plan = AggregateOverflows.deferOverflows(plan, factory);
@@ -79,6 +80,9 @@ public final class PlanNormalizer {
             view ->
                 guarding.finishPlan(guarding.pushFilters(liftExpressions(view, factory)), false));
     plan = closer.closeBarriers(plan);
+    if (!isSecondRun) {
+      ClosedViewSettings.checkPlan(plan, factory.getParameters(), isUtc);
+    }
     return isSecondRun || !canRunAgain
         ? guarding.createForms(liftExpressions(plan, factory), closer.getVerdicts())
         : new PlanNormalizer(factory, hasFixedOffset, false)

@@ -619,9 +619,8 @@ class HiddenValuesTest {
     }
   }
 
-  /** Only west of UTC does the row 1 reach the division. */
+  /** USER106. Only west of UTC would the row 1 reach the division. */
   @Test
-  @KnownBug(id = "USER106", symptom = "the outcome in another time zone")
   void revealsNoHiddenTimeThroughTheTimeZone() throws SQLException {
     replaceSearchedView(
         "sales.details WHERE id < 5 AND due > timestamptz '2020-01-01 00:00+00' AND 1 / (id - 1) > 0");
@@ -631,7 +630,15 @@ class HiddenValuesTest {
       Sql.executeStatement(viewer, "SET TimeZone = 'America/New_York'");
       assertThat(readOutcome(viewer, "TABLE reports.searched"))
           .as("the outcome in another time zone")
-          .isEqualTo(expected);
+          .isEqualTo(expected)
+          .isEqualTo("42501");
+      Sql.executeStatement(viewer, "SET TimeZone = 'UTC'");
+      Sql.executeStatement(viewer, "PREPARE search AS TABLE reports.searched");
+      assertThat(readOutcome(viewer, "EXECUTE search")).isEqualTo("[]");
+      Sql.executeStatement(viewer, "SET TIME ZONE -5");
+      assertThat(readOutcome(viewer, "EXECUTE search")).isEqualTo("42501");
+      removeSearchedBarrier();
+      assertThat(readOutcome(viewer, "TABLE reports.searched")).isEqualTo("22012");
     }
   }
 

@@ -1,0 +1,161 @@
+package dev.shunter.sql.rewrite;
+
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.Call;
+import dev.shunter.core.expression.Expression.Cast;
+import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.expression.ExpressionProperties;
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.function.Volatility;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Aggregate;
+import dev.shunter.core.plan.PlanNode.Expand;
+import dev.shunter.core.plan.PlanNode.Project;
+import dev.shunter.core.plan.PlanNode.Sort;
+import dev.shunter.core.plan.PlanNode.Union;
+import dev.shunter.core.plan.PlanNode.Window;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.plan.WindowCall;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.ViewBarriers;
+import dev.shunter.sql.parameter.ParameterTable;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Refuses a closed view in which a setting of the reader, other than through {@code
+ * current_setting}, could decide whether a hidden row reaches an operation that fails. A view that
+ * depends on the time zone is served in UTC only, which leaves the reader no choice.
+ */
+final class ClosedViewSettings {
+  /** The functions that read {@code search_path} or {@code client_encoding}. */
+  private static final Pattern SETTING_FUNCTION =
+      Pattern.compile("current_schemas?|pg_client_encoding|to_reg\\w+|pg_\\w+_is_visible|format_type");
+
+  private static final List<TypeKind> TEMPORAL_KINDS =
+      List.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
+  /** The text of these depends on {@code search_path}. */
+  private static final List<TypeKind> OBJECT_NAME_KINDS =
+      List.of(TypeKind.REGCLASS, TypeKind.REGTYPE);
+
+  private final ParameterTable parameters;
+  private final boolean isUtc;
+
+  private ClosedViewSettings(ParameterTable parameters, boolean isUtc) {
+    this.parameters = parameters;
+    this.isUtc = isUtc;
+  }
+
+  /**
+   * Raises 42501 if {@code plan} has such a view.
+   *
+   * @param isUtc whether the session's time zone is UTC
+   */
+  static void checkPlan(PlanNode plan, ParameterTable parameters, boolean isUtc) {
+    ClosedViewSettings check = new ClosedViewSettings(parameters, isUtc);
+    Plans.visitAll(
+        plan,
+        node -> {
+          if (ViewBarriers.isClosedBarrier(node)) {
+            Plans.getChildren(node).forEach(check::checkConditions);
+          }
+        });
+  }
+
+  /** Skips the operators above all conditions, which see only visible rows. */
+  private void checkConditions(PlanNode node) {
+    switch (node) {
+      case Project _, Aggregate _, Window _, Sort _, Union _ ->
+          Plans.getChildren(node).forEach(this::checkConditions);
+      default -> Plans.visitAll(node, this::checkOperator);
+    }
+  }
+
+  private void checkOperator(PlanNode node) {
+    List<Expression> expressions = PlanExpressions.getOwn(node);
+    if (containsMatch(expressions, ClosedViewSettings::readsOtherSetting)) {
+      throw createRefusal("search_path or client_encoding", "");
+    }
+    if (!isUtc
+        && (readsTimeZoneItself(node)
+            || containsMatch(expressions, each -> isStableOver(each, TEMPORAL_KINDS)))) {
+      throw createRefusal("TimeZone", "SET TimeZone = 'UTC', AT TIME ZONE in the view, ");
+    }
+  }
+
+  private boolean containsMatch(List<Expression> expressions, Predicate<Expression> condition) {
+    Predicate<Expression> derivedCondition =
+        node ->
+            condition.test(node)
+                || (parameters.findDerivation(node) instanceof Expression source
+                    && containsMatch(List.of(source), condition));
+    return expressions.stream().anyMatch(each -> Expressions.containsMatch(each, derivedCondition));
+  }
+
+  private static boolean readsOtherSetting(Expression node) {
+    return (node instanceof Call call && SETTING_FUNCTION.matcher(call.function().getName()).matches())
+        || isStableOver(node, OBJECT_NAME_KINDS);
+  }
+
+  /** Tests whether {@code node} itself is stable, and takes or returns one of {@code kinds}. */
+  private static boolean isStableOver(Expression node, List<TypeKind> kinds) {
+    List<Expression> operands = Expressions.getChildren(node);
+    Stream<Type> types = Stream.concat(Stream.of(node), operands.stream()).map(Expression::type);
+    return (node instanceof Call || node instanceof Cast)
+        && !operands.isEmpty()
+        && types.anyMatch(type -> kinds.stream().anyMatch(type::containsKind))
+        && ExpressionProperties.getVolatility(
+                Expressions.mapChildren(node, operand -> new Literal(null, operand.type())))
+            == Volatility.STABLE;
+  }
+
+  /** These operators print an instant, or add an interval to one. */
+  private static boolean readsTimeZoneItself(PlanNode node) {
+    return switch (node) {
+      case Aggregate aggregate ->
+          aggregate.calls().stream()
+              .anyMatch(call -> printsInstant(call.function().getName(), call.arguments()));
+      case Window window ->
+          window.calls().stream()
+              .anyMatch(
+                  call ->
+                      printsInstant(call.name(), call.arguments())
+                          || (hasRangeOffset(call.frame())
+                              && hasInstant(List.of(window.ordering().getFirst().column()))));
+      case Expand expand ->
+          expand.generators().stream()
+              .anyMatch(
+                  each -> !each.function().getName().equals("unnest") && hasInstant(each.outputs()));
+      default -> false;
+    };
+  }
+
+  private static boolean hasRangeOffset(WindowCall.Frame frame) {
+    return frame.unit() == WindowCall.Unit.RANGE
+        && (frame.start().value() != null || frame.end().value() != null);
+  }
+
+  private static boolean printsInstant(String aggregateName, List<Column> arguments) {
+    return aggregateName.startsWith("json") && hasInstant(arguments);
+  }
+
+  private static boolean hasInstant(List<Column> columns) {
+    return columns.stream().anyMatch(column -> column.type().containsKind(TypeKind.TIMESTAMPTZ));
+  }
+
+  private static SqlException createRefusal(String settingName, String specificRemedies) {
+    return new SqlException(
+        SqlState.INSUFFICIENT_PRIVILEGE,
+        ("permission denied for a view whose conditions depend on %s, since it can fail on a row that it hides;"
+                + " this needs %sgrants on the view's tables, or the view option security_barrier = false")
+            .formatted(settingName, specificRemedies));
+  }
+}

@@ -61,3 +61,4 @@ since any error that decoding might raise now starts the late reads.
 
 `TimeZone` can decide whether a closed view reaches a failing row (USER106). A fixed zone would change answers. Refusing would fail every closed view that compares a
 local time with `now()`, to protect one time of one failing row, within a day of the view's bound.
+[A later review](verdict-review.md#the-time-zone-of-a-closed-view) closed this, by a refusal outside UTC only.

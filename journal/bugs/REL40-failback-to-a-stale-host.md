@@ -16,4 +16,4 @@ They do not order databases that were filled separately; there the planner trust
 
 **Test.** `ClickHouseClusterTest.keepsTheFailoverHostWhileTheFirstHostLags` and `Neo4jFailbackTest.keepsTheCopyWhileTheFirstHostLacksItsCommits`.
 
-**Verdict.** Superseded by [the accepted primary](../accepted-primary.md): `allow_stale_reads` now permits this answer, and the manual says so. The tests above are deleted.
+**Verdict.** Superseded by [the accepted primary](../accepted-primary.md): `allow_stale_reads` now permits this answer, and the manual says so. It is still a stale answer that 38670cd3 did not give, so it [stays a known issue](../verdict-review.md#failover). `ClickHouseReplicaTest.keepsTheFailoverHostWhileTheFirstHostLags` is an expected failure; the test of Neo4j, which shares that code, is deleted.

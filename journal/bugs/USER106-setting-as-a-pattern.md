@@ -14,4 +14,4 @@
 
 **Tests.** In `HiddenValuesTest`: `revealsNoHiddenTextThroughASettingAsAPattern`; `revealsNoHiddenTextThroughASettingInAPatternWithAColumn` is expected to fail.
 
-**Verdict.** A closed view that reads `current_setting` is refused with 42501 (`refusesAClosedViewThatReadsASetting`). Still open: `TimeZone` can decide whether a closed view reaches a failing row (`revealsNoHiddenTimeThroughTheTimeZone`, an expected failure). See [the proof of a barrier](../view-barrier-proofs.md).
+**Verdict.** A closed view that reads `current_setting` is refused with 42501 (`refusesAClosedViewThatReadsASetting`). So is one whose conditions depend on `search_path`, or [on a time zone other than UTC](../verdict-review.md#the-time-zone-of-a-closed-view) (`revealsNoHiddenTimeThroughTheTimeZone`). See [the proof of a barrier](../view-barrier-proofs.md).

@@ -53,7 +53,8 @@ final class TemplateCompiler {
       boundPlan = DivisionOperands.addTypeVerification(boundPlan, factory);
     }
     PlanNormalizer.NormalForms forms =
-        PlanNormalizer.normalizePlan(boundPlan, factory, environment.hasFixedOffset(), environment.isUtc());
+        PlanNormalizer.normalizePlan(
+            boundPlan, factory, environment.hasFixedOffset(), environment.isUtc());
     PlanNode plan = forms.plan();
     List<Expression> expressions = PlanExpressions.getAll(plan);
     if (forms.perRowPlan() != null) {

@@ -118,24 +118,20 @@ class ViewLookupTest {
 
   /** USER106. The reader's time zone is Europe/Berlin. */
   @ParameterizedTest
-  @CsvSource(
-      delimiter = ';',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          created > now(); TimeZone
-          due > current_date - 30; TimeZone
-          age(created) > interval '1 day'; TimeZone
-          note > to_char(now(), 'HH24'); TimeZone
-          note > (select json_agg(now())::text from customers); TimeZone
-          id < (select count(*) from generate_series(now(), now(), interval '1 day')); TimeZone
-          note > current_schema; search_path
-          to_regclass(note) is null; search_path
-          note = pg_client_encoding(); client_encoding
-          """)
-  void refusesAClosedViewWhoseConditionDependsOnASetting(String condition, String settingName) {
-    assertThatThrownBy(() -> prepareLookup("select id from orders where 1 / quantity > 0 and " + condition))
-        .hasMessageContainingAll("permission denied", settingName, "security_barrier = false");
+  @ValueSource(
+      strings = {
+        "created > now()",
+        "due > current_date - 30",
+        "age(created) > interval '1 day'",
+        "note > to_char(now(), 'HH24')",
+        "note > (select json_agg(now())::text from customers)",
+        "id < (select count(*) from generate_series(now(), now(), interval '1 day'))"
+      })
+  void refusesAClosedViewWhoseConditionDependsOnTheTimeZone(String condition) {
+    assertThatThrownBy(
+            () -> prepareLookup("select id from orders where 1 / quantity > 0 and " + condition))
+        .hasMessageContainingAll(
+            "permission denied", "SET TimeZone = 'UTC'", "security_barrier = false");
   }
 
   /** USER106. */

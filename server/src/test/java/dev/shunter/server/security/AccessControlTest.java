@@ -229,6 +229,19 @@ class AccessControlTest {
     assertThatThrownBy(() -> runSql(analyst, text)).message().doesNotContain("n,");
   }
 
+  /** As in PostgreSQL, the grants of a cursor are checked at its declaration. */
+  @Test
+  void keepsTheRowsOfAnOpenCursorAfterARevocation() throws Exception {
+    try (Connection connection = node.connect("ana")) {
+      runSql(connection, "DECLARE earlier CURSOR WITH HOLD FOR TABLE sales.orders");
+      applyUsers(BASE_USERS.replace("sales.orders, ", ""));
+      assertThat(catchState(() -> runSql(connection, "TABLE sales.orders"))).isEqualTo("42501");
+      try (PreparedStatement fetch = connection.prepareStatement("FETCH ALL FROM earlier")) {
+        assertThat(readRows(fetch.executeQuery())).hasSize(10);
+      }
+    }
+  }
+
   @Test
   void appliesARevocationToPreparedStatements() throws Exception {
     try (Connection connection = node.connect("ana", "prepareThreshold=1");

@@ -37,10 +37,17 @@ import java.util.stream.Stream;
 final class ClosedViewSettings {
   /** The functions that read {@code search_path} or {@code client_encoding}. */
   private static final Pattern SETTING_FUNCTION =
-      Pattern.compile("current_schemas?|pg_client_encoding|to_reg\\w+|pg_\\w+_is_visible|format_type");
+      Pattern.compile(
+          "current_schemas?|pg_client_encoding|to_reg\\w+|pg_\\w+_is_visible|format_type");
 
   private static final List<TypeKind> TEMPORAL_KINDS =
       List.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
+  /** The meaning of an abbreviation can depend on the session's time zone. */
+  private static final Pattern ZONE_NAME = Pattern.compile("(?i)UTC|.+/.+");
+
+  /** Excludes words such as "today". */
+  private static final Pattern NUMERIC_DATE_TIME = Pattern.compile("[\\d :.T-]+");
 
   /** The text of these depends on {@code search_path}. */
   private static final List<TypeKind> OBJECT_NAME_KINDS =
@@ -86,7 +93,7 @@ final class ClosedViewSettings {
     }
     if (!isUtc
         && (readsTimeZoneItself(node)
-            || containsMatch(expressions, each -> isStableOver(each, TEMPORAL_KINDS)))) {
+            || containsMatch(expressions, ClosedViewSettings::readsTimeZone))) {
       throw createRefusal("TimeZone", "SET TimeZone = 'UTC', AT TIME ZONE in the view, ");
     }
   }
@@ -101,8 +108,22 @@ final class ClosedViewSettings {
   }
 
   private static boolean readsOtherSetting(Expression node) {
-    return (node instanceof Call call && SETTING_FUNCTION.matcher(call.function().getName()).matches())
+    return (node instanceof Call call
+            && SETTING_FUNCTION.matcher(call.function().getName()).matches())
         || isStableOver(node, OBJECT_NAME_KINDS);
+  }
+
+  private static boolean readsTimeZone(Expression node) {
+    boolean isIndependent =
+        switch (node) {
+          case Call(var function, var arguments, _) when function.getName().equals("timezone") ->
+              arguments.getFirst() instanceof Literal(String zone, _)
+                  && ZONE_NAME.matcher(zone).matches();
+          case Cast(Literal(String text, _), var type) ->
+              !type.containsKind(TypeKind.TIMESTAMPTZ) && NUMERIC_DATE_TIME.matcher(text).matches();
+          default -> false;
+        };
+    return !isIndependent && isStableOver(node, TEMPORAL_KINDS);
   }
 
   /** Tests whether {@code node} itself is stable, and takes or returns one of {@code kinds}. */
@@ -133,7 +154,8 @@ final class ClosedViewSettings {
       case Expand expand ->
           expand.generators().stream()
               .anyMatch(
-                  each -> !each.function().getName().equals("unnest") && hasInstant(each.outputs()));
+                  each ->
+                      !each.function().getName().equals("unnest") && hasInstant(each.outputs()));
       default -> false;
     };
   }

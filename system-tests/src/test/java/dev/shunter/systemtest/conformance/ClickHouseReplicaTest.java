@@ -10,6 +10,7 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -300,6 +301,15 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
   void returnsToTheFirstHostIfTheFailoverHostLags() throws Exception {
     executeOn(1, "INSERT INTO @.t VALUES (1, 1)");
     assertThat(returnsToTheRestartedFirstHost()).as("the return to the first host").isTrue();
+  }
+
+  /** The first host has as many rows in each MergeTree table, but lacks a write. */
+  @Test
+  @KnownBug(id = "REL40", symptom = "the return to the first host")
+  void keepsTheFailoverHostWhileTheFirstHostLags() throws Exception {
+    executeOnAll("CREATE TABLE @.r" + COLUMNS + "ENGINE = ReplacingMergeTree ORDER BY k");
+    executeOn(2, "INSERT INTO @.r VALUES (1, 1)");
+    assertThat(returnsToTheRestartedFirstHost()).as("the return to the first host").isFalse();
   }
 
   /** Server 1 is the first host, and server 2 the other. "origin" shows which one answers. */

@@ -9,7 +9,6 @@ import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -615,6 +614,20 @@ class HiddenValuesTest {
       for (int bound : List.of(89, 90)) {
         assertThat(readOutcome(viewer, text + bound)).isEqualTo("[]");
         assertThat(readOutcome(viewer, text + bound + rejectedBranch)).isEqualTo("22008");
+      }
+    }
+  }
+
+  /** USER106. */
+  @Test
+  void refusesAClosedViewThatReadsTheSearchPathOrTheEncoding() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      for (String value :
+          List.of("current_schema", "pg_client_encoding()", "to_regclass('staff')::text")) {
+        replaceSearchedView("sales.staff WHERE label > " + value + " AND 1 / (id - 9) > 0");
+        assertThat(catchError(viewer, "TABLE reports.searched").getMessage())
+            .as(value)
+            .contains("search_path or client_encoding", "security_barrier = false");
       }
     }
   }

@@ -197,6 +197,12 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
     }
   }
 
+  @Test
+  @KnownBug(id = "KA1", symptom = "Expecting code to raise a throwable")
+  void noticesAReversedExchangeWithoutCounters() throws Exception {
+    noticesAnExchangeThatIsReversed("without_counters", "ReplacingMergeTree", "t");
+  }
+
   /** KA1: the scan names the column that the other table lacks, and so needs no counters. */
   @ParameterizedTest
   @ValueSource(strings = {"count(*)", "k"})

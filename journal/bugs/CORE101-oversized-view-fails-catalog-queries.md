@@ -17,3 +17,17 @@ that work now.
 
 **Tests.** `ViewAnalysisFailureTest.treatsAViewAboveThePlanningLimitAndTheMemoryLimitAsInvalid`, and the expected failure
 `listsColumnsUnderAMemoryLimitBelowThePlanningLimit`.
+
+**Verdict;** it replaces the open point above. Fixed. `ViewColumnCache` keeps each view's columns, or the fact that it is invalid, with the
+catalog look-ups that its analysis made. An entry holds in every catalog that answers those look-ups alike, so other views' DDL, a session's
+temporary views and discoveries of other tables cost no analysis. The first listing after a start or a relevant change still analyzes the view.
+
+| Option | Result |
+|---|---|
+| Store the columns in the replicated view | Not built. A view's types follow its tables, so stored ones would become wrong, and a configured view has no stored form |
+| Cache per catalog version | Not built. Every `CREATE VIEW`, temporary ones included, makes a new version |
+| Cache with the recorded look-ups | Chosen |
+
+An analysis that runs out of memory after it has itself charged half of `WorkMeter.getByteLimit` marks the view as invalid. The whole limit
+cannot be the test, since the catalog query holds some memory too. An ordinary query keeps its 53200.
+Tests: `ViewAnalysisFailureTest.treatsAViewAboveTheMemoryLimitAsInvalid` and `analyzesAViewAgainOnlyAfterAChangeOfWhatItNames`.

@@ -6,6 +6,7 @@ import dev.shunter.model.Model;
 import dev.shunter.server.account.AccountService;
 import dev.shunter.server.activity.ClusterQueries;
 import dev.shunter.server.backend.BackendRegistry;
+import dev.shunter.server.catalog.ViewColumnCache;
 import dev.shunter.server.query.QueryEngine;
 import dev.shunter.server.store.CatalogStore;
 import dev.shunter.sql.StatementAnalyzer;
@@ -22,6 +23,7 @@ public record NodeServices(
     ClusterNode<Model> cluster,
     CatalogStore catalogStore,
     StatementAnalyzer analyzer,
+    ViewColumnCache viewColumns,
     QueryExecutor executor,
     QueryEngine engine,
     ClusterQueries queries,

@@ -4,6 +4,7 @@ import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.ExplorationBudget;
 import dev.shunter.cluster.TlsFiles;
+import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.executor.ExecutorOptions;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Model;
@@ -16,6 +17,7 @@ import dev.shunter.server.activity.NodeQueries;
 import dev.shunter.server.backend.BackendRegistry;
 import dev.shunter.server.backend.ClusterState;
 import dev.shunter.server.backend.LeaseExchange;
+import dev.shunter.server.catalog.ViewColumnCache;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.configuration.ServerConfiguration;
@@ -220,6 +222,7 @@ public final class PlannerNode implements AutoCloseable {
                 cluster, executor, backends, engineOptions, log, new BackendMetrics(meters)));
     AccountService accounts =
         own(new AccountService(live, cluster, catalogStore, engine::readModelVersion));
+    FunctionRegistry functions = SystemFunctions.createRegistry();
     return new NodeServices(
         root.node().name(),
         Instant.now(),
@@ -228,7 +231,8 @@ public final class PlannerNode implements AutoCloseable {
         backends,
         cluster,
         catalogStore,
-        new StatementAnalyzer(SystemFunctions.createRegistry()),
+        new StatementAnalyzer(functions),
+        new ViewColumnCache(functions),
         executor,
         engine,
         new ClusterQueries(cluster, nodeName, own(new NodeQueries(root, engine))),

@@ -33,6 +33,11 @@ public final class BackgroundMeter extends WorkMeter {
   }
 
   @Override
+  public long getByteLimit() {
+    return BYTE_LIMIT;
+  }
+
+  @Override
   protected void reserveMemory(long newByteCount) {
     long addedByteCount = newByteCount - byteCount;
     if (TOTAL_BYTE_COUNT.addAndGet(addedByteCount) > BYTE_LIMIT && addedByteCount > 0) {

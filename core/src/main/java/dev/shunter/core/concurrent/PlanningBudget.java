@@ -1,5 +1,6 @@
 package dev.shunter.core.concurrent;
 
+import dev.shunter.core.error.OversizedPlanningException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.util.function.Supplier;
@@ -37,7 +38,10 @@ public final class PlanningBudget {
           && budget.chargedByteCount > MAXIMUM_BYTE_COUNT) {
         throw createLimitError(MAXIMUM_BYTE_COUNT + " bytes");
       }
-      throw error;
+      throw error.getState() == SqlState.OUT_OF_MEMORY
+              && budget.chargedByteCount > budget.meter.getByteLimit() / 2
+          ? new OversizedPlanningException(error)
+          : error;
     } finally {
       budget.meter.releaseBytes(budget.chargedByteCount);
     }

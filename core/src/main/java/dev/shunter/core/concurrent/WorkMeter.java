@@ -106,6 +106,11 @@ public class WorkMeter {
     action.run();
   }
 
+  /** Returns the most memory that this thread's statement can reserve on an idle node. */
+  public long getByteLimit() {
+    return UNACCOUNTED_BYTE_LIMIT;
+  }
+
   /** Sets the memory that is reserved for this thread. */
   protected void reserveMemory(long byteCount) {
     if (byteCount > UNACCOUNTED_BYTE_LIMIT) {

@@ -42,6 +42,12 @@ public final class QueryResources {
     return memoryLimit;
   }
 
+  /** Returns the limit of the state that cannot spill, if no other query holds memory. */
+  public long getIdleByteLimit() {
+    return Math.min(
+        getRequiredByteLimit(), (long) (REQUIRED_FRACTION * node.getMemory().getByteLimit()));
+  }
+
   public long getPeakMemoryByteCount() {
     return peakMemoryByteCount.get();
   }
@@ -85,8 +91,7 @@ public final class QueryResources {
   }
 
   void reserveRequired(long byteCount, String purpose) {
-    long queryLimit = Math.max(memoryLimit * 3 / 2, node.getMemory().getByteLimit() / 2);
-    if (!reserveWithin(byteCount, queryLimit, REQUIRED_FRACTION)) {
+    if (!reserveWithin(byteCount, getRequiredByteLimit(), REQUIRED_FRACTION)) {
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
           "out of memory for %s: the query holds %d bytes and needs %d more, %s"
@@ -115,6 +120,10 @@ public final class QueryResources {
 
   void releaseSpillSpace(long byteCount) {
     spillSpace.add(-byteCount);
+  }
+
+  private long getRequiredByteLimit() {
+    return Math.max(memoryLimit * 3 / 2, node.getMemory().getByteLimit() / 2);
   }
 
   private boolean reserveWithin(long byteCount, long queryLimit, double fraction) {

@@ -87,6 +87,11 @@ final class ThreadMeter extends WorkMeter {
   }
 
   @Override
+  public long getByteLimit() {
+    return account.getResources().getIdleByteLimit();
+  }
+
+  @Override
   protected void reserveMemory(long byteCount) {
     if (reservation == null) {
       reservation = account.getResources().createReservation();

@@ -4,6 +4,9 @@ import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.WorkMeter;
+import dev.shunter.core.error.OversizedPlanningException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.QueryTemplate;
@@ -53,6 +56,12 @@ public final class ViewColumns {
       Statement.Query statement =
           (Statement.Query) analyzer.analyze(new StatementText(text), context);
       return statement.query().getTemplate();
+    } catch (OversizedPlanningException error) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the analysis of view %s.%s exceeds the memory limit of a query"
+              .formatted(view.schema(), view.name()),
+          error);
     } finally {
       // One statement can analyze every view, so the charges for tokens must not accumulate.
       meter.releaseBytes(meter.getChargedByteCount() - initialByteCount);

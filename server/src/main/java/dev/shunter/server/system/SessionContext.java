@@ -4,7 +4,6 @@ import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
-import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.ObjectNameResolver;
@@ -13,7 +12,6 @@ import dev.shunter.pgwire.StatementRegistry;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.catalog.Relation;
-import dev.shunter.server.catalog.ViewColumns;
 import dev.shunter.server.security.User;
 import dev.shunter.server.security.UserDirectory;
 import dev.shunter.server.settings.SessionSettings;
@@ -100,18 +98,9 @@ public interface SessionContext extends ObjectNameResolver {
    * its backend was never reachable.
    */
   default List<TableColumn> requireColumns(Relation relation) {
-    View view = relation.view();
-    if (view == null) {
-      return Objects.requireNonNull(relation.table()).columns();
-    }
-    try {
-      return ViewColumns.deriveColumns(getServices().analyzer(), getCatalog(), view);
-    } catch (SqlException error) {
-      if (error instanceof BackendUnavailableException || error.getState().isTransient()) {
-        throw error;
-      }
-      return List.of();
-    }
+    return relation.view() instanceof View view
+        ? getServices().viewColumns().getColumns(getCatalog(), view)
+        : Objects.requireNonNull(relation.table()).columns();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
@@ -11,10 +12,9 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.server.NodeServices;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.catalog.Relation;
+import dev.shunter.server.catalog.ViewColumnCache;
 import dev.shunter.server.system.SessionContext;
 import dev.shunter.server.system.SystemFunctions;
-import dev.shunter.sql.StatementAnalyzer;
-import dev.shunter.testing.KnownBug;
 import java.lang.reflect.InvocationHandler;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** CORE92, CORE101, CORE102: transient errors and memory limits in the analysis of a view. */
 class ViewAnalysisFailureTest {
@@ -49,6 +50,11 @@ class ViewAnalysisFailureTest {
       }
     }
 
+    @Override
+    public long getByteLimit() {
+      return byteLimit;
+    }
+
     <T> T runAction(Supplier<T> action) {
       return runAsCurrent(action);
     }
@@ -64,6 +70,10 @@ class ViewAnalysisFailureTest {
     @Override
     public void checkLimits() {
       throw new SqlException(state, "injected failure");
+    }
+
+    <T> T runAction(Supplier<T> action) {
+      return runAsCurrent(action);
     }
 
     void assertErrorPropagates(Runnable action) {
@@ -111,14 +121,16 @@ class ViewAnalysisFailureTest {
     assertThat(new LimitedMeter(8 << 20).runAction(() -> countColumns(views))).isEqualTo(20);
   }
 
-  @Test
-  void treatsAViewAboveThePlanningLimitAndTheMemoryLimitAsInvalid() {
+  /** CORE101. The limits are above and below the planning limit. */
+  @ParameterizedTest
+  @ValueSource(ints = {140, 16})
+  void treatsAViewAboveTheMemoryLimitAsInvalid(int megabyteLimit) {
     List<View> views = createOversizedViews();
     catalog = createCatalog(views);
     var check = new ViewRegressionCheck(catalog, catalog, _ -> false, (_, _) -> {});
 
     int columnCount =
-        new LimitedMeter(140 << 20)
+        new LimitedMeter(megabyteLimit << 20)
             .runAction(
                 () -> {
                   check.rejectRegressions(List.of(), views);
@@ -128,13 +140,30 @@ class ViewAnalysisFailureTest {
     assertThat(columnCount).isEqualTo(1);
   }
 
+  /** CORE101. Any analysis fails under the failing meter. */
   @Test
-  @KnownBug(id = "CORE101", symptom = "bytes exceed")
-  void listsColumnsUnderAMemoryLimitBelowThePlanningLimit() {
-    List<View> views = createOversizedViews();
-    catalog = createCatalog(views);
+  void analyzesAViewAgainOnlyAfterAChangeOfWhatItNames() {
+    View outer = new View("reports", "outer", "TABLE reports.middle", null);
+    View middle = new View("reports", "middle", LARGE_DEFINITION + ", * FROM reports.base", null);
+    View base = new View("reports", "base", "SELECT 1 a", null);
+    SessionContext session = createSession();
+    Supplier<List<TableColumn>> listing =
+        () -> session.listColumns(catalog.findRelation("reports", "outer"));
+    FailingMeter failingMeter = new FailingMeter(SqlState.QUERY_CANCELED);
 
-    assertThat(new LimitedMeter(16 << 20).runAction(() -> countColumns(views))).isPositive();
+    catalog = createCatalog(List.of(outer, middle));
+    assertThat(listing.get()).isEmpty();
+    assertThat(failingMeter.runAction(listing)).isEmpty();
+
+    catalog = createCatalog(List.of(outer, middle, base));
+    assertThat(listing.get()).hasSize(2);
+    catalog = createCatalog(List.of(outer, middle, base, VALID_VIEW));
+    assertThat(failingMeter.runAction(listing)).hasSize(2);
+
+    catalog =
+        createCatalog(List.of(outer, middle, new View("reports", "base", "SELECT 1 a, 2 b", null)));
+    failingMeter.assertErrorPropagates(() -> assertThat(listing.get()).hasSize(3));
+    assertThat(listing.get()).hasSize(3);
   }
 
   /** Returns a view that expands to about 200 MB of tokens, and its valid base view. */
@@ -156,12 +185,12 @@ class ViewAnalysisFailureTest {
     return new CatalogSnapshot(1, List.of(), List.of(), views, Map.of());
   }
 
-  /** Returns a session that has only a catalog, an analyzer and the default methods. */
+  /** Returns a session that has only a catalog, a column cache and the default methods. */
   private SessionContext createSession() {
-    var analyzer = new StatementAnalyzer(SystemFunctions.createRegistry());
+    var viewColumns = new ViewColumnCache(SystemFunctions.createRegistry());
     var services =
         new NodeServices(
-            null, null, null, null, null, null, null, analyzer, null, null, null, null);
+            null, null, null, null, null, null, null, null, viewColumns, null, null, null, null);
     return Reflection.newProxy(
         SessionContext.class,
         (proxy, method, arguments) ->

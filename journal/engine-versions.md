@@ -41,8 +41,8 @@ MongoDB and Neo4j get one translation for all versions. `$dateAdd` only measures
 ## Versions
 
 `sandbox/src/main/resources/engine-versions.txt` lists the tested ones. `MinimumVersionTest` starts an older server of each engine, and asserts its refusal.
-MongoDB's minimum rose to 6.0: 5.1 to 5.3 were short-lived releases on which no test had run. Untested are MongoDB's releases between the listed ones, all but two of Neo4j's monthly releases,
-Neo4j Enterprise Edition, and PostgreSQL after 18.6, which conda-forge did not serve.
+MongoDB's minimum rose to 6.0: 5.1 to 5.3 were short-lived releases on which no test had run. Untested are MongoDB's releases between the listed ones, all but three of Neo4j's monthly releases,
+Neo4j Enterprise Edition, and PostgreSQL after 18.6, which conda-forge did not serve. The pushdown suites passed once on Neo4j 2026.11.0, which is not listed, since the published measurements use 2026.08.1.
 
 On MongoDB 6.0, a capped collection failed with 40001 and "concurrent changes"; it now gets 0A000 with the required version. That version also rejects some joins with a sharded collection, which Shunter then evaluates.
 Outside the pushdown suites, several test classes need a recent engine for their own set-up: ICU, virtual columns or fail points.

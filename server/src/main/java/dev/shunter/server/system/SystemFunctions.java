@@ -118,11 +118,14 @@ public final class SystemFunctions {
   private static void defineCommands(FunctionDefinitions volatiles) {
     InferredNameFunctions.defineAll(volatiles);
     define(
-        volatiles,
+        volatiles.withNullArguments(),
         "set_config(text, text, bool) text",
         (session, arguments) -> {
-          String name = getArgument(arguments, 0);
-          session.setSetting(name, getArgument(arguments, 1), getArgument(arguments, 2));
+          if (!(arguments[0] instanceof String name)) {
+            throw new SqlException(
+                SqlState.NULL_VALUE_NOT_ALLOWED, "the parameter name of set_config is NULL");
+          }
+          session.setSetting(name, (String) arguments[1], Boolean.TRUE.equals(arguments[2]));
           return session.getSetting(name);
         });
     define(

@@ -203,6 +203,19 @@ class SessionTest {
     assertThat(output).hasToString("id,note,amount\n1,\"n,1\",1.50\n2,,3.00\n");
   }
 
+  /** QRY120. */
+  @Test
+  void resetsASettingThatSetConfigSetsToNull() throws SQLException {
+    assertThat(run("SELECT set_config('app.tenant', '7', NULL)", "SHOW app.tenant"))
+        .containsExactly("7");
+    assertThat(run("SELECT set_config('app.tenant', NULL, false)", "SHOW app.tenant"))
+        .containsExactly("");
+    assertThat(run("SET TimeZone = 'Asia/Tokyo'", "SELECT set_config('TimeZone', NULL, false)"))
+        .doesNotContain("Asia/Tokyo")
+        .isEqualTo(run("SHOW TimeZone"));
+    assertThat(catchState(connection, "SELECT set_config(NULL, '7', false)")).isEqualTo("22004");
+  }
+
   @Test
   void reportsObservationsAndModelVersions() throws SQLException {
     assertThat(run("SELECT 1", "SHOW shunter.last_observation_id")).containsExactly("");

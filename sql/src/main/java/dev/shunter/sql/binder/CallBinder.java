@@ -189,7 +189,9 @@ final class CallBinder {
                 ? terms.context.getParameters().pinLiterals(other)
                 : other);
     return Predicates.createIf(
-        terms.context.markGenerated(isExcluded), new Literal(null, result.type()), result);
+        terms.context.markGenerated(isExcluded),
+        CollatedNull.createValue(result.type(), other, terms.context),
+        result);
   }
 
   /**

@@ -8,9 +8,9 @@ import dev.shunter.core.function.Volatility;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An identity function that affects collations, until {@link CollationResolver} removes it. */
+/** Returns its first operand and affects collations, until {@link CollationResolver} removes it. */
 interface CollationMarker extends ScalarFunction {
-  /** Returns the collation of a call whose operand has {@code operandCollation}. */
+  /** Returns the collation of a call whose last operand has {@code operandCollation}. */
   Collation deriveCollation(Collation operandCollation);
 
   default Expression createCall(Expression operand) {

@@ -228,8 +228,8 @@ public final class CollationResolver {
     Expression value = Expressions.mapChildren(bound, this::resolveExpression);
     List<Expression> operands = Expressions.getChildren(bound);
     if (value instanceof Call(CollationMarker marker, var arguments, _)) {
-      hasOwnCollations = true;
-      collationsByValue.put(bound, marker.deriveCollation(getCollation(operands.getFirst())));
+      hasOwnCollations |= !(marker instanceof CollatedNull);
+      collationsByValue.put(bound, marker.deriveCollation(getCollation(operands.getLast())));
       return arguments.getFirst();
     }
     if (bound instanceof Expression.Constructor && bound.type().kind() == TypeKind.RECORD) {

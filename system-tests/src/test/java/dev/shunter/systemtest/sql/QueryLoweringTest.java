@@ -1409,6 +1409,20 @@ class QueryLoweringTest {
         """);
   }
 
+  /** QRY121. */
+  @Test
+  void derivesTheCollationOfNullifFromBothArguments() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT lower(nullif('Ä', code)), lower(nullif(plain, 'x' COLLATE "C")) FROM sales.words
+        SELECT nullif(plain || 'x', code) = posix FROM sales.words
+        SELECT DISTINCT nullif(posix, code) FROM sales.words
+        SELECT nullif(plain, code), count(*) FROM sales.words GROUP BY nullif(plain, code)
+        """);
+  }
+
   /** QRY40. */
   @Test
   void distinguishesCollationsOfOneName() throws SQLException {

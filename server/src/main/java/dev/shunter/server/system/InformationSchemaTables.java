@@ -83,6 +83,7 @@ final class InformationSchemaTables {
 
   private static Stream<Row> listColumns(SessionContext session) {
     return ListedColumn.listAll(session)
+        .filter(column -> column.isReadable(session))
         .map(
             column -> {
               String identityCode = column.details().identityCode();
@@ -104,7 +105,7 @@ final class InformationSchemaTables {
 
   private static Stream<Row> listElementTypes(SessionContext session) {
     return ListedColumn.listAll(session)
-        .filter(column -> column.getType().kind() == TypeKind.ARRAY)
+        .filter(column -> column.getType().kind() == TypeKind.ARRAY && column.isReadable(session))
         .map(
             column ->
                 describeName(
@@ -144,6 +145,7 @@ final class InformationSchemaTables {
         .flatMap(
             listed ->
                 IntStream.range(0, listed.columnNames().size())
+                    .filter(index -> listed.listColumns().get(index).isReadable(session))
                     .mapToObj(index -> describeKeyColumn(session, listed, index)));
   }
 

@@ -35,9 +35,7 @@ record ListedColumn(Relation relation, int number, TableColumn column, ColumnDet
     List<ListedColumn> columns = new ArrayList<>();
     for (TableColumn column : session.listColumns(relation)) {
       ColumnDetails details = relation.getDetails().getColumn(column.name());
-      boolean isShown =
-          details.equals(ColumnDetails.NONE)
-              || session.getUser().canReadColumn(relation.schema(), relation.name(), column.name());
+      boolean isShown = details.equals(ColumnDetails.NONE) || isReadable(session, relation, column);
       columns.add(
           new ListedColumn(
               relation, columns.size() + 1, column, isShown ? details : ColumnDetails.NONE));
@@ -53,6 +51,17 @@ record ListedColumn(Relation relation, int number, TableColumn column, ColumnDet
         .map(allNames::indexOf)
         .map(index -> new ListedColumn(table, index + 1, columns.get(index), ColumnDetails.NONE))
         .toList();
+  }
+
+  boolean isReadable(SessionContext session) {
+    return isReadable(session, relation, column);
+  }
+
+  /** Of the relations that are listed for a user, only backends' tables have column grants. */
+  private static boolean isReadable(SessionContext session, Relation relation, TableColumn column) {
+    return relation.view() != null
+        || relation.isSystemTable()
+        || session.getUser().canReadColumn(relation.schema(), relation.name(), column.name());
   }
 
   String getName() {

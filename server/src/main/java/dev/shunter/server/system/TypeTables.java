@@ -188,12 +188,12 @@ final class TypeTables {
                     .set("typowner", RelationTables.getOwnerOid(relation)));
   }
 
-  /** Labels are data, so a user sees only those of the relations that are listed for that user. */
+  /** Labels are data, so a user sees only those of the columns that the user may read. */
   private static Stream<Row> listEnumLabels(SessionContext session) {
     Set<Integer> listedOids = new HashSet<>();
-    return RelationTables.listRelations(session)
-        .flatMap(relation -> session.listColumns(relation).stream())
-        .map(column -> column.type().getScalarType())
+    return ListedColumn.listAll(session)
+        .filter(column -> column.isReadable(session))
+        .map(column -> column.getType().getScalarType())
         .filter(type -> type.kind() == TypeKind.ENUM && listedOids.add(type.getOid()))
         .flatMap(
             type ->

@@ -157,12 +157,13 @@ class CatalogComparisonTest {
     assertThat(listImportedKeys(shunter)).hasSize(5).isEqualTo(listImportedKeys(postgres));
   }
 
+  /** Includes USER132. */
   @Test
   void hidesTheDetailsOfColumnsWithoutAGrant() throws SQLException {
     AccountCommands.runCommand(
         sandbox,
         sandbox.getSecrets().readPassword(),
-        "user add viewer --grant sales.customers(parent_id)");
+        "user add viewer --grant sales.customers(parent_id),billing.invoices(invoice_id)");
     String url =
         sandbox
             .getCluster()
@@ -177,7 +178,16 @@ class CatalogComparisonTest {
                count(col_description('sales.customers'::regclass, 2))""";
     try (Connection viewer = DriverManager.getConnection(url)) {
       assertThat(Queries.readRows(shunter, text)).containsExactly(List.of("2", "5", "5", "9", "1"));
-      assertThat(Queries.readRows(viewer, text)).containsExactly(List.of("0", "0", "0", "1", "0"));
+      assertThat(Queries.readRows(viewer, text)).containsExactly(List.of("0", "0", "0", "2", "0"));
+      assertThat(Queries.readRows(viewer, "TABLE pg_enum")).isEmpty();
+      assertThat(
+              Queries.readRows(
+                  viewer,
+                  """
+          SELECT column_name FROM information_schema.columns WHERE table_name = 'customers'
+          UNION SELECT column_name FROM information_schema.key_column_usage WHERE table_name = 'customers'
+          """))
+          .containsExactly(List.of("parent_id"));
     } finally {
       AccountCommands.runCommand(sandbox, "", "user remove viewer");
     }

@@ -24,8 +24,6 @@ final class QueryRows {
           "started_at",
           "finished_at",
           "elapsed_ms",
-          "observation_id",
-          "template_id",
           "policy",
           "model_version",
           "is_exploration",

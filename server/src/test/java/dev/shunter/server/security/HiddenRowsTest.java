@@ -74,7 +74,26 @@ class HiddenRowsTest {
     assertThat(runSql(analyst, "SELECT count(*) FROM probe WHERE id = 5")).containsExactly("0");
   }
 
-  /** USER2. */
+  /** USER131. */
+  @Test
+  void assignsNoObservationIdToAFailedRun() throws Exception {
+    long firstSequence = readObservationSequence();
+    int failureCount = 50;
+    for (int index = 0; index < failureCount; index++) {
+      // A volatile query has no experiments, which get ids too.
+      assertThat(catchState(analyst, "SELECT random(), 1 / (id - 1) FROM reports.visible"))
+          .isEqualTo("22012");
+    }
+    assertThat(readObservationSequence() - firstSequence).isLessThan(failureCount);
+  }
+
+  private long readObservationSequence() throws Exception {
+    String id =
+        runSql(analyst, "TABLE sales.orders", "SHOW shunter.last_observation_id").getFirst();
+    return Long.parseLong(id.substring(id.indexOf('-') + 1));
+  }
+
+  /** USER2, USER131. */
   @Test
   void hidesThePlanOfAFinishedQuery() throws Exception {
     runSql(analyst, "TABLE reports.visible", "TABLE sales.orders");
@@ -83,12 +102,13 @@ class HiddenRowsTest {
       String query =
           """
           SELECT text, row_count, num_nonnulls(class_id, plan_id, placement, reason, planning_ms,
-            execution_ms, durability_ms, predicted_ms, statement_count, transferred_rows, replan_count)
+            execution_ms, durability_ms, predicted_ms, statement_count, transferred_rows, replan_count,
+            template_id, observation_id)
           FROM %s WHERE user_name = 'ana' AND NOT is_exploration"""
               .formatted(view);
       assertThat(runSql(analyst, query))
-          .containsExactly("TABLE reports.visible|2|0", "TABLE sales.orders|10|11");
-      assertThat(runSql(administrator, query)).contains("TABLE reports.visible|2|11");
+          .containsExactly("TABLE reports.visible|2|0", "TABLE sales.orders|10|13");
+      assertThat(runSql(administrator, query)).contains("TABLE reports.visible|2|13");
     }
   }
 

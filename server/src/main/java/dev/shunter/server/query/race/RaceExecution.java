@@ -174,15 +174,17 @@ final class RaceExecution implements RaceDriver {
       state.rows.close();
     }
     RunTrace trace = state.attempt.getTrace();
-    boolean isDiagnostic =
-        decision.reason() == Decision.Reason.FORCED
-            || classifyEnd(run, state.failure) == Status.FAILED;
-    services
-        .cluster()
-        .appendAsync(
-            ObservationCodec.encodeObservation(
-                trace.createObservation(isDiagnostic, samples),
-                services.cluster().getWriteFormat()));
+    boolean hasFailed = classifyEnd(run, state.failure) == Status.FAILED;
+    boolean isDiagnostic = decision.reason() == Decision.Reason.FORCED || hasFailed;
+    // Observation ids are consecutive, so a gap would reveal a run that failed on a hidden row.
+    if (!hasFailed || request.isPlanVisible()) {
+      services
+          .cluster()
+          .appendAsync(
+              ObservationCodec.encodeObservation(
+                  trace.createObservation(isDiagnostic, samples),
+                  services.cluster().getWriteFormat()));
+    }
     if (run.getRole() == Role.EXPERIMENT) {
       long version = services.cluster().getCurrentModel().version();
       services.log().addExperiment(request, decision, trace, version, state.rows != null);

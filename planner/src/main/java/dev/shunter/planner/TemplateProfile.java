@@ -45,7 +45,8 @@ final class TemplateProfile {
             template.getParameterCount(),
             template.getColumnCount(),
             template.getTables(),
-            template.getBarrierVerdicts().filteringBackends());
+            template.getBarrierVerdicts().filteringBackends(),
+            template.getBarrierVerdicts().viewFilters());
     this.templateId = templateId;
     tableKeys =
         query.tables().stream().map(Table::getQualifiedName).mapToLong(Hashes::hashText).toArray();

@@ -29,7 +29,7 @@ public final class PlanSearch {
     this.query = query;
     this.classKey = classKey;
     this.estimation = estimation;
-    pushdowns = new Pushdowns(connectors, restrictions);
+    pushdowns = new Pushdowns(connectors, restrictions, query.viewFilters());
   }
 
   /**

@@ -22,6 +22,8 @@ public enum PushdownLevel {
   /** Of those filters, only the comparisons that compute nothing. */
   COMPARISONS_AND_KEYS,
   COMPARISONS,
+  /** Only {@link LogicalQuery#viewFilters}. */
+  VIEW_FILTERS,
   /** Bare scans, which no backend rejects. */
   SCANS;
 
@@ -39,7 +41,7 @@ public enum PushdownLevel {
       case ALL, FILTERS_AND_KEYS -> true;
       case ZONE_INDEPENDENT -> !mayReadTimeZone(expression);
       case COMPARISONS_AND_KEYS, COMPARISONS -> Predicates.isPlainComparison(expression);
-      case SCANS -> false;
+      case VIEW_FILTERS, SCANS -> false;
     };
   }
 

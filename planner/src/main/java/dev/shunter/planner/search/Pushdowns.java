@@ -12,6 +12,7 @@ import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.sql.algebra.ViewFilters;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,14 +29,17 @@ final class Pushdowns {
 
   private final Function<String, Connector> connectors;
   private final Restrictions restrictions;
+  private final ViewFilters viewFilters;
   private final Map<List<Object>, Boolean> conjunctSupport = new HashMap<>();
 
   private final Map<List<Object>, Boolean> valueSupport = new HashMap<>();
   private final Map<Object, Boolean> splitSupport = new HashMap<>();
 
-  Pushdowns(Function<String, Connector> connectors, Restrictions restrictions) {
+  Pushdowns(
+      Function<String, Connector> connectors, Restrictions restrictions, ViewFilters viewFilters) {
     this.connectors = connectors;
     this.restrictions = restrictions;
+    this.viewFilters = viewFilters;
   }
 
   boolean allowsConcurrentStatements(String backend) {
@@ -46,7 +50,10 @@ final class Pushdowns {
     return restrictions;
   }
 
-  /** Returns conjuncts that the backend can evaluate together, preferring equalities. */
+  /**
+   * Returns conjuncts that the backend can evaluate together, preferring views' filters, then
+   * equalities.
+   */
   List<Expression> selectConjuncts(Scan scan, List<Expression> conjuncts) {
     List<Expression> selected =
         conjuncts.stream().filter(conjunct -> supportsConjunct(scan, conjunct)).toList();
@@ -54,7 +61,10 @@ final class Pushdowns {
         && !supportsConjunct(scan, Expressions.combineConjuncts(selected))) {
       selected =
           selected.stream()
-              .sorted(Comparator.comparing(conjunct -> !isEquality(conjunct)))
+              .sorted(
+                  Comparator.comparing(
+                          (Expression conjunct) -> !viewFilters.containsConjunct(conjunct))
+                      .thenComparing(conjunct -> !isEquality(conjunct)))
               .limit(selected.size() / 2)
               .toList();
     }
@@ -111,7 +121,9 @@ final class Pushdowns {
 
   private boolean supportsConjunct(Scan scan, Expression conjunct) {
     String backend = scan.table().backend();
-    return restrictions.getPushdownLevel(backend).allowsExpression(conjunct)
+    PushdownLevel level = restrictions.getPushdownLevel(backend);
+    return (level.allowsExpression(conjunct)
+            || (level != PushdownLevel.SCANS && viewFilters.containsConjunct(conjunct)))
         && conjunctSupport.computeIfAbsent(
             List.of(backend, conjunct),
             _ -> prepareFragment(backend, new Filter(scan, conjunct)) != null);

@@ -38,9 +38,9 @@ record ViewRow(
                   session.getServices().analyzer(), session.getCatalog(), view, true)
               .getBarrierVerdicts()
               .hazards();
+      boolean hasBarrier = view.isSecurityBarrier() && !view.schema().equals(View.TEMPORARY_SCHEMA);
       return hazards.isEmpty()
-          ? new ViewRow(
-              view.schema(), view.name(), owner, view.isSecurityBarrier() ? "open" : "none", null)
+          ? new ViewRow(view.schema(), view.name(), owner, hasBarrier ? "open" : "none", null)
           : new ViewRow(view.schema(), view.name(), owner, "closed", hazards.getFirst());
     } catch (ClosedViewException refusal) {
       return new ViewRow(view.schema(), view.name(), owner, "refused", refusal.getHazard());

@@ -134,11 +134,13 @@ public final class BindingContext {
 
   /**
    * Tests whether {@code view}, which the text being bound names, gets a barrier. It needs none
-   * inside a configured barrier, since that definition is trusted.
+   * inside a configured barrier, since that definition is trusted. Nor does a temporary view, which
+   * only its owner reads.
    */
   boolean needsViewBarrier(View view) {
     return hasViewBarriers
         && view.isSecurityBarrier()
+        && !view.schema().equals(View.TEMPORARY_SCHEMA)
         && openViews.stream()
             .takeWhile(enclosing -> enclosing.creation() == null)
             .noneMatch(View::isSecurityBarrier);

@@ -6,10 +6,12 @@ import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
+import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Reference;
+import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.Union;
 import dev.shunter.core.plan.PlanNode.Values;
@@ -19,7 +21,9 @@ import dev.shunter.core.plan.Plans;
 import dev.shunter.sql.Laziness;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
+import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.algebra.ViewBarriers;
+import dev.shunter.sql.algebra.ViewFilters;
 import dev.shunter.sql.parameter.ParameterTable;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -38,6 +42,7 @@ final class BarrierCloser {
   private final Set<Column> usedColumns = new HashSet<>();
   private final Set<Column> fallibleColumns = new HashSet<>();
   private final Set<String> filteringBackends = new HashSet<>();
+  private final Set<Expression> requiredFilters = new HashSet<>();
   private final List<String> hazards = new ArrayList<>();
 
   /**
@@ -57,13 +62,28 @@ final class BarrierCloser {
       return closed;
     }
     PlanNode guarded = addInnerBarriers(closed);
-    return laziness.includes(Laziness.HIDDEN_VALUES)
-        ? LateColumnReads.deferReads(guarded, factory, fallibleColumns, new HashSet<>())
-        : guarded;
+    return laziness.includes(Laziness.HIDDEN_VALUES) ? deferReads(guarded) : guarded;
   }
 
   BarrierVerdicts getVerdicts() {
-    return new BarrierVerdicts(List.copyOf(hazards), Set.copyOf(filteringBackends));
+    return new BarrierVerdicts(
+        List.copyOf(hazards),
+        Set.copyOf(filteringBackends),
+        ViewFilters.createFrom(requiredFilters));
+  }
+
+  private PlanNode deferReads(PlanNode plan) {
+    Set<Column> lookupKeys = new HashSet<>();
+    PlanNode deferred = LateColumnReads.deferReads(plan, factory, fallibleColumns, lookupKeys);
+    Plans.visitAll(
+        deferred,
+        node -> {
+          if (node instanceof Filter(Scan _, var predicate)
+              && Predicates.usesAny(predicate, lookupKeys)) {
+            requiredFilters.addAll(Expressions.splitConjuncts(predicate));
+          }
+        });
+    return deferred;
   }
 
   /** Makes the errors of a view's constants and patterns precede its first row. */
@@ -89,6 +109,7 @@ final class BarrierCloser {
     BarrierProof proof = proveView(Plans.selectColumns(barrier, outputs));
     if (!(proof.findHazard() instanceof String hazard)) {
       filteringBackends.addAll(proof.getFilteringBackends());
+      requiredFilters.addAll(proof.getRequiredFilters());
       return barrier;
     }
     // The refusal of a run that follows an error on a row would reveal that error.

@@ -65,6 +65,7 @@ final class BarrierProof {
   private final Set<Integer> hiddenRelationIds = new HashSet<>();
   private final Set<Column> fallibleColumns = new HashSet<>();
   private final Set<String> filteringBackends = new HashSet<>();
+  private final List<Expression> requiredFilters = new ArrayList<>();
   private final List<String> hazards = new ArrayList<>();
 
   /**
@@ -93,6 +94,11 @@ final class BarrierProof {
   /** Returns the backends that the proof expects to evaluate more than plain comparisons. */
   Set<String> getFilteringBackends() {
     return filteringBackends;
+  }
+
+  /** Returns the conjuncts that the proof expects backends to evaluate. */
+  List<Expression> getRequiredFilters() {
+    return requiredFilters;
   }
 
   /**
@@ -224,6 +230,9 @@ final class BarrierProof {
                             .noneMatch(conjunct -> equatesWithValue(conjunct, column));
                 case ANY -> returnsHiddenRows || !pushed.isEmpty();
               };
+          if (failingRows == FailingRows.RETURNED) {
+            requiredFilters.addAll(pushed);
+          }
           if (canFail) {
             hazards.add("a value of " + table + "." + stored.name());
             fallibleColumns.add(column);

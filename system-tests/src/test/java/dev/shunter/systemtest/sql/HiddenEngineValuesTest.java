@@ -13,6 +13,7 @@ import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.sandbox.engine.SeaweedFsServer;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -21,6 +22,7 @@ import java.util.Map;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,7 +70,8 @@ class HiddenEngineValuesTest {
     switch (server) {
       case ClickHouseServer warehouse ->
           warehouse.executeStatement(
-              "CREATE TABLE warehouse.staff ENGINE = MergeTree ORDER BY id AS SELECT * FROM"
+              "CREATE TABLE warehouse.staff ENGINE = MergeTree ORDER BY id AS"
+                  + " SELECT *, toDecimal64(salary, 2) AS bonus FROM"
                   + " values('id Int32, team Int32, salary Int32, label String', "
                   + rows.formatted("'\\xff'")
                   + ")");
@@ -144,9 +147,50 @@ class HiddenEngineValuesTest {
     }
   }
 
+  /** USER130. The parameter 1e90 fits no decimal type of ClickHouse. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE team = 1",
+        "WHERE label < 'c'",
+        "WHERE cbrt(team::float8) = 1",
+        "JOIN (VALUES (1), (2)) t(team) USING (team)"
+      })
+  void keepsTheViewsFiltersAfterARejectedParameter(String condition) throws SQLException {
+    try (Connection viewer = ViewReader.openConnection(sandbox);
+        Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      replaceView(administrator, "id, bonus, label", "warehouse.staff " + condition);
+      String query = "SELECT label FROM reports.probed WHERE id > 1 AND bonus < ";
+      assertThat(readOutcome(viewer, query + "1e90")).isEqualTo("[[b]]");
+      Sql.executeStatement(viewer, "SET app.maximum = '1e90'");
+      Sql.executeStatement(
+          viewer, "CREATE TEMP VIEW own AS " + query + "current_setting('app.maximum')::numeric");
+      assertThat(readOutcome(viewer, "TABLE own")).isEqualTo("[[b]]");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "USER133", symptom = "HV004")
+  void decodesNoHiddenValueAfterTheViewsOwnFilterIsRejected() throws SQLException {
+    try (Connection viewer = ViewReader.openConnection(sandbox);
+        Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      replaceView(
+          administrator,
+          "warehouse.staff WHERE team = 1 AND bonus < current_setting('app.maximum', true)::numeric");
+      Sql.executeStatement(viewer, "SET app.maximum = '1e90'");
+      assertThat(readOutcome(viewer, "SELECT label FROM reports.probed WHERE id > 1"))
+          .isEqualTo("[[b]]");
+    }
+  }
+
   private static void replaceView(Connection administrator, String source) throws SQLException {
+    replaceView(administrator, "id, salary, label", source);
+  }
+
+  private static void replaceView(Connection administrator, String columns, String source)
+      throws SQLException {
     Sql.executeStatement(administrator, "DROP VIEW IF EXISTS reports.probed");
     Sql.executeStatement(
-        administrator, "CREATE VIEW reports.probed AS SELECT id, salary, label FROM " + source);
+        administrator, "CREATE VIEW reports.probed AS SELECT " + columns + " FROM " + source);
   }
 }

@@ -597,9 +597,7 @@ class HiddenValuesTest {
     }
   }
 
-  /**
-   * The backend rejects the reader's template, and the fallback must not push only the comparison.
-   */
+  /** USER130. The backend rejects the reader's template, and still gets the view's filter. */
   @Test
   void revealsNoHiddenRowAfterARejectedFragment() throws SQLException {
     TwoBackendFixture.runScript(
@@ -613,7 +611,7 @@ class HiddenValuesTest {
           " UNION ALL SELECT id FROM reports.searched WHERE to_char(id, upper('9g9')) = ''";
       for (int bound : List.of(89, 90)) {
         assertThat(readOutcome(viewer, text + bound)).isEqualTo("[]");
-        assertThat(readOutcome(viewer, text + bound + rejectedBranch)).isEqualTo("22008");
+        assertThat(readOutcome(viewer, text + bound + rejectedBranch)).isEqualTo("[]");
       }
     }
   }

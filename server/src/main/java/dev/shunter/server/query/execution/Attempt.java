@@ -189,10 +189,7 @@ public final class Attempt {
           throw rejection;
         }
         retries.add(new Retry(rejection.getBackend(), "rejection"));
-        restrictions =
-            subject.query().filteringBackends().contains(rejection.getBackend())
-                ? restrictions.withPushdownLevel(rejection.getBackend(), PushdownLevel.SCANS)
-                : restrictions.withRejection(rejection.getBackend(), plan, context.timeZone());
+        lowerPushdownLevel(rejection.getBackend());
         replan();
       } catch (SqlException error) {
         // A partial aggregate can overflow on rows that a later join would have removed.
@@ -204,6 +201,18 @@ public final class Attempt {
         replan();
       }
     }
+  }
+
+  private void lowerPushdownLevel(String backend) {
+    PushdownLevel level =
+        restrictions.withRejection(backend, plan, context.timeZone()).getPushdownLevel(backend);
+    if (level != PushdownLevel.SCANS && subject.query().filteringBackends().contains(backend)) {
+      level = PushdownLevel.VIEW_FILTERS;
+    }
+    if (level == PushdownLevel.VIEW_FILTERS && subject.query().viewFilters().isEmpty()) {
+      level = PushdownLevel.SCANS;
+    }
+    restrictions = restrictions.withPushdownLevel(backend, level);
   }
 
   /** A refusal must precede the counts of the inputs, and depend on the plan's own statements. */

@@ -13,13 +13,19 @@ import org.jspecify.annotations.Nullable;
 public final class EnumTypes {
   private EnumTypes() {}
 
-  /** Returns {@code type} with the labels that its enum has in {@code catalog}. */
+  /** Returns {@code type} with the labels that its enums have in {@code catalog}. */
   public static Type updateLabels(Type type, Catalog catalog) {
-    if (type.kind() == TypeKind.ARRAY && type.containsKind(TypeKind.ENUM)) {
-      return Type.createArray(updateLabels(type.getElementType(), catalog));
+    if (!type.containsKind(TypeKind.ENUM)) {
+      return type;
     }
     if (type.kind() != TypeKind.ENUM) {
-      return type;
+      return new Type(
+          type.kind(),
+          type.precision(),
+          type.scale(),
+          type.components().stream().map(each -> updateLabels(each, catalog)).toList(),
+          type.fieldNames(),
+          type.definition());
     }
     return catalog.getBackendTypes().stream()
         .filter(current -> current.getCatalogOid() == type.getCatalogOid())

@@ -141,6 +141,28 @@ class PostgresSessionTest {
     }
   }
 
+  /** QRY122. The JDBC driver would prepare a statement again, except in a transaction. */
+  @Test
+  void keepsAPreparedQueryOfRowsWhenTheirEnumGetsALabel() throws SQLException {
+    Sql.executeStatement(
+        backend,
+        "CREATE TYPE store.shade AS ENUM ('dark'); CREATE TABLE store.paints (shade store.shade)");
+    try (Connection connection = DriverManager.getConnection(url)) {
+      connection.setAutoCommit(false);
+      connection.unwrap(PGConnection.class).setPrepareThreshold(1);
+      try (var statement =
+          connection.prepareStatement("SELECT p, ROW(shade) FROM store.paints p")) {
+        statement.executeQuery().close();
+        Sql.executeStatement(backend, "ALTER TYPE store.shade ADD VALUE 'pale' BEFORE 'dark'");
+        Sql.executeStatement(backend, "INSERT INTO store.paints VALUES ('pale')");
+        try (var rows = statement.executeQuery()) {
+          assertThat(rows.next()).isTrue();
+          assertThat(List.of(rows.getString(1), rows.getString(2))).containsOnly("(pale)");
+        }
+      }
+    }
+  }
+
   private static void addLabel(String label) throws SQLException {
     Sql.executeStatement(backend, "ALTER TYPE store.status ADD VALUE '" + label + "'");
     Sql.executeStatement(backend, "INSERT INTO store.bills VALUES (2, '" + label + "')");

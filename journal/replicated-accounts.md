@@ -13,7 +13,7 @@ the commands build it, and it applies to a file or, through `AccountService.comm
 
 | Question | Options | Choice |
 |---|---|---|
-| When a lagging planner learns of a revocation | A barrier before each statement adds a round to a majority. The barrier at its end exists already | At the end, with a new check of the grants if the catalog changed. The query can run before it is refused, so `shunter.queries` can show its time and row counts. A sign-in has its own barrier |
+| When a lagging planner learns of a revocation | A barrier before each statement adds a round to a majority. The barrier at its end exists already | At the end, with a new check of the grants if the catalog changed. The query could run before it was refused, which [a lease](bugs/ADM125-query-after-a-revocation.md) now prevents. A sign-in has its own barrier |
 | How a command reaches the cluster | SQL needs a password, so a lost one would lock everyone out. A Unix socket in the data directory has a path limit of 108 bytes | The cluster port. A single node opens one on loopback, for its own user |
 | The id of a file's entry | A random one would differ between planners until the import | Derived from `created_at` or the salted verifier, so sessions and records survive the import. `user add` draws a random one |
 | Records with only a name | Rewriting covers views, but not the history files of all planners | One committed adoption per name, which outlives the account, so that a successor's `--adopt` gets nothing |

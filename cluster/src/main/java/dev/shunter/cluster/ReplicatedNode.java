@@ -13,6 +13,7 @@ import dev.shunter.cluster.runtime.Incarnation;
 import dev.shunter.cluster.runtime.LatencyProbe;
 import dev.shunter.cluster.runtime.MemberInspector;
 import dev.shunter.cluster.runtime.Polling;
+import dev.shunter.cluster.runtime.ReadLease;
 import dev.shunter.cluster.runtime.Supervisor;
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.ControlState;
@@ -147,12 +148,16 @@ final class ReplicatedNode<M> implements ClusterNode<M> {
   }
 
   private CommitResult<M> runRequest(byte @Nullable [] record) {
+    ReadLease lease = supervisor.getIncarnation().getReadLease();
+    long startNanos = System.nanoTime();
     var result = new CompletableFuture<CommitResult<M>>();
     if (!submitRequest(new CommitRequest<>(record, result))) {
       throw new NoQuorumException("node %s is shutting down".formatted(nodeName));
     }
     try {
-      return result.join();
+      CommitResult<M> commit = result.join();
+      lease.recordBarrier(startNanos);
+      return commit;
     } catch (CompletionException e) {
       throw e.getCause() instanceof NoQuorumException cause ? cause : e;
     }

@@ -9,6 +9,7 @@ import dev.shunter.cluster.storage.Checkpoint;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -63,6 +64,27 @@ class DefinitionStoreTest {
       if (store.changeDefinitions(current.getRevision(), Map.of("counter", next))) {
         remainingCount--;
       }
+    }
+  }
+
+  /** ADM125 */
+  @Test
+  void returnsFromAChangeOnlyAfterTheLeaseOfAnUnreachableMember(@TempDir Path directory)
+      throws Exception {
+    try (var cluster = new LocalCluster(directory, 3)) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      int leader = cluster.findLeader();
+      int follower = (leader + 1) % 3;
+      DefinitionStore store = cluster.getNode(follower).getDefinitionStore();
+      LocalCluster.waitUntil("the idle follower has a lease", store::hasReadLease);
+      cluster.commitRecords(follower, 1);
+      cluster.partitionNodes(Set.of(follower));
+
+      LocalCluster.storeDefinition(cluster.getNode(leader), "revocation", 1);
+
+      assertThat(store.hasReadLease()).isFalse();
+      assertThat(store.getDefinitions().values()).isEmpty();
     }
   }
 }

@@ -85,6 +85,11 @@ public final class DefinitionService implements DefinitionStore {
   }
 
   @Override
+  public boolean hasReadLease() {
+    return supervisor.getIncarnation().getReadLease().isValid();
+  }
+
+  @Override
   public boolean isWritable() {
     return !getReplica().getActiveState().control().formats().isOldestProtocol();
   }
@@ -104,7 +109,10 @@ public final class DefinitionService implements DefinitionStore {
     List<Long> revisions = getDefinitions().revisions();
     if (revisions.contains(revision)) {
       versionBarrier.run();
-      activateOnPeers();
+      long barrierEndNanos = System.nanoTime();
+      if (!activateOnPeers()) {
+        ReadLease.waitForExpiry(barrierEndNanos);
+      }
       return true;
     }
     if (!revisions.contains(baseRevision)) {
@@ -156,9 +164,12 @@ public final class DefinitionService implements DefinitionStore {
     }
   }
 
-  private void activateOnPeers() {
+  /** Returns whether every member has activated this node's version. */
+  private boolean activateOnPeers() {
+    List<String> memberNames = getReplica().getActiveState().control().view().getMemberNames();
     CompletableFuture<?>[] calls =
         getReplica().getStatus().reachableMembers().keySet().stream()
+            .filter(memberNames::contains)
             .map(
                 peer ->
                     supervisor
@@ -167,8 +178,10 @@ public final class DefinitionService implements DefinitionStore {
             .toArray(CompletableFuture<?>[]::new);
     try {
       Calls.waitForResult(CompletableFuture.allOf(calls), "the activation");
+      return calls.length + 1 == memberNames.size();
     } catch (IOException e) {
       LOGGER.info("A member will activate the new definitions later: {}", e.getMessage());
+      return false;
     }
   }
 

@@ -111,10 +111,14 @@ final class QueryHandle {
   }
 
   StatementResult.Rows execute(List<@Nullable Object> parameters, CancellationToken cancellation) {
+    // A run under revoked grants would reveal rows through its time, counters and errors.
+    if (!session.getServices().catalogStore().hasReadLease()) {
+      session.analysis.updateViews();
+    }
     long viewRevision = session.getViewRevision();
     updateQuery();
-    // A lagging planner learns of an earlier change of views or grants only when the query
-    // finishes, and a volatile query must not run twice.
+    // The lease depends on a clock, so the views and grants are checked again when the query
+    // finishes. A volatile query must not run twice.
     boolean isRepeatable = !PlanProperties.isVolatile(query.getTemplate().getPlan());
     if (!isRepeatable) {
       session.analysis.updateViews();

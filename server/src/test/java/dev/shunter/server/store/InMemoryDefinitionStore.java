@@ -15,6 +15,11 @@ public final class InMemoryDefinitionStore implements DefinitionStore {
   }
 
   @Override
+  public boolean hasReadLease() {
+    return true;
+  }
+
+  @Override
   public boolean isWritable() {
     return true;
   }

@@ -78,6 +78,18 @@ class RevocationTest {
             .isEqualTo(check.expectedOutcome());
       }
       assertThat(outcomes.getLast().get()).isEqualTo("28P01");
+
+      // ADM125: only the run before the revocation has a time and row counts.
+      try (Connection connection = DriverManager.getConnection(url, "ana", PASSWORD)) {
+        assertThat(
+                readValue(
+                    connection,
+                    "SELECT count(*) FROM shunter.queries WHERE NOT is_exploration AND text = '"
+                        + query
+                        + "'"))
+            .as("runs of the query")
+            .isEqualTo("1");
+      }
     }
   }
 

@@ -63,6 +63,7 @@ public final class AccountService implements AutoCloseable {
     configuration.addUsersListener(this::applyFile);
     configuration.addReloadListener(this::refreshLdapAccounts);
     task.start(Duration.ofSeconds(1), this::importFoundingFileAsLeader);
+    task.start(Duration.ofSeconds(1), this::recordFirstMajority);
     task.start(GROUP_REFRESH_INTERVAL, this::refreshLdapAccounts);
     AccountRequest.serveRequests(cluster, this);
   }
@@ -93,6 +94,17 @@ public final class AccountService implements AutoCloseable {
         throw exception;
       }
       return getUsers();
+    }
+  }
+
+  /** Prepares {@link #readLastKnownUsers} for an outage that precedes the first sign-in. */
+  private void recordFirstMajority() {
+    try {
+      if (!hasReachedMajority) {
+        readCurrentUsers();
+      }
+    } catch (SqlException _) {
+      // There is no majority yet, so the next run tries again.
     }
   }
 

@@ -19,7 +19,8 @@ final class ConsoleAccess {
       "(?i)(localhost|127(\\.[0-9]{1,3}){3}|\\[::1])(:[0-9]+)?";
 
   /** The other paths hold no users' data, and are needed most while there is no majority. */
-  private static final String QUERY_DATA_PATTERN = "(?s)/api/(?!(status|nodes)\\z).*";
+  private static final String QUERY_DATA_PATTERN =
+      "(?s)/api/(?!(status|nodes|overview|costs)\\z).*";
 
   /** Checked for an unknown user, so that the response time does not reveal which users exist. */
   private static final ScramVerifier DECOY_VERIFIER =

@@ -10,10 +10,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunter.server.MixedCluster;
 import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -92,15 +94,30 @@ class ConsoleClusterTest {
                 .contains("node worker is unreachable"));
   }
 
-  /** The other planners may have removed the account meanwhile. */
+  /** WEB110. The other planners may have removed the account meanwhile. */
   @Test
-  void showsTheNodesButNoQueriesWithoutAMajority() throws Exception {
-    observer.connect("admin").close();
+  void showsTheOverviewButNoQueriesWithoutAMajority() throws Exception {
+    // Nobody signs in at the observer, which checks once per second whether it has a majority.
+    worker.connect("admin").close();
+    Thread.sleep(Duration.ofSeconds(4));
     worker.close();
     spare.close();
 
-    assertThat(openResource("queries").getHeaderField(0)).contains("503");
-    assertThat(openResource("nodes").getHeaderField(0)).contains("200");
+    for (String path : List.of("status", "overview", "nodes", "costs")) {
+      assertThat(openResource(path).getHeaderField(0)).as(path).contains("200");
+    }
+    for (String path : List.of("queries", "templates")) {
+      assertThat(openResource(path).getHeaderField(0)).as(path).contains("503");
+    }
+    // WEB5: the refusal names the missing planners too.
+    waitUntil(
+        () -> {
+          var connection = (HttpURLConnection) openResource("queries");
+          assertThat(connection.getResponseCode()).isEqualTo(503);
+          assertThat(connection.getErrorStream())
+              .asString(UTF_8)
+              .contains("waits for spare, worker");
+        });
   }
 
   /** ADM131. The cluster may have accounts that this planner's disk and configuration lack. */

@@ -54,7 +54,7 @@ A copied data directory cannot be told from a stopped cluster ([KC20](bugs/KC20-
 
 ## Limits
 
-- Clusters that never meet both serve. Nothing can stop a majority that no message reaches. A paused majority served lower versions for 1.2 s after it resumed, until it had reconnected.
+- Clusters that never meet both serve. Nothing can stop a majority that no message reaches. A paused majority served lower versions for 1.2 s after it resumed, until it had reconnected. See [CORE111](bugs/CORE111-abandoned-majority.md).
 - If the new cluster is entirely down while the old majority resumes, rule 3 favors the old one. That state equals CORE100.
 - A cluster with a member of 38670cd3 cannot commit a conflict, and refuses only while it hears the other one.
-- If the old cluster removes the coordinator, it deletes the batches that all its remaining members have trained, apart from 48 MB. Keeping the coordinator's cluster does not get those back. The simulation retains none, and reports that in seed 51036.
+- Each cluster keeps its batches for the members that it has removed, until `forget`; see [CORE110](bugs/CORE110-batches-of-lost-members.md).

@@ -130,4 +130,4 @@ compared versions and checksums. No observation was lost, no version was lower, 
 ## Limits
 
 - More old disks than the assumption allows cannot be detected. Neither can an old disk together with a configuration file from the same, smaller cluster.
-- Batches that every member had trained are deleted, apart from 48 MB. A forced recovery from restored backups or removed members alone does not get them back.
+- Batches that every member had trained are deleted, apart from 48 MB. A forced recovery from restored backups or forgotten members alone does not get them back.

@@ -35,6 +35,7 @@ final class LocalCluster implements AutoCloseable {
   private final Map<Long, Integer> modelSizes = new ConcurrentHashMap<>();
   private final AtomicLong nextRecord = new AtomicLong();
   private final AtomicLong highestVersion = new AtomicLong();
+  private volatile int recordSize = Long.BYTES;
 
   private record Link(int source, int target) {}
 
@@ -227,6 +228,11 @@ final class LocalCluster implements AutoCloseable {
     return (int) leader.get();
   }
 
+  /** Pads the records that are committed from now on to {@code byteCount}. */
+  void setRecordSize(int byteCount) {
+    recordSize = byteCount;
+  }
+
   /** Commits records one at a time, and checks that no version is below an earlier result's. */
   void commitRecords(int index, int recordCount) {
     for (int count = 0; count < recordCount; count++) {
@@ -251,7 +257,9 @@ final class LocalCluster implements AutoCloseable {
   private void commitRecord(ClusterNode<SortedMap<Long, Integer>> node) {
     long record = nextRecord.getAndIncrement();
     long minimumVersion = highestVersion.get();
-    var result = node.beginStatement().commit(CountingMachine.encodeRecord(record));
+    var result =
+        node.beginStatement()
+            .commit(Arrays.copyOf(CountingMachine.encodeRecord(record), recordSize));
     assertThat(result.model().version()).isGreaterThanOrEqualTo(minimumVersion);
     highestVersion.accumulateAndGet(result.model().version(), Math::max);
     acknowledgedRecords.put(record, result.recordId());

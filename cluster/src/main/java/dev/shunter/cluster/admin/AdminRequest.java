@@ -29,4 +29,6 @@ sealed interface AdminRequest {
   record ForceRecovery(Set<String> lostNames, long aboveVersion) implements AdminRequest {}
 
   record KeepCluster() implements AdminRequest {}
+
+  record ForgetMember(String name) implements AdminRequest {}
 }

@@ -5,6 +5,8 @@ import dev.shunter.cluster.state.Codec;
 import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.storage.ModelHistory.SavedModel;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +15,17 @@ import org.jspecify.annotations.Nullable;
  * @param refusal why the request cannot succeed, or null if it has
  * @param savedModels the responder's own
  * @param readableFormats the responder's own; null from releases up to 38670cd3
+ * @param lostNames the removed members for which the others keep all observations
  */
 record AdminResponse(
     @Nullable String refusal,
     List<MemberStatus> members,
     List<SavedModel> savedModels,
-    @Nullable Formats readableFormats) {
+    @Nullable Formats readableFormats,
+    Set<String> lostNames) {
   static final Codec<AdminResponse> CODEC = new Codec<>(AdminResponse.class);
+
+  AdminResponse {
+    lostNames = Objects.requireNonNullElse(lostNames, Set.of());
+  }
 }

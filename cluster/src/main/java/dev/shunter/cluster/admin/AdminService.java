@@ -7,6 +7,7 @@ import dev.shunter.cluster.admin.AdminRequest.AddMember;
 import dev.shunter.cluster.admin.AdminRequest.Describe;
 import dev.shunter.cluster.admin.AdminRequest.Drain;
 import dev.shunter.cluster.admin.AdminRequest.ForceRecovery;
+import dev.shunter.cluster.admin.AdminRequest.ForgetMember;
 import dev.shunter.cluster.admin.AdminRequest.KeepCluster;
 import dev.shunter.cluster.admin.AdminRequest.PauseExploration;
 import dev.shunter.cluster.admin.AdminRequest.RemoveMember;
@@ -22,6 +23,7 @@ import dev.shunter.cluster.runtime.Supervisor;
 import dev.shunter.cluster.state.AppliedState;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Command;
+import dev.shunter.cluster.state.Command.ForgetLostName;
 import dev.shunter.cluster.state.Command.RestoreModel;
 import dev.shunter.cluster.state.Command.SetExplorationPaused;
 import dev.shunter.cluster.state.Command.SetMembers;
@@ -40,6 +42,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
@@ -49,6 +52,7 @@ import java.util.stream.Collectors;
 public final class AdminService<M> {
 
   private static final Duration VIEW_CHANGE_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration REMOVAL_NOTICE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MODEL_CHUNK_SIZE = 1 << 20;
 
   private final String localName;
@@ -89,6 +93,7 @@ public final class AdminService<M> {
             commitCommand(new SetExplorationPaused(request.isPaused()));
         case ForceRecovery request -> recoveryService.forceRecovery(request);
         case KeepCluster _ -> recoveryService.keepCluster();
+        case ForgetMember request -> forgetMember(request.name());
         case RepublishModel request -> republishModel(request.version());
       }
     } catch (RefusedException e) {
@@ -99,7 +104,8 @@ public final class AdminService<M> {
             refusal,
             inspector.inspectMembers(),
             supervisor.getHistory().listModels(),
-            Formats.createNewest(machine.getNewestFormat())));
+            Formats.createNewest(machine.getNewestFormat()),
+            getRaftLog().getAppliedState().control().lostNames()));
   }
 
   private void drainNode() {
@@ -198,6 +204,27 @@ public final class AdminService<M> {
       throw new IOException("node %s was the leader".formatted(name));
     }
     changeView(status.view(), members);
+    // A node that knows of its removal refuses a forced recovery, so it needs no batches.
+    long removalEpoch = getStatus().view().epoch();
+    Predicate<ReplicaStatus> isRemovalKnown =
+        current ->
+            current.heartbeats().get(name) instanceof Status node && node.epoch() >= removalEpoch;
+    if (status.heartbeats().containsKey(name)
+        && waitForStatus(isRemovalKnown, REMOVAL_NOTICE_TIMEOUT)) {
+      forgetMember(name);
+    }
+  }
+
+  private synchronized void forgetMember(String name) throws IOException {
+    ControlState control = getRaftLog().getAppliedState().control();
+    if (!control.view().formerMembers().contains(name)) {
+      throw new RefusedException(
+          "%s is not among the removed members %s"
+              .formatted(name, new TreeSet<>(control.view().formerMembers())));
+    }
+    if (control.lostNames().contains(name)) {
+      commitCommand(new ForgetLostName(name));
+    }
   }
 
   private boolean isAvailable(String name, ReplicaStatus status) {
@@ -220,14 +247,17 @@ public final class AdminService<M> {
     waitAsLeader(status -> status.raft().voterGroups().equals(List.of(names)));
   }
 
-  private void waitAsLeader(Predicate<ReplicaStatus> condition) throws IOException {
+  private boolean waitForStatus(Predicate<ReplicaStatus> condition, Duration timeout) {
     try {
-      Polling.waitUntil(
-          () -> condition.test(getStatus()) || !localName.equals(getStatus().leader()),
-          VIEW_CHANGE_TIMEOUT);
+      Polling.waitUntil(() -> condition.test(getStatus()), timeout);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+    return condition.test(getStatus());
+  }
+
+  private void waitAsLeader(Predicate<ReplicaStatus> condition) throws IOException {
+    waitForStatus(condition.or(status -> !localName.equals(status.leader())), VIEW_CHANGE_TIMEOUT);
     if (!condition.test(getStatus())) {
       throw new IOException("the leader has changed, or no majority responds");
     }

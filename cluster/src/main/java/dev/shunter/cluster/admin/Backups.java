@@ -5,6 +5,7 @@ import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.UnreadableDataException;
 import dev.shunter.cluster.protocol.ForcedRecovery;
 import dev.shunter.cluster.raft.RaftBootstrap;
+import dev.shunter.cluster.state.ControlState;
 import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.RecoveryId;
 import dev.shunter.cluster.state.View;
@@ -63,7 +64,9 @@ public final class Backups {
             RecoveryId.createFromRandom(new SecureRandom().nextLong()),
             ForcedRecovery.computeFirstCounter(highestCounter, Instant.now()),
             options.listMembers());
-    var checkpoint = new Checkpoint(backup.control().beginCluster(firstView), backup.model());
+    ControlState control = backup.control().beginCluster(firstView);
+    // A restore presumes that every disk is lost.
+    var checkpoint = new Checkpoint(control.withoutLostNames(control.lostNames()), backup.model());
     try (var directory = new DataDirectory(options.dataDirectory())) {
       if (directory.hasState()) {
         throw new IOException(

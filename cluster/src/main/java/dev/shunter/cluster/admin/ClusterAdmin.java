@@ -8,6 +8,7 @@ import dev.shunter.cluster.admin.AdminRequest.AddMember;
 import dev.shunter.cluster.admin.AdminRequest.Describe;
 import dev.shunter.cluster.admin.AdminRequest.Drain;
 import dev.shunter.cluster.admin.AdminRequest.ForceRecovery;
+import dev.shunter.cluster.admin.AdminRequest.ForgetMember;
 import dev.shunter.cluster.admin.AdminRequest.KeepCluster;
 import dev.shunter.cluster.admin.AdminRequest.PauseExploration;
 import dev.shunter.cluster.admin.AdminRequest.RemoveMember;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
@@ -96,6 +98,17 @@ public final class ClusterAdmin implements AutoCloseable {
         });
   }
 
+  /** Lets the members delete the observations that they keep for the removed node {@code name}. */
+  public void forgetMember(String name) throws IOException {
+    requireCurrentRelease(retryAttempt(() -> findLeader(describeCluster())));
+    callLeader(new ForgetMember(name));
+  }
+
+  /** Asks the leader of {@code members} once for the names that await {@link #forgetMember}. */
+  public Set<String> listLostNames(List<MemberStatus> members) throws IOException {
+    return new TreeSet<>(describeNode(findLeader(members)).lostNames());
+  }
+
   /** Removes a failed member first, so that the majority never depends on the new one. */
   public void replaceMember(String name, Member replacement) throws IOException {
     State state = requireMember(listMembers(), name).state();
@@ -166,7 +179,19 @@ public final class ClusterAdmin implements AutoCloseable {
                     new IOException(
                         "%s is not in cluster.members of this configuration".formatted(name)));
     requireCurrentRelease(contact);
-    callLeader(() -> describeNode(contact).members(), new KeepCluster());
+    checkRefusal(
+        retryAttempt(
+            () -> {
+              List<MemberStatus> members = describeNode(contact).members();
+              // The cluster of an interrupted recovery has no leader.
+              boolean isRecovering =
+                  members.stream()
+                      .map(MemberStatus::state)
+                      .allMatch(state -> state == State.RECOVERING || state == State.UNREACHABLE);
+              return waitForResponse(
+                  startCall(
+                      isRecovering ? contact : findLeader(members), new KeepCluster(), timeout));
+            }));
     waitForMembers(
         contact,
         state -> state.acceptsClients() || state == State.UNREACHABLE,
@@ -255,14 +280,9 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   private AdminResponse callLeader(AdminRequest request) throws IOException {
-    return callLeader(this::describeCluster, request);
-  }
-
-  private AdminResponse callLeader(Attempt<List<MemberStatus>> description, AdminRequest request)
-      throws IOException {
     AdminResponse response =
         retryAttempt(
-            () -> waitForResponse(startCall(findLeader(description.run()), request, timeout)));
+            () -> waitForResponse(startCall(findLeader(describeCluster()), request, timeout)));
     checkRefusal(response);
     return response;
   }

@@ -4,6 +4,7 @@ import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.admin.AdminRequest.ForceRecovery;
 import dev.shunter.cluster.protocol.ForcedRecovery;
 import dev.shunter.cluster.protocol.ForeignNodes;
+import dev.shunter.cluster.protocol.LogPosition;
 import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.ReplicaStatus;
 import dev.shunter.cluster.runtime.Supervisor;
@@ -99,14 +100,15 @@ final class RecoveryService<M> {
     moveForeignNodes(Map.of(name, heartbeat));
   }
 
-  /** On the leader, ends a conflict: moves every reachable node of related clusters to this one. */
+  /**
+   * On the leader, ends a conflict: moves every reachable node of related clusters to this one.
+   * Without a majority, completes an interrupted recovery.
+   */
   void keepCluster() throws IOException {
     ReplicaStatus status = getStatus();
     if (!status.hasMajority()) {
-      throw new RefusedException(
-          "only a cluster with a majority can be kept, but " + status.refusal());
-    }
-    if (status.isContested()
+      completeRecovery(status);
+    } else if (status.isContested()
         || status.foreignHeartbeats().values().stream().anyMatch(Status::hasMajority)) {
       LOGGER.warn(
           "An operator keeps this cluster, and moves {} to it",
@@ -114,6 +116,29 @@ final class RecoveryService<M> {
       moveForeignNodes(status.foreignHeartbeats());
       setRivals(Set.of(), 0);
     }
+  }
+
+  /** Moves the members that an interrupted forced recovery has left in the earlier cluster. */
+  private void completeRecovery(ReplicaStatus status) throws IOException {
+    Map<String, Status> members = new TreeMap<>(status.foreignHeartbeats());
+    members.keySet().retainAll(status.view().getMemberNames());
+    // Without a majority, no commit can raise the counters of this cluster.
+    if (members.isEmpty()
+        || status.raft().lastEntry().equals(LogPosition.NONE)
+        || status.foreignHeartbeats().values().stream().anyMatch(Status::hasMajority)
+        || reachesCounters(members, status.view())) {
+      String message = "only a cluster with a majority can be kept, but " + status.refusal();
+      // A cluster without a leader may be starting.
+      throw status.leader() == null ? new IOException(message) : new RefusedException(message);
+    }
+    LOGGER.warn(
+        "An operator completes the recovery, and moves {} to this cluster", members.keySet());
+    moveForeignNodes(members);
+  }
+
+  private static boolean reachesCounters(Map<String, Status> heartbeats, View view) {
+    return heartbeats.values().stream()
+        .anyMatch(node -> node.epoch() >= view.epoch() || node.appliedVersion() >= view.version());
   }
 
   /** The clients and the process claims of those nodes must find no lower version or epoch here. */
@@ -125,9 +150,7 @@ final class RecoveryService<M> {
       }
     }
     View view = getStatus().view();
-    if (heartbeats.values().stream()
-        .anyMatch(
-            node -> node.epoch() >= view.epoch() || node.appliedVersion() >= view.version())) {
+    if (reachesCounters(heartbeats, view)) {
       setRivals(view.rivalNames(), ForeignNodes.computeHigherCounter(heartbeats.values()));
     }
     moveNodes(heartbeats, getControlState().view());

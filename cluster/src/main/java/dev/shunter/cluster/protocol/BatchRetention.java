@@ -5,7 +5,8 @@ import dev.shunter.cluster.state.ControlState;
 
 /**
  * Keeps a trained batch on the disk until every member has a model that includes it. A forced
- * recovery may continue from any member's log, and then trains again what that log lacks.
+ * recovery may continue from any member's log, and then trains again what that log lacks. That also
+ * holds for {@link ControlState#lostNames}; see journal/bugs/CORE110-batches-of-lost-members.md.
  */
 final class BatchRetention {
   private final Peers peers;
@@ -24,7 +25,10 @@ final class BatchRetention {
             + peers.getReachableMembers().values().stream()
                 .filter(member -> member.appliedVersion() >= awaited.version())
                 .count();
-    if (holderCount >= peers.getView().members().size()) {
+    // A view that a peer has sent may lack a member that state.lostNames does not have yet.
+    boolean hasLostMember =
+        !state.lostNames().isEmpty() || peers.getView().isNewerThan(state.view());
+    if (!hasLostMember && holderCount >= peers.getView().members().size()) {
       trainedByAll = awaited.trained();
       awaited = state;
     }

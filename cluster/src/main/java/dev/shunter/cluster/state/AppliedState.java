@@ -4,6 +4,7 @@ import dev.shunter.cluster.Member;
 import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.VersionedModel;
 import dev.shunter.cluster.state.Command.ChangeDefinitions;
+import dev.shunter.cluster.state.Command.ForgetLostName;
 import dev.shunter.cluster.state.Command.Join;
 import dev.shunter.cluster.state.Command.PermitLease;
 import dev.shunter.cluster.state.Command.Publish;
@@ -66,6 +67,8 @@ public record AppliedState<M>(
       case PermitLease lease -> new AppliedState<>(control.withPermitLease(lease), model);
       case SetMembers change -> new AppliedState<>(applySetMembers(change), model);
       case SetRivals change -> create(applySetRivals(change), model.model());
+      case ForgetLostName(String name) ->
+          new AppliedState<>(control.withoutLostNames(Set.of(name)), model);
       case SetExplorationPaused pause ->
           new AppliedState<>(control.withExplorationPaused(pause.isPaused()), model);
       case StageModel stage -> new AppliedState<>(applyStageModel(stage), model);

@@ -70,6 +70,9 @@ public sealed interface Command {
    */
   record SetRivals(long baseEpoch, Set<String> names, long minimumCounter) implements Command {}
 
+  /** Deletes {@code name} from {@link ControlState#lostNames}. Needs protocol format 3. */
+  record ForgetLostName(String name) implements Command {}
+
   /** Changes the definitions, in a new version; ignored unless {@code baseRevision} is current. */
   record ChangeDefinitions(long baseRevision, long revision, Map<String, byte[]> changes)
       implements Command {}

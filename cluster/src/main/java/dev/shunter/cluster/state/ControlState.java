@@ -5,6 +5,8 @@ import dev.shunter.cluster.state.Command.PermitLease;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The replicated state apart from the model.
@@ -14,6 +16,8 @@ import java.util.Objects;
  * @param incarnations per member, the incarnation that joined last
  * @param stagedModel the chunks so far of a model that an operator is republishing
  * @param formats the formats that members write
+ * @param lostNames the removed members that may not know of their removal, and so may continue in a
+ *     related cluster
  */
 public record ControlState(
     Origin origin,
@@ -25,7 +29,8 @@ public record ControlState(
     Exploration exploration,
     List<byte[]> stagedModel,
     Formats formats,
-    Definitions definitions) {
+    Definitions definitions,
+    Set<String> lostNames) {
 
   public static final ControlState INITIAL =
       new ControlState(
@@ -38,12 +43,14 @@ public record ControlState(
           new Exploration(new PermitLease(0, 0, 0), false),
           List.of(),
           Formats.OLDEST,
-          Definitions.EMPTY);
+          Definitions.EMPTY,
+          Set.of());
 
   public ControlState {
     excluded = Objects.requireNonNullElse(excluded, BatchSet.EMPTY);
     formats = Objects.requireNonNullElse(formats, Formats.OLDEST);
     definitions = Objects.requireNonNullElse(definitions, Definitions.EMPTY);
+    lostNames = Objects.requireNonNullElse(lostNames, Set.of());
   }
 
   /** The constants that are chosen when the cluster is created. */
@@ -73,7 +80,35 @@ public record ControlState(
         exploration,
         stagedModel,
         formats,
-        definitions);
+        definitions,
+        listLostNames(newView));
+  }
+
+  /** Before protocol format 3, no command could forget a name. */
+  private Set<String> listLostNames(View newView) {
+    Set<String> names = new TreeSet<>(lostNames);
+    if (formats.hasCatalogProtocol()) {
+      names.addAll(view.getMemberNames());
+    }
+    newView.getMemberNames().forEach(names::remove);
+    return names;
+  }
+
+  public ControlState withoutLostNames(Set<String> forgottenNames) {
+    Set<String> names = new TreeSet<>(lostNames);
+    names.removeAll(forgottenNames);
+    return new ControlState(
+        origin,
+        view,
+        version,
+        trained,
+        excluded,
+        incarnations,
+        exploration,
+        stagedModel,
+        formats,
+        definitions,
+        names);
   }
 
   ControlState withNextVersion(BatchSet batches, BatchSet nextExcluded) {
@@ -87,7 +122,8 @@ public record ControlState(
         exploration,
         stagedModel,
         formats,
-        definitions);
+        definitions,
+        lostNames);
   }
 
   ControlState withPermitLease(PermitLease lease) {
@@ -109,7 +145,8 @@ public record ControlState(
         next,
         stagedModel,
         formats,
-        definitions);
+        definitions,
+        lostNames);
   }
 
   ControlState withStagedModel(List<byte[]> chunks) {
@@ -123,7 +160,8 @@ public record ControlState(
         exploration,
         chunks,
         formats,
-        definitions);
+        definitions,
+        lostNames);
   }
 
   ControlState withFormats(Formats next) {
@@ -137,7 +175,8 @@ public record ControlState(
         exploration,
         stagedModel,
         next,
-        definitions);
+        definitions,
+        lostNames);
   }
 
   ControlState withDefinitions(Definitions next) {
@@ -151,6 +190,7 @@ public record ControlState(
         exploration,
         stagedModel,
         formats,
-        next);
+        next,
+        lostNames);
   }
 }

@@ -2,7 +2,6 @@ package dev.shunter.cluster.simulation;
 
 import dev.shunter.cluster.protocol.RaftAdmission.Mode;
 import dev.shunter.cluster.simulation.InvariantViolation.Invariant;
-import dev.shunter.cluster.state.View;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,10 +26,6 @@ final class ConsensusChecker {
   /** Returns the last committed entry of the latest cluster. */
   LogEntry getCommittedEntry() {
     return committedLogs.lastEntry().getValue();
-  }
-
-  View getLastViewOfFirstCluster() {
-    return committedLogs.get(0).state().control().view();
   }
 
   void checkElection(SimulatedNode leader, Set<String> voters) {

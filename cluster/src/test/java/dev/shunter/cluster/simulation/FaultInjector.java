@@ -289,12 +289,7 @@ final class FaultInjector {
 
   /** Does what an operator would: forces a recovery if a member reports that nothing else helps. */
   void forceRecoveryIfRequired() {
-    // No member keeps batches for a removed one, although an operator can continue from that.
-    boolean wereSurvivorsRemoved =
-        !survivorNames.isEmpty()
-            && survivorNames.stream()
-                .noneMatch(simulation.consensus.getLastViewOfFirstCluster()::hasMember);
-    if (isMajorityWiped || wereSurvivorsRemoved) {
+    if (isMajorityWiped) {
       simulation.history.excludeDestroyedRecords();
     }
     String cause = isMajorityWiped ? "have lost their data" : "being added or removed";
@@ -415,10 +410,23 @@ final class FaultInjector {
     }
   }
 
-  /** Does what "cluster add" and "cluster keep" do for the cluster of the forced recovery. */
+  /**
+   * Does what "cluster add" and "cluster keep" do for the cluster of the forced recovery. It waits
+   * while two clusters serve, since the nodes must end that themselves. Unlike the commands, it
+   * also keeps a cluster without a majority beside one that serves.
+   */
   void keepLatestCluster() {
-    simulation.nodes.values().forEach(this::moveIfForeign);
     SimulatedNode leader = simulation.findLeader();
+    long servingClusterCount =
+        simulation.machines.stream()
+            .filter(SimulatedNode::isServing)
+            .map(node -> node.replica.getStatus().view().getClusterId())
+            .distinct()
+            .count();
+    if (survivorNames.isEmpty() || servingClusterCount > 1) {
+      return;
+    }
+    simulation.nodes.values().forEach(this::moveIfForeign);
     if (!getView().rivalNames().isEmpty() && leader.isUp()) {
       leader.appendCommand(new SetRivals(getView().epoch(), Set.of(), 0));
     }

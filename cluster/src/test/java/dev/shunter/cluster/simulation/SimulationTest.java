@@ -54,6 +54,12 @@ class SimulationTest {
     assertThat(runSeed(34_795).committedCount()).isPositive();
   }
 
+  /** CORE110: the first cluster removed the coordinator, and deleted batches that its log lacks. */
+  @Test
+  void keepsBatchesForTheRemovedCoordinatorOfAForcedRecovery() {
+    assertThat(runSeed(51_036).committedCount()).isPositive();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "ACKNOWLEDGE_BEFORE_FSYNC, DURABILITY, 0",

@@ -54,6 +54,7 @@ public final class ClusterCommand {
         admin -> {
           List<MemberStatus> members = admin.listMembers();
           printMembers(members);
+          printLostMembers(admin, members);
           MemberWarnings.readWarnings(admin, members).forEach(getOutput()::println);
           long readyCount =
               members.stream().filter(member -> member.state() == State.READY).count();
@@ -82,6 +83,15 @@ public final class ClusterCommand {
           admin.removeMember(name);
           getOutput().println(REMOVAL_ADVICE);
         });
+  }
+
+  @Command(
+      name = "forget",
+      description =
+          "Declares that a removed member will not run with its data again, which frees disk space.")
+  public int forgetMember(
+      @Mixin ConnectionOptions options, @Parameters(paramLabel = "NAME") String name) {
+    return changeMembers(options, admin -> admin.forgetMember(name));
   }
 
   @Command(name = "replace", description = "Replaces a member, failed or not, with a running node.")
@@ -216,7 +226,9 @@ public final class ClusterCommand {
         options,
         admin -> {
           change.run(admin);
-          printMembers(admin.listMembers());
+          List<MemberStatus> members = admin.listMembers();
+          printMembers(members);
+          printLostMembers(admin, members);
         });
   }
 
@@ -253,6 +265,19 @@ public final class ClusterCommand {
         .map(MemberStatus::refusal)
         .filter(Objects::nonNull)
         .forEach(getOutput()::println);
+  }
+
+  private void printLostMembers(ClusterAdmin admin, List<MemberStatus> members) {
+    try {
+      for (String name : admin.listLostNames(members)) {
+        getOutput()
+            .printf(
+                "The members keep all observations on disk for the removed %s. Add it again or, once it is stopped for good, run \"cluster forget %s\".%n",
+                name, name);
+      }
+    } catch (IOException _) {
+      // No leader responds, which the list of members shows.
+    }
   }
 
   private PrintWriter getOutput() {

@@ -12,6 +12,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -74,8 +75,52 @@ final class FileNamingTest {
     assertOneTable(paths);
   }
 
+  /** FILE60. DataFusion wrote the first two directories, and DuckDB and pyarrow the next two. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Wg84HgNFFmpfaz5P_0.parquet Avm5PYKUtLhxGxhT_0.parquet SnkQ4RADhAogHLuu_0.parquet",
+        "k=a/IAoSuLUokx1LKnmW.parquet k=b/QzqMiQIcFmbK07Up.parquet",
+        "ordersUUID.parquet ordersb6e3bc9c-6a14-42dd-9cb2-953c5206ac70.parquet",
+        "UUID0.parquet d16c04d2-8c8a-406b-a18b-a9d28b8ec6f00.parquet",
+        "events_02S68AL09viAYps4vMAEJY.parquet events_BPOINnNELkiPJKIrysbaYQ.parquet",
+        "events_3fa2b1.parquet events_cfaebd.parquet events_190274.parquet"
+      })
+  void keepsFilesWithRandomIdsInOneTable(String paths) throws Exception {
+    assertOneTable(paths);
+  }
+
+  /** FILE60. The second id does not look random. */
+  @Test
+  void readsANewFileWithARandomIdWithoutADiscovery() throws Exception {
+    writeFiles("events_k3Jx9aQ2mZ.parquet");
+    Scan scan = createScan(connector, "t");
+    writeFiles("events_pwTorvanek.parquet");
+    assertThat(readRows(connector, scan)).hasSize(2);
+  }
+
+  /** FILE60. The datasets' names are as long as the ids. */
+  @Test
+  void servesNoSubsetOfADatasetWithRandomIds() throws Exception {
+    writeFiles(
+        "pageevents_k3Jx9aQ2mZ.parquet pageevents_pwTorvanek.parquet userevents_7bQ4xk9Lmw.parquet");
+    assertThat(listTableNames(RelationFilter.ALL)).hasSize(3).doesNotContain("t", "t_pageevents");
+  }
+
+  /** The first id is a number, and the second a word. */
+  @Test
+  @KnownBug(id = "FILE61", symptom = "the tables of one dataset")
+  void keepsFilesWithShortIdsInOneTable() throws Exception {
+    writeFiles("events_0957.parquet events_feed.parquet");
+    assertThat(listTableNames(RelationFilter.ALL))
+        .as("the tables of one dataset")
+        .containsExactly("t");
+  }
+
   @ParameterizedTest
   @CsvSource({
+    "ordersUUID.parquet returnUUID.parquet orders_2.parquet, t_orders, t_return",
+    "CustomerInvoices.parquet CustomerPayments.parquet CustomerInvoices_2.parquet, t_CustomerInvoices, t_CustomerPayments",
     "invoices.parquet refunds.parquet invoices_2.parquet, t_invoices, t_refunds",
     "b2b_2024.parquet b2c_2024.parquet b2b_2025.parquet, t_b2b, t_b2c",
     "plan_a.parquet plan_b.parquet plan_a_1.parquet, t_plan_a, t_plan_b",

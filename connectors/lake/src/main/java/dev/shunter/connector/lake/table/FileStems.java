@@ -3,6 +3,7 @@ package dev.shunter.connector.lake.table;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,17 +22,41 @@ final class FileStems {
               + DataPaths.EXTENSION_NAMES
               + ")(\\..*)?$");
 
-  /** A Trino query id, a UUID, a ULID, a hash, or letters and digits that alternate. */
+  /** A UUID, which can directly follow a word, or precede a counter. */
+  private static final Pattern UUID_TEXT =
+      Pattern.compile(
+          """
+          (?x) \\p{XDigit}{8}([-_]\\p{XDigit}{4}){3}[-_]\\p{XDigit}{12}
+          | (?<![\\p{L}\\d])\\p{XDigit}{32,} | \\p{XDigit}{32}(?![\\p{L}\\d])""");
+
+  /** A Trino query id, a ULID or a hash. */
   private static final Pattern GENERATED_ID =
       Pattern.compile(
           """
           (?x) (?<![\\p{L}\\d])
           ( \\d{8}_\\d{6}_\\d{5}_[a-z\\d]{5}
-          | \\p{XDigit}{8}([-_]\\p{XDigit}{4}){3}[-_]\\p{XDigit}{12}
           | [0-7][A-Z\\d]{25}
           | \\p{XDigit}{8,} | (?=[a-f]*\\d)\\p{XDigit}{6,7}
-          | [a-zA-Z]*+(\\d++[a-zA-Z]++){3,}+\\d*+
           ) (?![\\p{L}\\d])""");
+
+  private static final Pattern TOKEN = Pattern.compile("[\\p{L}\\d]+");
+
+  /**
+   * A token that is evidently random: a short hash, alternating letters and digits, or a long one
+   * of mixed case without a word. Only some ids of a generator match, so this pattern must not
+   * select the files of a stem's table. See journal/bugs/FILE60-random-ids-in-file-names.md.
+   */
+  private static final Pattern RANDOM_TOKEN =
+      Pattern.compile(
+          """
+          (?x) (?=.*\\d)(?=.*[a-f])[a-f\\d]{6,7}
+          | [a-zA-Z]*+(\\d++[a-zA-Z]++){3,}+\\d*+
+          | (?=(.*[a-z][A-Z]){2})(?!.*[a-zA-Z][a-z]{4})\\p{Alnum}{16,}""");
+
+  private static final String HEXADECIMAL_DIGIT = "\\p{XDigit}";
+
+  /** Separates a common stem from the regular expression of the random id in its files' names. */
+  private static final String ID_SEPARATOR = "/";
 
   private static final Pattern CALENDAR_WORD =
       Pattern.compile(
@@ -74,7 +99,7 @@ final class FileStems {
     String name =
         fileName.substring(
             0, extensions.find() ? extensions.start() : (fileName + ".").indexOf('.'));
-    for (Pattern variablePart : List.of(GENERATED_ID, CALENDAR_WORD, NUMBER_LABEL)) {
+    for (Pattern variablePart : List.of(UUID_TEXT, GENERATED_ID, CALENDAR_WORD, NUMBER_LABEL)) {
       name = variablePart.matcher(name).replaceAll("0");
     }
     String stem = OUTER_SEPARATORS.matcher(NUMBER.matcher(name).replaceAll("")).replaceAll("");
@@ -93,7 +118,9 @@ final class FileStems {
     }
     return files.isEmpty()
         ? ""
-        : streamStems(directory, files.iterator().next())
+        : Stream.concat(
+                files.stream().flatMap(FileStems::streamRandomIdStems).distinct(),
+                streamStems(directory, files.iterator().next()))
             .filter(stem -> files.stream().allMatch(file -> hasStem(directory, file, stem)))
             .findFirst()
             .orElse(null);
@@ -104,9 +131,43 @@ final class FileStems {
    * The empty stem also stands for a writer's default names, and for the name of {@code directory}.
    */
   static boolean hasStem(String directory, DataFile file, String stem) {
-    return stem.equals(ANY_PARTITIONED_STEM)
-        ? !file.partitionValues().isEmpty() || hasStem(directory, file, "")
-        : streamStems(directory, file).anyMatch(stem::equals);
+    if (stem.equals(ANY_PARTITIONED_STEM)) {
+      return !file.partitionValues().isEmpty() || hasStem(directory, file, "");
+    }
+    int separatorIndex = stem.indexOf(ID_SEPARATOR);
+    if (separatorIndex < 0) {
+      return streamStems(directory, file).anyMatch(stem::equals);
+    }
+    String baseStem = stem.substring(0, separatorIndex);
+    String name = file.object().getFileName();
+    return hasStem(directory, file, baseStem)
+        || streamTokens(name, Pattern.compile(stem.substring(separatorIndex + 1)))
+            .anyMatch(token -> computeStemWithout(name, token).equals(baseStem));
+  }
+
+  /** Returns stems that accept any id with the length and alphabet of a random token of a name. */
+  private static Stream<String> streamRandomIdStems(DataFile file) {
+    String name = file.object().getFileName();
+    // A token with a word and the start of a UUID is not random as a whole.
+    return streamTokens(UUID_TEXT.matcher(name).find() ? "" : name, RANDOM_TOKEN)
+        .map(
+            token ->
+                "%s%s%s{%d}"
+                    .formatted(
+                        computeStemWithout(name, token),
+                        ID_SEPARATOR,
+                        token.group().matches(HEXADECIMAL_DIGIT + "+")
+                            ? HEXADECIMAL_DIGIT
+                            : "\\p{Alnum}",
+                        token.group().length()));
+  }
+
+  private static Stream<MatchResult> streamTokens(String name, Pattern filter) {
+    return TOKEN.matcher(name).results().filter(token -> filter.matcher(token.group()).matches());
+  }
+
+  private static String computeStemWithout(String name, MatchResult token) {
+    return computeStem(name.substring(0, token.start()) + "0" + name.substring(token.end()));
   }
 
   /** Tests for a name such as {@code part-0.parquet}, which a writer of one table generates. */

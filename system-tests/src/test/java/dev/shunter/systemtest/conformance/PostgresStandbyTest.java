@@ -20,12 +20,16 @@ import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.support.SharedFixtures;
 import dev.shunter.testing.KnownBug;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -320,6 +324,71 @@ final class PostgresStandbyTest {
       }
       waitForBalance(harness, "1");
       assertThat(store.commitCount).isOne();
+    }
+  }
+
+  /** REL110. The second planner has never seen both addresses respond. */
+  @Test
+  void acceptsARestartOfThePrimaryWhileOneOfItsAddressesIsDown() throws Exception {
+    DroppingProxy proxy = new DroppingProxy(servers.primary.getPort());
+    List<Integer> failoverPorts = List.of(servers.primary.getPort());
+    try (proxy;
+        ConnectorHarness first = createHarness(proxy.getPort(), failoverPorts)) {
+      assertThat(readBalance(first)).isEqualTo("1");
+    }
+    servers.primary.stop();
+    servers.primary.start();
+    try (ConnectorHarness second = createHarness(proxy.getPort(), failoverPorts)) {
+      assertThat(readBalance(second)).isEqualTo("1");
+    }
+  }
+
+  /** REL110. A virtual address moves to a promoted copy, and back. */
+  @Test
+  void keepsAConflictWhileAnAddressMovesBetweenThePrimaries() throws Exception {
+    AtomicInteger targetPort = new AtomicInteger(servers.primary.getPort());
+    List<Integer> failoverPorts = List.of(servers.primary.getPort(), servers.standby.getPort());
+    try (DroppingProxy proxy = new DroppingProxy(0, targetPort::get, "")) {
+      createHarness(proxy.getPort(), failoverPorts).close();
+      promoteServer(servers.standby);
+      for (Server target : List.of(servers.standby, servers.primary)) {
+        targetPort.set(target.getPort());
+        assertThatThrownBy(() -> createHarness(proxy.getPort(), failoverPorts))
+            .hasMessageContaining("conflicting primaries");
+      }
+      servers.standby.stop();
+      assertThatThrownBy(() -> createHarness(proxy.getPort(), failoverPorts))
+          .hasMessageContaining("conflicting primaries");
+      try (ConnectorHarness reloaded =
+          createHarness(proxy.getPort(), failoverPorts.subList(0, 1))) {
+        assertThat(readBalance(reloaded)).isEqualTo("1");
+      }
+    }
+  }
+
+  /** HIST70. Each further connection to the silent host would cost another timeout. */
+  @Test
+  void failsOverFromASilentPrimaryAfterOneTimeout() throws Exception {
+    AtomicInteger targetPort = new AtomicInteger(servers.primary.getPort());
+    AtomicInteger connectionCount = new AtomicInteger();
+    IntSupplier countingTarget =
+        () -> {
+          connectionCount.incrementAndGet();
+          return targetPort.get();
+        };
+    try (ServerSocket silentServer = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        DroppingProxy proxy = new DroppingProxy(0, countingTarget, "");
+        ConnectorHarness harness =
+            createHarness(proxy.getPort(), List.of(servers.standby.getPort()))) {
+      targetPort.set(silentServer.getLocalPort());
+      proxy.dropConnections();
+      promoteServer(servers.standby);
+      connectionCount.set(0);
+
+      harness.getConnector().checkNewConnection();
+
+      assertThat(connectionCount).hasValue(1);
+      assertThat(readBalance(harness)).isEqualTo("3");
     }
   }
 

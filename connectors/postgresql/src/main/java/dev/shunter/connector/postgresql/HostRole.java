@@ -19,5 +19,5 @@ sealed interface HostRole {
   }
 
   /** The host has not reported its role, for a {@code reason} that names the host. */
-  record Unknown(String reason) implements HostRole {}
+  record Unknown(String reason, boolean isTimeout) implements HostRole {}
 }

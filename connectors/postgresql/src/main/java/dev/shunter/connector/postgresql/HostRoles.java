@@ -17,16 +17,16 @@ record HostRoles(Map<String, HostRole> rolesByHost) {
    * Returns each process that is a primary once, although poolers may give it several addresses.
    */
   List<Primary> listPrimaries() {
-    return removeDuplicates(
-        rolesByHost.keySet().stream().flatMap(host -> Stream.ofNullable(findPrimary(host))));
+    return listProcesses(listPrimaryAddresses());
   }
 
   @Nullable Primary findPrimary(String host) {
     return rolesByHost.get(host) instanceof HostRole.Writable(Primary primary) ? primary : null;
   }
 
+  /** Returns each process that {@code recorded} has at a configured address once. */
   List<Primary> selectConfigured(List<Primary> recorded) {
-    return recorded.stream().filter(this::isConfigured).toList();
+    return listProcesses(recorded.stream().filter(this::isConfigured).toList());
   }
 
   /**
@@ -34,7 +34,7 @@ record HostRoles(Map<String, HostRole> rolesByHost) {
    * hosts that are not configured, since another planner may still list them.
    */
   List<Primary> updateRecord(List<Primary> recorded) {
-    List<Primary> configured = selectConfigured(recorded);
+    List<Primary> configured = recorded.stream().filter(this::isConfigured).toList();
     List<Primary> updated = applyRoles(configured);
     return updated.equals(configured)
         ? recorded
@@ -49,29 +49,42 @@ record HostRoles(Map<String, HostRole> rolesByHost) {
                 switch (entry.getValue()) {
                   case HostRole.Writable _ -> entry.getKey() + " is a primary";
                   case HostRole.Standby _ -> entry.getKey() + " is a standby";
-                  case HostRole.Unknown(String reason) -> reason;
+                  case HostRole.Unknown(String reason, _) -> reason;
                 })
         .collect(Collectors.joining("; "));
   }
 
-  private List<Primary> applyRoles(List<Primary> recorded) {
-    List<Primary> running = listPrimaries();
-    List<Primary> known = removeDuplicates(recorded.stream().map(this::applyRestart));
-    if (known.size() == 1
-        && !running.isEmpty()
-        && running.stream().allMatch(primary -> isSuccessor(primary, known.getFirst()))) {
-      return running;
-    }
-    return removeDuplicates(
-        Stream.concat(
-            known.stream().filter(entry -> !isDemoted(entry, running)), running.stream()));
+  private List<Primary> listPrimaryAddresses() {
+    return rolesByHost.keySet().stream()
+        .flatMap(host -> Stream.ofNullable(findPrimary(host)))
+        .toList();
   }
 
-  /** Returns the process that has replaced {@code entry} at its address, or else {@code entry}. */
-  private Primary applyRestart(Primary entry) {
-    return findPrimary(entry.host()) instanceof Primary current && current.canContinue(entry)
-        ? current
-        : entry;
+  private List<Primary> applyRoles(List<Primary> recorded) {
+    List<Primary> running = listPrimaryAddresses();
+    if (listProcesses(recorded).size() == 1 && !running.isEmpty()) {
+      Primary accepted = recorded.getFirst();
+      if (running.stream().noneMatch(accepted::isSameProcess)
+          && (recorded.stream().anyMatch(this::isContinued)
+              || running.stream().allMatch(primary -> isSuccessor(primary, accepted)))) {
+        return running;
+      }
+    }
+    return Stream.concat(
+            recorded.stream().filter(entry -> isRetained(entry, running)), running.stream())
+        .distinct()
+        .toList();
+  }
+
+  private boolean isRetained(Primary entry, List<Primary> running) {
+    return running.stream().anyMatch(entry::isSameProcess)
+        ? running.contains(entry) || findPrimary(entry.host()) == null
+        : !isContinued(entry) && !isDemoted(entry, running);
+  }
+
+  /** Tests whether the primary at the address of {@code entry} can continue its history. */
+  private boolean isContinued(Primary entry) {
+    return findPrimary(entry.host()) instanceof Primary current && current.canContinue(entry);
   }
 
   private static boolean isSuccessor(Primary candidate, Primary accepted) {
@@ -88,9 +101,10 @@ record HostRoles(Map<String, HostRole> rolesByHost) {
     return rolesByHost.containsKey(entry.host());
   }
 
-  private static List<Primary> removeDuplicates(Stream<Primary> primaries) {
+  /** Returns the first of {@code primaries} for each process. */
+  static List<Primary> listProcesses(List<Primary> primaries) {
     List<Primary> distinct = new ArrayList<>();
-    for (Primary primary : primaries.toList()) {
+    for (Primary primary : primaries) {
       if (distinct.stream().noneMatch(primary::isSameProcess)) {
         distinct.add(primary);
       }

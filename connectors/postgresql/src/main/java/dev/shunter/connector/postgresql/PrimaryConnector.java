@@ -92,7 +92,14 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
 
   @Override
   protected void replaceFailedHost(Host failedHost, BackendUnavailableException failure) {
-    startReadings(host -> host.equals(failedHost) || getRoleReader(host).isResponding()).join();
+    RoleReader failedReader = getRoleReader(failedHost);
+    failedReader.recordFailure(failure);
+    startReadings(
+            host ->
+                host.equals(failedHost)
+                    ? !failedReader.hasTimedOut()
+                    : getRoleReader(host).isResponding())
+        .join();
     selectPrimary();
     if (failedHost.equals(getHost())) {
       throw failure;
@@ -146,7 +153,7 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
         recorded =
             findUnchangedRecord() instanceof List<Primary> current
                 ? current
-                : primaryRecord.changePrimaries(previous -> readAllRoles().updateRecord(previous));
+                : primaryRecord.changePrimaries(previous -> refreshRoles().updateRecord(previous));
       }
     }
     List<Primary> primaries = getLatestRoles().selectConfigured(recorded);
@@ -166,6 +173,12 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
 
   private HostRoles readAllRoles() {
     startReadings(_ -> true).join();
+    return getLatestRoles();
+  }
+
+  /** Omits each host whose latest request has timed out, which the health checks keep probing. */
+  private HostRoles refreshRoles() {
+    startReadings(host -> !getRoleReader(host).hasTimedOut()).join();
     return getLatestRoles();
   }
 

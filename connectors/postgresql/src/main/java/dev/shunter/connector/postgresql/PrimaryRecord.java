@@ -48,10 +48,10 @@ final class PrimaryRecord {
     }
   }
 
-  /** A single entry adds nothing if the cluster has recorded it or its successor. */
+  /** A single process adds nothing if the cluster has recorded it or its successor. */
   private List<Primary> mergeUncommitted(List<Primary> committed) {
     List<Primary> uncommitted = uncommittedPrimaries;
-    return uncommitted.size() == 1
+    return HostRoles.listProcesses(uncommitted).size() == 1
             && committed.stream().anyMatch(entry -> entry.canContinue(uncommitted.getFirst()))
         ? committed
         : Stream.concat(committed.stream(), uncommitted.stream()).distinct().toList();

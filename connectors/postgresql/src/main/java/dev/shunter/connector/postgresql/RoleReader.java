@@ -7,6 +7,7 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.type.Type;
+import java.net.SocketTimeoutException;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -39,7 +40,7 @@ final class RoleReader {
   RoleReader(String host, WireBackend backend) {
     this.host = host;
     this.backend = backend;
-    latestRole = new HostRole.Unknown(host + ": its role has not been read yet");
+    latestRole = new HostRole.Unknown(host + ": its role has not been read yet", false);
   }
 
   HostRole getLatestRole() {
@@ -48,6 +49,17 @@ final class RoleReader {
 
   boolean isResponding() {
     return !(latestRole instanceof HostRole.Unknown);
+  }
+
+  boolean hasTimedOut() {
+    return latestRole instanceof HostRole.Unknown unknown && unknown.isTimeout();
+  }
+
+  /** Records the failure of a reading or of a health check. */
+  void recordFailure(BackendUnavailableException failure) {
+    latestRole =
+        new HostRole.Unknown(
+            failure.getReason(), failure.getCause() instanceof SocketTimeoutException);
   }
 
   /** Completes once a reading that started after this call has ended, or any reading has failed. */
@@ -80,7 +92,7 @@ final class RoleReader {
               : new HostRole.Writable(
                   new Primary(host, row.getLong(1), row.getLong(2), row.getLong(3)));
     } catch (BackendUnavailableException failure) {
-      latestRole = new HostRole.Unknown(failure.getReason());
+      recordFailure(failure);
       throw failure;
     }
   }

@@ -20,15 +20,16 @@ A restart also erased what a planner had seen.
 
 ## Design
 
-The section `primaries` has one list per backend. An entry is a process: host, system identifier, timeline and the postmaster's start time. One entry is the accepted primary; more are a conflict.
+The section `primaries` has one list per backend. An entry is a process at one address: host, system identifier, timeline and the postmaster's start time. One process is the accepted primary; more are a conflict.
 `HostRoles` has the rules, without I/O:
 
 1. A primary of the same system, on the same or a later timeline, replaces the entry of its own address. That is a restart, or a virtual address that has moved.
-2. Primaries on later timelines replace a single entry that no longer responds as a primary.
+   Without a conflict, it also replaces the entries of the process's other addresses ([REL110](bugs/REL110-restart-behind-two-poolers.md)).
+2. Primaries on later timelines replace a single process that no longer responds as a primary.
 3. An entry ends when its host is a standby that can follow a running primary.
 4. Any other running primary is added.
 
-A change rests on a second reading of all hosts, made after the record was read, and is a compare-and-set.
+A change rests on a second reading of the hosts, made after the record was read, and is a compare-and-set. That reading omits hosts that have just timed out ([HIST70](bugs/HIST70-slow-failover-from-a-silent-primary.md)).
 
 - **The start time** is only compared for equality. Without it, two poolers before one server would be a conflict. It also makes the check in each transaction two function calls, without a read of the control file.
 - **Rule 3 needs the timeline.** The first design ended a conflict whenever one side was a standby. But a failover manager can restart the valid primary in recovery, which would have selected the former one.

@@ -10,7 +10,7 @@ a file that was being written changed which tables exist (FILE54).
 1. **Columns**, as before. Wrong in both cases, and for `day=1/orders.parquet` beside `day=1/customers.parquet`.
 2. **Serve only declared directories.** Exact, but no plain directory would work.
 3. **Stems**: names without numbers, dates and generated ids. Chosen. Several stems refuse the directory, and each is a table. A name that the rule
-   takes for a word causes a refusal with the declaration that lifts it, not a wrong answer.
+   takes for a word causes a refusal with the declaration that lifts it. But the table of the shorter stem then lacks that file; see [FILE60](bugs/FILE60-random-ids-in-file-names.md).
 
 The first version split a partitioned table for a single `late.parquet` among `data_0.parquet` files. Four existing tests and the sandbox's own writer
 had such names, which suggests that users do too. Default names in `name=value` directories show that a writer of one table made them, so there

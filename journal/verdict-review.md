@@ -33,6 +33,13 @@ No narrower counter exists either: `DROP PARTITION`, `DROP PART`, `DETACH`, `TRU
 The counters are still compared where they are readable, up to ten times, which costs at most about 20 short statements. That number bounds a wait and proves nothing, so KA3 stays a known issue, with an expected failure for each case.
 Likewise, a table with a twin that needs `FINAL` is served without the grants. With them, it still gets 40001 if other statements run during every attempt.
 
+A join of two tables of 1,000 rows through a planner, under `readonly = 1`. Medians in ms of three alternating runs of 60 queries, at a load average of 80 to 97 on 32 cores. All 720 answers were right.
+
+| User | No other client | Beside 380 to 480 `DESCRIBE`/s |
+|---|---|---|
+| Without the grants | 60, 47, 59 | 63, 55, 53 |
+| With the grants on the counters | 90, 81, 91 | 238, 327, 328 |
+
 ### Minimum version
 
 | Difference | Before | A reason? |
@@ -43,6 +50,8 @@ Likewise, a table with a twin that needs `FINAL` is served without the grants. W
 | No `max_skip_unavailable_shards_ratio` | 26.3 | No: the views that need it are then refused |
 
 The test emulates the first with `compatibility = '25.3'`. Without the change, a table, a `Merge` table, a `Distributed` table and a view each returned a replaced row.
+Under that setting, the conformance and schema suites passed. So did the snapshot and copy suites, with deferred pruning and lightweight updates enabled again.
+The pruning suite then had nine failures, none with wrong rows: five in expected plans or messages, two whole scans, one in its own set-up, and 40001 for a view of an invisible table, which the manual now names.
 **No older server was run**, since PyPI, which has older chDB releases, was unreachable. The manual says that only 26.7 is tested.
 
 ## Inferred schemas
@@ -108,7 +117,7 @@ Two cases of `ViewLookupTest`, which runs in `Europe/Berlin`, were rewritten wit
 | REL40 is defined, and its two tests are deleted | **Overturned** | Both tests passed in 38670cd3. Every ClickHouse or Neo4j backend with `failover_hosts` must now set `allow_stale_reads`, and then leaves a current server for a rebuilt one. Either host can lag, so no rule is exact, but the stale answer is new: a known issue, with one test restored as an expected failure |
 | Refuse without a primary, with two, and without `allow_stale_reads` | Upheld | A promotion test and an unfenced failover leave equal states. The tests apply each remedy |
 | HIST11 is impossible | Upheld | A former primary has the same state with and without a successor |
-| Refuse MongoDB before 6.0 and Neo4j before 5.26 | Not examined | See [engine-versions](engine-versions.md) |
+| Refuse MongoDB before 6.0 and Neo4j before 5.26 | Upheld | Neo4j's minimum is unchanged, and MongoDB 5.1 to 5.3 were short-lived releases. The test starts real older servers |
 
 ## Cluster and accounts
 
@@ -119,4 +128,4 @@ Two cases of `ViewLookupTest`, which runs in `Europe/Berlin`, were rewritten wit
 | Refuse two serving clusters, a certificate of another name, and overwriting by `restore` or `backup` | Upheld | Each alternative discards confirmed data or accepts an impostor. The refusals on a node of 38670cd3 have no test. The changes to the simulation were not reviewed here |
 | ADM96 is impossible before the import; records with only a name get 42501 | Upheld | Nothing stored says whose they are, and `--adopt` lifts it |
 | The import's refusals; 28000 without an LDAP id; 57P03 and 503 without a majority or LDAP | Upheld | Each would otherwise guess an identity or a grant. A missing member and a start during an LDAP outage have no test |
-| An open cursor keeps its rows after a revocation | Upheld | As in PostgreSQL. The manual lacked it, and there was no test |
+| An open cursor keeps its rows after a revocation | Upheld | As in PostgreSQL. It had no test |

@@ -8,6 +8,8 @@ and `shunter.last_observation_id` skipped a number. Either told whether that row
 **Cause.** The second run has its own template, and the failed run stored an observation. Observation ids are consecutive.
 
 **Fix.** A reader gets NULL in both columns, and a reader's failed run stores no observation. Hiding only the ids of such queries would not do:
-the ids of the queries before and after it show the gap too. Experiments still take ids, at random times.
+the ids of the queries before and after it show the gap too.
+Experiments still take ids, so a statistical trace remains. With `query_share: 0.3`, 15 of 150 look-ups of the hidden key skipped a number, and 2 of 149 of an absent key.
+The query's time, which the manual excludes from the guarantee, shows the second run too.
 
 **Tests.** `HiddenRowsTest.hidesThePlanOfAFinishedQuery` and `assignsNoObservationIdToAFailedRun`.

@@ -5,7 +5,7 @@
 Seven wrong answers had expected-failure tests, and two causes. A list of parts recurs once an insert is dropped or an `EXCHANGE` is repeated (KA1, KA2, KA3).
 And relations were served although no read of them could be exact (REL1, REL4, REL44, REL46).
 
-[A later review](verdict-review.md#clickhouse) changed the rules for joins of local tables, for views that keep indexes, and the minimum version.
+[A later review](verdict-review.md#clickhouse) changed the rule for views that keep indexes, and the minimum version.
 
 ## Counters
 

@@ -9,7 +9,7 @@ It read the arguments, the manual and most of the tests, and ran only what this 
 
 | Verdict | Outcome | Argument |
 |---|---|---|
-| 42501 without the counters | **Changed** for local tables; upheld for shards | [Below](#joins-of-local-tables). The tests' users had been given the grants, which hid that every join broke for a user with only `SELECT` |
+| 42501 without the counters | Upheld | [No other proof exists](#joins-of-local-tables). It breaks every join of a user with only `SELECT`, so most test users were given the grants. The test asserts the printed `GRANT`, and that the join works under `readonly = 1` with the counters |
 | Refuse before 26.3 | **Changed** to 25.3 | [Below](#minimum-version) |
 | A view that keeps skipping indexes is defined | **Overturned** | It is REL4's answer, 0 of 100 rows, and had no test. A view with a text search or `use_skip_indexes = 1` now ignores every other index by name, and gives 100; under `readonly = 1` it is refused. The names of an invisible table's indexes are unknown, and so is whether it has a text search: a known issue |
 | KA1, a twin of the same engine, is open | Upheld | No statement can identify its table. Counters around each whole statement would fail every long join beside one `DESCRIBE`, and still miss an invisible twin |
@@ -27,13 +27,12 @@ No narrower counter exists either: `DROP PARTITION`, `DROP PART`, `DETACH`, `TRU
 
 | Option | Cost |
 |---|---|
-| Refuse without equal counters | Every join of a user without the grants gets 42501. A steady stream of `DESCRIBE`, or a long mutation of any table, gives 40001 to all users |
-| Answer from equal lists of parts, as 38670cd3 did. **Chosen** | A wrong answer needs three inserts and three drops on two tables, alternating with four consecutive listings |
+| Refuse without equal counters. **Chosen** | Every join of a user without the grants gets 42501. A steady stream of `DESCRIBE`, or a long mutation of any table, can give 40001 to all users |
+| Answer from equal lists of parts, as 38670cd3 did | A wrong answer needs three inserts and three drops on two tables, alternating with four consecutive listings |
 
-The counters are still compared where they are readable, up to ten times, which costs at most about 20 short statements. That number bounds a wait and proves nothing, so KA3 stays a known issue, with an expected failure for each case.
-Likewise, a table with a twin that needs `FINAL` is served without the grants. With them, it still gets 40001 if other statements run during every attempt.
+Commit 0512d995 built the second for local tables: it skipped unreadable counters, and accepted equal lists after ten unequal comparisons. It was reverted, because P1 allows no unproved answer, and two expected failures showed the wrong one.
 
-A join of two tables of 1,000 rows through a planner, under `readonly = 1`. Medians in ms of three alternating runs of 60 queries, at a load average of 80 to 97 on 32 cores. All 720 answers were right.
+These figures are for that commit. A join of two tables of 1,000 rows through a planner, under `readonly = 1`. Medians in ms of three alternating runs of 60 queries, at a load average of 80 to 97 on 32 cores. All 720 answers were right.
 
 | User | No other client | Beside 380 to 480 `DESCRIBE`/s |
 |---|---|---|

@@ -21,6 +21,6 @@
 
 ## Verdict
 
-The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): fixed for a table of the same database whose engine needs FINAL, by the server's counters or a column that it lacks. Open for other tables, and for a user who cannot read the counters.
+The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): fixed for a table of the same database whose engine needs FINAL, by the server's counters or a column that it lacks. Open for other tables.
 
-**Test.** `ClickHouseRaceTest.noticesAnExchangeThatIsReversed` and `failsOnAnExchangedTableThatLacksAColumn`. `noticesAReversedExchangeWithATableOfTheSameEngine` and `noticesAReversedExchangeWithoutCounters` are expected failures.
+**Test.** `ClickHouseRaceTest.noticesAnExchangeThatIsReversed` and `failsOnAnExchangedTableThatLacksAColumn`. `noticesAReversedExchangeWithATableOfTheSameEngine` is an expected failure.

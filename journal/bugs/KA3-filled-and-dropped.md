@@ -17,8 +17,6 @@ for which the same answer is right and promised. More readings only demand more 
 
 ## Verdict
 
-The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): fixed by equal counters of statements, mutations and merges across the cut. Without the grants, a query of shards gets 42501.
-For local tables, it is [impossible](../verdict-review.md#joins-of-local-tables) without the grants or while the counters never pause, and the query is answered.
+The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): fixed by equal counters of statements, mutations and merges across the cut. Without the grants, such a query gets 42501.
 
-**Test.** `ClickHouseRaceTest.noticesTablesThatAreFilledAndEmptiedInTurn`, `readsTwoTablesWhileOtherStatementsNeverPause` and `readsLocalTablesWithoutCountersAndNamesTheGrantThatShardsNeed`.
-`noticesTablesThatAreFilledAndEmptiedInTurnWithoutEqualCounters` is an expected failure.
+**Test.** `ClickHouseRaceTest.noticesTablesThatAreFilledAndEmptiedInTurn` and `namesTheGrantThatAQueryOfTwoTablesNeeds`.

@@ -187,7 +187,7 @@ final class SourceResolver {
     List<String> warnings = new ArrayList<>(versionColumns.listWarnings());
     if (!ClickHouseUser.SYSTEM_TABLES.stream().allMatch(this::isGranted)) {
       warnings.add(
-          "queries of shards can be refused, and others can miss a change that is reversed; run in ClickHouse: "
+          "queries of several tables or shards can be refused; run in ClickHouse: "
               + client.getUser().formatSystemGrant());
     }
     return warnings;

@@ -50,7 +50,6 @@ public final class ClickHouseClient implements AutoCloseable {
   private final AtomicLong queryCount = new AtomicLong();
   private volatile ServerSettings settings = ServerSettings.UNKNOWN;
   private volatile boolean canKillQueries;
-  private volatile boolean canReadCounters;
   private volatile String defaultDatabase = "";
 
   public ClickHouseClient(
@@ -136,13 +135,6 @@ public final class ClickHouseClient implements AutoCloseable {
     }
     settings = new ServerSettings(profile, allowsStaleReads);
     canKillQueries = isAccepted("SELECT '' FROM system.processes WHERE 0", "ACCESS_DENIED");
-    canReadCounters =
-        canKillQueries && isAccepted("SELECT '' FROM system.events WHERE 0", "ACCESS_DENIED");
-  }
-
-  /** Tests whether the user may read {@code system.events} and {@code system.processes}. */
-  public boolean canReadCounters() {
-    return canReadCounters;
   }
 
   private void requireMinimumVersion() {

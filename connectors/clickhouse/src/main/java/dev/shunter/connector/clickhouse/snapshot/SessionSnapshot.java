@@ -27,10 +27,6 @@ import java.util.stream.Stream;
  */
 public final class SessionSnapshot {
   private static final int MAXIMUM_CUT_READING_COUNT = 100;
-
-  /** The counters are server-wide, so unrelated statements can raise them in every interval. */
-  private static final int MAXIMUM_LOCAL_COUNTER_COMPARISON_COUNT = 10;
-
   private static final String REMEDY =
       "insert in larger batches, declare version_columns for append-only tables, or give a ClickHouse user with readonly = 1 the setting readonly = 2";
   private static final String OTHER_STATEMENTS =
@@ -101,7 +97,7 @@ public final class SessionSnapshot {
       cutSources.add(tracked);
     } else if (source instanceof Source.UnlistedPolicy policy) {
       unlistedPolicies.add(policy);
-    } else if (source instanceof Source.Exchangeable table && client.canReadCounters()) {
+    } else if (source instanceof Source.Exchangeable table) {
       exchangeableTables.add(table);
     }
   }
@@ -354,25 +350,17 @@ public final class SessionSnapshot {
    * ClickHouse lists one table after another. Tokens were current at one moment if two consecutive
    * readings agree, or if all but one stay the same from the reading before to the one after. Equal
    * tokens show that a source stayed the same only if no change was reversed meanwhile.
-   *
-   * <p>Local tables are also served if the counters are unreadable or never equal. No other proof
-   * exists then; see journal/bugs/KA3-filled-and-dropped.md.
    */
   private Map<Tracked, ChangeToken> readCut(QueryRunner runner) {
-    boolean areAllAtomic = cutSources.stream().allMatch(Source::isAtomic);
-    if (areAllAtomic && cutSources.size() == 1) {
+    boolean isAtomic = cutSources.size() == 1 && cutSources.stream().allMatch(Source::isAtomic);
+    if (isAtomic) {
       return tokenReader.readTokens(cutSources, runner);
     }
-    List<ReversalGuard> guards =
-        areAllAtomic && !client.canReadCounters()
-            ? List.of()
-            : streamGuards(cutSources.stream()).toList();
+    List<ReversalGuard> guards = streamGuards(cutSources.stream()).toList();
     CounterBaseline baseline = new CounterBaseline(client, tokenReader);
     baseline.resetToLatest(guards, runner);
     Map<Tracked, ChangeToken> previous = tokenReader.getLatestTokens(cutSources);
     List<Tracked> previouslyChanged = List.of();
-    Map<Tracked, ChangeToken> candidate = Map.of();
-    int comparisonCount = 0;
     for (int readingCount = 0; readingCount < MAXIMUM_CUT_READING_COUNT; readingCount++) {
       Map<Tracked, ChangeToken> current = tokenReader.readTokens(cutSources, runner);
       List<Tracked> changed = listChangedSources(previous, current);
@@ -380,11 +368,8 @@ public final class SessionSnapshot {
           || (changed.size() == 1
               && changed.getFirst().isAtomic()
               && changed.equals(previouslyChanged))) {
-        candidate = changed.isEmpty() ? current : previous;
-        comparisonCount++;
-        if (baseline.excludesReversals(guards, runner)
-            || (areAllAtomic && comparisonCount == MAXIMUM_LOCAL_COUNTER_COMPARISON_COUNT)) {
-          return candidate;
+        if (baseline.excludesReversals(guards, runner)) {
+          return changed.isEmpty() ? current : previous;
         }
         baseline.resetToLatest(guards, runner);
         // The reading of the next cut must follow the new baseline.
@@ -392,9 +377,6 @@ public final class SessionSnapshot {
       }
       previous = current;
       previouslyChanged = changed;
-    }
-    if (areAllAtomic && comparisonCount > 0) {
-      return candidate;
     }
     throw SnapshotChangedException.createNonRetryable(
         backendName,

@@ -15,3 +15,6 @@ over tables of those sizes had reached a timeout of 15 s, and now took 0.3 to 1.
 
 **Tests.** `QueryLoweringTest.sendsANullSafeJoinInAHashableForm` and `comparesNullSafeKeysOfEachType`;
 `avoidsANestedLoopForANullSafeJoinOfArrays` is expected to fail.
+
+**Verdict.** Fixed. `JoinTranslator` refuses a join whose only keys are null-safe ones that the dialect cannot hash, so Shunter hashes them.
+The cost is the transfer of both inputs, also for small tables; not measured. Test: `QueryLoweringTest.pushesANullSafeJoinOnlyIfAKeyCanBeHashed`.

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -1244,28 +1245,27 @@ class QueryLoweringTest {
         .anyMatch(line -> line.contains(") = (ARRAY["));
   }
 
-  @Test
-  @KnownBug(id = "QRY84", symptom = "the backend's plan")
-  void avoidsANestedLoopForANullSafeJoinOfArrays() throws SQLException {
-    String statement;
+  /** QRY84. */
+  @ParameterizedTest
+  @CsvSource({
+    "a.items IS NOT DISTINCT FROM b.items, false",
+    "(a.quantity > 1) IS NOT DISTINCT FROM (b.quantity > 2), false",
+    "a.items IS NOT DISTINCT FROM b.items AND a.quantity = b.quantity, true",
+    "a.items IS NOT DISTINCT FROM b.items AND a.quantity IS NOT DISTINCT FROM b.quantity, true"
+  })
+  void pushesANullSafeJoinOnlyIfAKeyCanBeHashed(String condition, boolean isPushed)
+      throws SQLException {
+    String query = "SELECT count(*) FROM sales.orders a JOIN sales.orders b ON " + condition;
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       Sql.executeStatement(connection, "SET shunter.policy = 'push'");
-      String text =
-          "EXPLAIN SELECT count(*) FROM sales.orders a JOIN sales.orders b ON a.items IS NOT DISTINCT FROM b.items";
-      statement =
-          Queries.readRows(connection, text).stream()
+      String statements =
+          Queries.readRows(connection, "EXPLAIN " + query).stream()
               .map(row -> row.getFirst().strip())
               .filter(line -> line.startsWith("|"))
-              .map(line -> line.substring(1))
               .collect(joining("\n"));
+      assertThat(statements.contains("JOIN")).as(statements).isEqualTo(isPushed);
     }
-    assertThat(statement).contains("JOIN");
-    try (Connection connection = reference.openConnection()) {
-      Sql.executeStatement(connection, "SET enable_nestloop = off");
-      assertThat(Queries.readRows(connection, "EXPLAIN " + statement).toString())
-          .as("the backend's plan")
-          .doesNotContain("Nested Loop");
-    }
+    assertSameOutcomes("UTC", 1, query);
   }
 
   /** QRY111. Only the group with key 9 overflows, and no depot has that key. */

@@ -242,6 +242,11 @@ final class PostgresDialect extends SqlDialect {
         : comparison;
   }
 
+  @Override
+  protected boolean canHashNullSafeKey(Type left, Type right) {
+    return findHashedType(left, right) != null;
+  }
+
   /**
    * Returns a type that holds all values of both types, and whose arrays can be hashed, or null.
    */

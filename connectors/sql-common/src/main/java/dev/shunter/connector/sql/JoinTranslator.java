@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,7 @@ record JoinTranslator(SqlDialect dialect, Supplier<String> aliasSupplier) {
     List<JoinKey> keys = new ArrayList<>();
     List<String> conditions = new ArrayList<>();
     for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
-      JoinKey key = findJoinKey(conjunct, left, right);
+      JoinKey key = findJoinKey(conjunct, ComparisonOperator.EQUAL, left, right);
       if (key != null) {
         keys.add(key);
         dialect.checkJoinKey(translator.translateExpression(key.left()));
@@ -63,6 +64,9 @@ record JoinTranslator(SqlDialect dialect, Supplier<String> aliasSupplier) {
             || (!dialect.isCorrelationSupported()
                 && (kind != JoinKind.INNER || !conditions.isEmpty()));
     requireSupport(!keys.isEmpty() || !isKeyRequired, "a join without an equality");
+    if (keys.isEmpty()) {
+      checkNullSafeKeys(join, left, right);
+    }
 
     switch (kind) {
       case INNER, LEFT, FULL -> {
@@ -96,6 +100,20 @@ record JoinTranslator(SqlDialect dialect, Supplier<String> aliasSupplier) {
     left.isTable = false;
     left.ordering = List.of();
     return left;
+  }
+
+  /** Shunter hashes the keys of every type, where the engine would compare all pairs of rows. */
+  private void checkNullSafeKeys(Join join, SelectBlock left, SelectBlock right) {
+    List<JoinKey> keys =
+        Expressions.splitConjuncts(join.condition()).stream()
+            .map(conjunct -> findJoinKey(conjunct, ComparisonOperator.NOT_DISTINCT, left, right))
+            .filter(Objects::nonNull)
+            .toList();
+    requireSupport(
+        keys.isEmpty()
+            || keys.stream()
+                .anyMatch(key -> dialect.canHashNullSafeKey(key.left().type(), key.right().type())),
+        "a null-safe join whose keys cannot be hashed");
   }
 
   /**
@@ -145,7 +163,7 @@ record JoinTranslator(SqlDialect dialect, Supplier<String> aliasSupplier) {
     if (mark.test().equals(Literal.TRUE)) {
       return createPredicate("(" + formatExists(right, conditions) + ")");
     }
-    JoinKey key = findJoinKey(mark.test(), left, right);
+    JoinKey key = findJoinKey(mark.test(), ComparisonOperator.EQUAL, left, right);
     if (key == null || left.isFallible(mark.test())) {
       throw new UnsupportedPushdownException("a quantified comparison other than IN");
     }
@@ -169,9 +187,9 @@ record JoinTranslator(SqlDialect dialect, Supplier<String> aliasSupplier) {
   }
 
   private static @Nullable JoinKey findJoinKey(
-      Expression conjunct, SelectBlock left, SelectBlock right) {
+      Expression conjunct, ComparisonOperator equality, SelectBlock left, SelectBlock right) {
     if (conjunct instanceof Comparison(var operator, var first, var second)
-        && operator == ComparisonOperator.EQUAL) {
+        && operator == equality) {
       if (isComputedFrom(first, left) && isComputedFrom(second, right)) {
         return new JoinKey(first, second);
       }

@@ -129,6 +129,11 @@ public abstract class SqlDialect {
   /** Throws unless a hash join on {@code key} matches exactly the values that are equal. */
   protected void checkJoinKey(SqlExpression key) {}
 
+  /** Tests whether the translation of IS NOT DISTINCT FROM on these types allows a hash join. */
+  protected boolean canHashNullSafeKey(Type left, Type right) {
+    return true;
+  }
+
   /** Throws unless the engine has this kind of window frame. */
   protected void checkFrame(Frame frame) {}
 

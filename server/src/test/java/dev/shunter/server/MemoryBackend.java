@@ -2,6 +2,7 @@ package dev.shunter.server;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.BackendSession;
@@ -25,6 +26,7 @@ import dev.shunter.core.vector.BatchWriter;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,8 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
   public volatile @Nullable Error healthError;
   public final AtomicInteger nameSearchCount = new AtomicInteger();
+  public final AtomicInteger definitionCheckCount = new AtomicInteger();
+  public final AtomicInteger discoveryCount = new AtomicInteger();
 
   /** The number of further statements that end with a preemption. */
   public final AtomicInteger preemptionCount = new AtomicInteger();
@@ -114,8 +118,13 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
     @Override
     public Discovery discoverRelations(RelationFilter filter) {
+      discoveryCount.incrementAndGet();
       discoveryStart.join();
       checkHealth();
+      return createDiscovery();
+    }
+
+    private Discovery createDiscovery() {
       List<TableColumn> columns =
           List.of(
                   new TableColumn("id", idType, false),
@@ -136,6 +145,13 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
                           indexedTableNames.contains(table) ? List.of(List.of(0)) : List.of(),
                           null))
               .toList());
+    }
+
+    @Override
+    public Set<Table> findChangedTables(Set<Table> tables) {
+      definitionCheckCount.incrementAndGet();
+      checkHealth();
+      return Sets.difference(tables, Set.copyOf(createDiscovery().tables()));
     }
 
     @Override

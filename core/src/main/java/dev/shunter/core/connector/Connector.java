@@ -54,6 +54,15 @@ public interface Connector extends AutoCloseable {
         .collect(Collectors.toSet());
   }
 
+  /**
+   * Returns the entries of {@code tables} whose declared columns may have changed since their
+   * discovery. A client's first Describe waits for it, so it should read only those tables'
+   * metadata. It can run during a discovery, and a false positive costs one.
+   */
+  default Set<Table> findChangedTables(Set<Table> tables) {
+    return Set.of();
+  }
+
   /** Returns null unless the connector infers columns from the data. */
   default @Nullable InferredSchema findInferredSchema() {
     return null;
@@ -112,6 +121,14 @@ public interface Connector extends AutoCloseable {
 
   /** Starts the work of one attempt of one query. Does no I/O. */
   BackendSession openSession(SessionOptions options);
+
+  /**
+   * If false, the planner probes only scans with filters and projections, which shortens its
+   * search.
+   */
+  default boolean supportsOperators() {
+    return true;
+  }
 
   /** Tests whether the backend finds the first rows in an index's order without reading all. */
   default boolean canSortByIndex() {

@@ -224,6 +224,20 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     }
   }
 
+  /** As {@link #refreshTables}, for the backends in which one of {@code tables} has changed. */
+  public void refreshChangedTables(List<Table> tables) {
+    var tablesByBackend = Multimaps.index(tables, Table::backend);
+    waitForRuns(
+        tablesByBackend.keySet().stream()
+            .flatMap(
+                name ->
+                    findDiscovery(name)
+                        .map(
+                            discovery ->
+                                discovery.startDefinitionCheck(tablesByBackend.get(name)))),
+        REFRESH_TIMEOUT);
+  }
+
   private static void requireDiscovery(ManagedBackend managed) {
     waitInStatement(managed.discovery.requestRunUntilOutage());
     if (managed.discovery.getFailureReason() instanceof String failure) {

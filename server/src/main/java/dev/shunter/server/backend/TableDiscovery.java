@@ -10,6 +10,7 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.executor.Backend;
 import dev.shunter.sql.RelationName;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -38,6 +39,7 @@ final class TableDiscovery implements AutoCloseable {
   private final Runnable onChange;
   private final @Nullable InferredTableWatcher watcher;
   private final RelationSearch relationSearch;
+  private final SharedSearch<Table> changeSearch;
 
   private final Semaphore requests = new Semaphore(0);
   private final Semaphore searchPermit = new Semaphore(1);
@@ -60,6 +62,7 @@ final class TableDiscovery implements AutoCloseable {
     this.refreshInterval = refreshInterval;
     this.onChange = onChange;
     relationSearch = new RelationSearch(backend.getName(), backend.getConnector()::searchRelations);
+    changeSearch = new SharedSearch<>(backend.getConnector()::findChangedTables);
     this.watcher = watcher;
     thread = Thread.ofVirtual().name("discovery-" + backend.getName()).start(this::runLoop);
   }
@@ -124,6 +127,21 @@ final class TableDiscovery implements AutoCloseable {
     CompletableFuture<Boolean> search = relationSearch.requestSearch(exposedName);
     backend.failOnOutage(search);
     return search;
+  }
+
+  /**
+   * Returns the completion of a check of the declared columns of {@code tables}, and of a run if
+   * they have changed. A failure completes it normally, since the execution will report it.
+   */
+  CompletableFuture<?> startDefinitionCheck(List<Table> tables) {
+    if (infersSchema() || !backend.isAvailable()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    CompletableFuture<@Nullable Void> check =
+        changeSearch
+            .requestSearch(tables)
+            .thenCompose(hasChanged -> hasChanged ? requestRun() : CompletableFuture.allOf());
+    return limitToOutage(check).exceptionally(_ -> null);
   }
 
   boolean infersSchema() {

@@ -61,6 +61,9 @@ final class QueryHandle {
   private PreparedQuery query;
   private @Nullable List<ResultColumn> publishedColumns;
 
+  /** The description that precedes the error of an execution must not wait for a backend again. */
+  private boolean wasExecuted;
+
   QueryHandle(ClientSession session, PreparedQuery query, String text, List<Type> declaredTypes) {
     this.session = session;
     this.query = query;
@@ -103,6 +106,10 @@ final class QueryHandle {
             session.analysis.updateViews();
           }
           updateQuery();
+          if (publishedColumns == null && !wasExecuted) {
+            session.getServices().backends().refreshChangedTables(query.getTemplate().getTables());
+            updateQuery();
+          }
           if (publishedColumns == null) {
             checkInferredColumns(false, Map.of(), token);
           }
@@ -115,6 +122,7 @@ final class QueryHandle {
     if (!session.getServices().catalogStore().hasReadLease()) {
       session.analysis.updateViews();
     }
+    wasExecuted = true;
     long viewRevision = session.getViewRevision();
     updateQuery();
     // The lease depends on a clock, so the views and grants are checked again when the query

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -102,14 +101,40 @@ class StaleCatalogTest {
         .containsExactly("1|n,1|1.50|1");
   }
 
-  /** USER13, for a Describe of the statement. An earlier discovery can find the column. */
+  /** USER13, for a Describe of the statement. */
   @Test
-  @KnownBug(id = "USER13", symptom = "expected: 4\\s+but was: 3", isIntermittent = true)
   void describesANewStatementWithTheCurrentColumns() throws SQLException {
     runSql(connection, "TABLE sales.orders");
     node.backend.hasAddedColumn = true;
     try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM sales.orders")) {
       assertThat(statement.getMetaData().getColumnCount()).isEqualTo(4);
+    }
+  }
+
+  /** USER13. */
+  @Test
+  void checksAnUnchangedTableWithoutADiscovery() throws SQLException {
+    runSql(connection, "TABLE sales.orders");
+    assertThat(node.backend.definitionCheckCount).as("the checks for a portal").hasValue(0);
+    int discoveryCount = node.backend.discoveryCount.get();
+    for (int id = 1; id <= 20; id++) {
+      try (PreparedStatement statement =
+          connection.prepareStatement("SELECT * FROM sales.orders WHERE id = " + id)) {
+        assertThat(statement.getMetaData().getColumnCount()).isEqualTo(3);
+      }
+    }
+    assertThat(node.backend.definitionCheckCount).hasValue(20);
+    // The node's start can still request one.
+    assertThat(node.backend.discoveryCount).hasValueLessThanOrEqualTo(discoveryCount + 1);
+  }
+
+  /** USER13. */
+  @Test
+  void describesAStatementWhoseBackendIsDown() throws SQLException {
+    runSql(connection, "TABLE sales.orders");
+    node.backend.isDown = true;
+    try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM sales.orders")) {
+      assertThat(statement.getMetaData().getColumnCount()).isEqualTo(3);
     }
   }
 

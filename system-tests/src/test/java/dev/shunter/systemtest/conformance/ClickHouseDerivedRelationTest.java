@@ -3,6 +3,7 @@ package dev.shunter.systemtest.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.PushdownRejectedException;
@@ -11,6 +12,7 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -651,6 +653,28 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
         "CREATE VIEW @.viewed AS SELECT k FROM @.d");
     try (ConnectorHarness own = createHarness(Map.of("user", "short_queries"))) {
       assertThat(own.readRows("SELECT count(k) FROM " + relation)).containsExactly("400");
+    }
+  }
+
+  /** USER13. */
+  @Test
+  void findsTheTablesWhoseColumnsHaveChanged() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.`it's` (k Int32, n Int32) ORDER BY k",
+        "CREATE TABLE @.unchanged (k Int32) ORDER BY k");
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+      for (String change :
+          List.of(
+              "ALTER TABLE %s ADD COLUMN added Int32",
+              "ALTER TABLE %s MODIFY COLUMN n Int64", "DROP TABLE %s")) {
+        Table changed = own.discoverTables().getTable("it's");
+        Set<Table> tables = Set.of(changed, own.getTable("unchanged"));
+        assertThat(own.getConnector().findChangedTables(tables)).isEmpty();
+        executeStatement(change.formatted("@.`it's`"));
+        assertThat(own.getConnector().findChangedTables(tables))
+            .as(change)
+            .containsExactly(changed);
+      }
     }
   }
 

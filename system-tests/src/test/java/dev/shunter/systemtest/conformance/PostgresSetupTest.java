@@ -3,6 +3,7 @@ package dev.shunter.systemtest.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ExposedName;
@@ -10,6 +11,7 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -106,6 +108,32 @@ final class PostgresSetupTest {
       assertThat(rowCount.sum()).isEqualTo(100_000);
       assertThat(harness.getConnector().hasTableVersions(harness.getTable("orders"))).isFalse();
       assertThat(harness.getConnector().prepareRowEstimate(harness.getTable("orders"))).isNull();
+    }
+  }
+
+  /** USER13. */
+  @Test
+  void findsTheTablesWhoseDefinitionHasChanged() throws SQLException {
+    server.executeStatement(
+        """
+        CREATE TYPE mood AS ENUM ('a'); CREATE TYPE pair AS (a int);
+        CREATE TABLE "Mood's" (m mood[], p pair, n int); CREATE TABLE unchanged (id int)""");
+    try (ConnectorHarness harness = server.createHarness(Map.of())) {
+      for (String change :
+          List.of(
+              "ALTER TABLE %s ADD added int",
+              "ALTER TABLE %s ALTER n TYPE bigint",
+              "ALTER TYPE mood ADD VALUE 'b'",
+              "ALTER TYPE pair ADD ATTRIBUTE b int",
+              "DROP TABLE %s")) {
+        Table changed = harness.discoverTables().getTable("Mood's");
+        Set<Table> tables = Set.of(changed, harness.getTable("unchanged"));
+        assertThat(harness.getConnector().findChangedTables(tables)).isEmpty();
+        server.executeStatement(change.formatted("\"Mood's\""));
+        assertThat(harness.getConnector().findChangedTables(tables))
+            .as(change)
+            .containsExactly(changed);
+      }
     }
   }
 

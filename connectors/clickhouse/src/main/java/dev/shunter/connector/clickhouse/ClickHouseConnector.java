@@ -59,6 +59,11 @@ final class ClickHouseConnector implements Connector {
   }
 
   @Override
+  public Set<Table> findChangedTables(Set<Table> tables) {
+    return catalog.findChangedTables(tables);
+  }
+
+  @Override
   public boolean mayHaveRelation(String schema, String name) {
     return !searchRelations(Set.of(new ExposedName(schema, name))).isEmpty();
   }

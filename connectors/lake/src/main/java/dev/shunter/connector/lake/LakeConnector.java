@@ -4,9 +4,12 @@ import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.parquet.FooterCache;
 import dev.shunter.connector.lake.parquet.KeyIndex;
+import dev.shunter.connector.lake.snapshot.LakeSnapshot;
+import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.snapshot.SharedListings;
 import dev.shunter.connector.lake.store.ChunkCopies;
 import dev.shunter.connector.lake.store.ObjectStore;
+import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.table.FileSummaries;
 import dev.shunter.connector.lake.table.LakeLayout;
 import dev.shunter.connector.lake.table.MetadataFiles;
@@ -26,11 +29,14 @@ import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SplittingConnector;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the Parquet files of an object store as tables. */
@@ -88,6 +94,33 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
             formats,
             filter)
         .discoverRelations();
+  }
+
+  @Override
+  public Set<Table> findChangedTables(Set<Table> tables) {
+    return tables.stream().filter(this::hasChangedLogSchema).collect(Collectors.toSet());
+  }
+
+  /** A table without a log declares no columns in the store. */
+  private boolean hasChangedLogSchema(Table table) {
+    if (!(table.handle() instanceof TableHandle handle) || handle.log() == null) {
+      return false;
+    }
+    ReadScope scope = ReadScope.createWithDeadline(System.nanoTime() + HEALTH_TIMEOUT.toNanos());
+    try {
+      new LakeSnapshot(resources.backendName(), resources.listings(), Set.of(), scope)
+          .pinListings(List.of(new ListingKey.Log(handle.prefix(), handle.log())))
+          .getFirst()
+          .getEntries(table, true, resources.tableFiles(), scope);
+      return false;
+    } catch (SqlException error) {
+      if (error.getState() != SqlState.FDW_ERROR) {
+        throw error;
+      }
+      return true;
+    } finally {
+      scope.abortRequests();
+    }
   }
 
   @Override

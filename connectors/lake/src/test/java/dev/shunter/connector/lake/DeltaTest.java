@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.connector.SplittingConnector;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
@@ -77,7 +79,11 @@ final class DeltaTest extends MockS3Suite {
         createMetadata("name", "id", "c1"),
         addFile("1.parquet", "SELECT 1 AS c1, 2 AS key", "x"));
     Scan outdatedScan = createScan(connector, "silver_rates");
+    // USER13.
+    Set<Table> tables = Set.of(outdatedScan.table());
+    assertThat(connector.findChangedTables(tables)).isEmpty();
     commitActions(createMetadata("name", "key", "c1"));
+    assertThat(connector.findChangedTables(tables)).isEqualTo(tables);
     assertThatThrownBy(() -> readRows(connector, outdatedScan))
         .hasMessageContaining("schema has changed");
     Scan scan = createScan(connector, "silver_rates");

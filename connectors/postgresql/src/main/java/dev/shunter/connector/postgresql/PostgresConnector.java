@@ -60,6 +60,11 @@ final class PostgresConnector extends WireConnector {
   }
 
   @Override
+  public Set<Table> findChangedTables(Set<Table> tables) {
+    return ChangedTables.findChangedTables(backend, tables);
+  }
+
+  @Override
   public boolean mayHaveRelation(String exposedSchema, String name) {
     return !searchRelations(Set.of(new ExposedName(exposedSchema, name))).isEmpty();
   }

@@ -14,6 +14,7 @@ import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.connector.sql.TableBuilder;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.RelationFilter;
@@ -37,7 +38,7 @@ public final class ClickHouseCatalog {
   private static final String COLUMN_QUERY =
       """
       SELECT table, name, type, default_kind, default_expression FROM system.columns
-      WHERE database = %s AND default_kind <> 'EPHEMERAL' AND NOT match(type, '\\\\bAggregateFunction\\\\(')
+      WHERE database = %s%s AND default_kind <> 'EPHEMERAL' AND NOT match(type, '\\\\bAggregateFunction\\\\(')
       ORDER BY table, position
       """;
 
@@ -47,12 +48,23 @@ public final class ClickHouseCatalog {
 
   private static final int MAXIMUM_PARSED_QUERY_COUNT = 10_000;
 
+  private record DiscoveredColumns(List<TableColumn> columns, List<List<String>> nativeColumns) {
+    DiscoveredColumns(Table table, List<Row> rows) {
+      this(
+          table.columns(),
+          rows.stream().map(row -> List.of(row.getString(1), row.getString(2))).toList());
+    }
+  }
+
   private final ClickHouseClient client;
   private final Declarations declarations;
   private final LoadingCache<String, QueryReferences> referencesByQuery;
   private final ShardTableReader<ShardTables> shardReader;
   private final ShardTableReader<Boolean> probeReader;
   private final ViewQueryFinder viewQueries;
+
+  /** The names and native types from which the last discovery derived each table's columns. */
+  private volatile Map<String, DiscoveredColumns> discoveredColumns = Map.of();
 
   public ClickHouseCatalog(ClickHouseClient client, Declarations declarations) {
     this.client = client;
@@ -75,6 +87,7 @@ public final class ClickHouseCatalog {
     Collection<TableDefinition> definitions = resolver.readDefinitions(database).values();
     Map<String, List<Row>> columnsByTable = readColumns(database);
     List<Table> tables = new ArrayList<>();
+    Map<String, DiscoveredColumns> newColumns = new HashMap<>();
     List<UnservedRelation> unservedRelations = new ArrayList<>();
     for (TableDefinition definition : definitions) {
       String name = definition.name().table();
@@ -92,13 +105,31 @@ public final class ClickHouseCatalog {
       }
       try {
         tables.add(createTable(definition, columns, resolver, sources));
+        newColumns.put(name, new DiscoveredColumns(tables.getLast(), columns));
       } catch (SqlException exception) {
         client.checkHealth();
         unservedRelations.add(
             new UnservedRelation(schema, name, String.valueOf(exception.getMessage())));
       }
     }
+    discoveredColumns = newColumns;
     return new Discovery(tables, unservedRelations, Set.of(), sources.listWarnings());
+  }
+
+  /** Returns those of {@code tables} whose columns now have other names or types. */
+  public Set<Table> findChangedTables(Set<Table> tables) {
+    Map<String, List<Row>> columnsByTable =
+        readColumns(
+            declarations.database(),
+            tables.stream()
+                .map(table -> quoteText(table.name()))
+                .collect(Collectors.joining(", ", " AND table IN (", ")")));
+    return tables.stream()
+        .filter(
+            table ->
+                !new DiscoveredColumns(table, columnsByTable.getOrDefault(table.name(), List.of()))
+                    .equals(discoveredColumns.get(table.name())))
+        .collect(Collectors.toSet());
   }
 
   /** Returns those of {@code names} that are relations of the database that the user may see. */
@@ -272,7 +303,13 @@ public final class ClickHouseCatalog {
   }
 
   private Map<String, List<Row>> readColumns(String database) {
-    return client.queryTexts(COLUMN_QUERY.formatted(quoteText(database)), 5).stream()
+    return readColumns(database, "");
+  }
+
+  private Map<String, List<Row>> readColumns(String database, String addedCondition) {
+    return client
+        .queryTexts(COLUMN_QUERY.formatted(quoteText(database), addedCondition), 5)
+        .stream()
         .collect(Collectors.groupingBy(row -> row.getString(0)));
   }
 }

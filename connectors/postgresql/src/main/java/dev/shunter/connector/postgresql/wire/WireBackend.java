@@ -84,6 +84,15 @@ public final class WireBackend implements AutoCloseable {
 
   /** Runs catalog queries on one snapshot, and returns the rows of each. */
   public List<List<RowCollector.Row>> queryAll(List<WireStatement> statements) {
+    return queryCatalog(statements.stream().map(WireStatement::withoutPreparation).toList());
+  }
+
+  /** As {@link #queryRows}, for a frequent query, whose plan the connection keeps. */
+  public List<RowCollector.Row> queryPreparedRows(WireStatement statement) {
+    return queryCatalog(List.of(statement)).getFirst();
+  }
+
+  private List<List<RowCollector.Row>> queryCatalog(List<WireStatement> statements) {
     try {
       return queryAll(statements, CATALOG_TIMEOUT_MILLIS, () -> {});
     } catch (IOException exception) {
@@ -102,7 +111,10 @@ public final class WireBackend implements AutoCloseable {
         () -> {
           try {
             int timeoutMillis = (int) Connector.HEALTH_TIMEOUT.toMillis();
-            row.set(queryAll(List.of(statement), timeoutMillis, () -> {}).getFirst().getFirst());
+            row.set(
+                queryAll(List.of(statement.withoutPreparation()), timeoutMillis, () -> {})
+                    .getFirst()
+                    .getFirst());
           } catch (IOException exception) {
             throw createUnavailable(exception);
           }
@@ -183,7 +195,9 @@ public final class WireBackend implements AutoCloseable {
 
   private List<RowCollector.Row> queryRowsBriefly(WireStatement statement) {
     try {
-      return queryAll(List.of(statement), Endpoint.RESPONSE_TIMEOUT_MILLIS, () -> {}).getFirst();
+      return queryAll(
+              List.of(statement.withoutPreparation()), Endpoint.RESPONSE_TIMEOUT_MILLIS, () -> {})
+          .getFirst();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -302,8 +316,7 @@ public final class WireBackend implements AutoCloseable {
           for (WireStatement statement : statements) {
             results.add(new RowCollector());
             connection.queueStatement(
-                statement.withoutPreparation(),
-                new ResultReader(statement.resultTypes(), results.getLast()));
+                statement, new ResultReader(statement.resultTypes(), results.getLast()));
           }
           connection.queueStatement(WireStatement.createPrepared(engine.getEndCommand()), null);
         }

@@ -106,6 +106,11 @@ public abstract class FailoverConnector implements Connector {
   }
 
   @Override
+  public Set<Table> findChangedTables(Set<Table> tables) {
+    return callCurrentHost(connector -> connector.findChangedTables(tables));
+  }
+
+  @Override
   public boolean mayHaveRelation(String schema, String name) {
     return callCurrentHost(connector -> connector.mayHaveRelation(schema, name));
   }

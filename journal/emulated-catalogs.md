@@ -46,5 +46,39 @@ and `interval_type`; and the types of settings. It added the missing columns of 
 | `check-config`, whose discovery has three more statements; 3 runs | 2.4 to 3.0 s | 2.9 to 3.6 s |
 
 asyncpg's query aggregates the fields of every composite type, which now includes every table. PostgreSQL takes 0.014 s through its indexes.
-Sharing the constant values of rows, and resolving a key's columns only when needed, did not change that figure. It needs look-ups by OID in
-`SystemConnector`, which only scans.
+Sharing the constant values of rows, and resolving a key's columns only when needed, did not change that figure. It needed the look-ups below.
+
+## Look-ups
+
+`EXPLAIN ANALYZE` of asyncpg's query showed four scans each of `pg_attribute` and `pg_class`, and a recursive subquery that ran for each of 10,075 types.
+
+| Option | Result |
+|---|---|
+| Cache each table's vectors per user and catalog version | Not built. It needs memory per user, and the joins would still process every row |
+| Push key conditions to `SystemConnector`, and find their relations in `CatalogSnapshot` | Chosen. Bind joins then work as for any backend |
+
+| Step, cumulative | asyncpg's query |
+|---|---|
+| Before | 670 ms |
+| Look-ups, priors for the system tables, and rows that compute only the columns that are read | 620 ms. Wrong guess: this was expected to suffice |
+| A selectivity for `column = ANY (array column)`; no row caps for system tables; an empty recursion for the rows that a `CASE` skips | 350 ms |
+| Those rows share one run, since `Decorrelator` computes their guards before the `Apply`; the search tries no operators in `SystemConnector` | 61 ms |
+
+Computing the guards in the binder failed, because `ProjectionLifter` moves them back into the subquery. While the search still tried pushed joins,
+it scanned `pg_attribute` in the recursive term, probably because it had reached its step limit.
+
+5,001 tables; medians of 21 alternating runs in ms, on 11 shared cores at a load average of about 70.
+
+| | 38670cd3 | Before | Now |
+|---|---|---|---|
+| One row of `pg_type` by OID | 1.8 | 6.6 | 2.3 |
+| One table's columns, by a join of four catalogs | 27.8 | 49.3 | 4.4 |
+| One table's rows of `information_schema.columns` | 61.5 | 115.1 | 3.4 |
+| Scan of `pg_type`, which has 10,000 more rows than in 38670cd3 | 2.0 | 7.8 | 8.0 |
+| Scan of `pg_class` | 9.0 | 22.7 | 12.5 |
+| Scan of `pg_attribute` | 24.0 | 39.9 | 22.6 |
+| Scan of `information_schema.columns` | 23.4 | 59.4 | 31.1 |
+| All tables' columns, by that join | 40.7 | 67.4 | 70.8 |
+| asyncpg's first query of an enum on a connection | 174 | 978 | 81 |
+
+asyncpg's recursive term still scans `pg_type` twice, since it joins by a disjunction. A look-up in `pg_type` still tests each built-in type and each enum.

@@ -74,6 +74,11 @@ public record Table(
    */
   public interface DisjunctivePruning {}
 
+  /** A handle of a table that is never probed. A key of any access path selects only a few rows. */
+  public interface Unprobed {
+    double getAssumedRowCount();
+  }
+
   /** Returns the primary key if results may rely on it, and otherwise no columns. */
   public List<Integer> getEnforcedKey() {
     return handle instanceof UnenforcedKey ? List.of() : primaryKey;

@@ -69,6 +69,9 @@ public final class ColumnEstimator {
     return tableSizes.computeIfAbsent(
         table,
         _ -> {
+          if (table.handle() instanceof Table.Unprobed unprobed) {
+            return Quantity.createConstant(unprobed.getAssumedRowCount());
+          }
           TableStatistics statistics = estimation.findStatistics(table);
           long key = Hashes.hashText(table.getQualifiedName());
           return statistics == null || statistics.isLowerBound()
@@ -253,7 +256,8 @@ public final class ColumnEstimator {
 
   private Quantity estimateDistinctCount(ColumnOrigin origin, long shape) {
     Quantity size = getTableSize(origin.table());
-    if (origin.isUnique()) {
+    if (origin.isUnique()
+        || (origin.table().handle() instanceof Table.Unprobed && origin.isIndexed())) {
       return size;
     }
     long key = Hashes.combine(shape, DISTINCT_SALT);

@@ -28,6 +28,7 @@ final class SelectivityEstimator {
   private static final double KNOWN_DEVIATION = 0.5;
   private static final double UNKNOWN_DEVIATION = 1.5;
   private static final double DEFAULT_SELECTIVITY = 0.25;
+  private static final double ASSUMED_ARRAY_LENGTH = 10;
 
   /** Several equalities between two inputs are rarely independent. */
   private static final double EXTRA_EQUALITY_EXPONENT = 0.25;
@@ -226,6 +227,11 @@ final class SelectivityEstimator {
               1 / columns.getUnfilteredDistinctCount(left).getValue();
           case Comparison(var operator, _, _) when operator == ComparisonOperator.NOT_EQUAL -> 0.8;
           case ArrayComparison comparison when comparison.isAll() -> 0.7;
+          case ArrayComparison(var operator, _, ColumnReference value, ColumnReference _)
+              when operator == ComparisonOperator.EQUAL ->
+              Math.min(
+                  DEFAULT_SELECTIVITY,
+                  ASSUMED_ARRAY_LENGTH / columns.getUnfilteredDistinctCount(value).getValue());
           case Expression.Call call when call.function().getName().startsWith("~") -> 0.05;
           default -> DEFAULT_SELECTIVITY;
         };

@@ -46,6 +46,11 @@ final class Pushdowns {
     return connectors.apply(backend).allowsConcurrentStatements();
   }
 
+  boolean allowsOperators(String backend) {
+    return restrictions.getPushdownLevel(backend).allowsOperators()
+        && connectors.apply(backend).supportsOperators();
+  }
+
   Restrictions getRestrictions() {
     return restrictions;
   }

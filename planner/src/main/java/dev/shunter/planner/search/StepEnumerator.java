@@ -52,7 +52,7 @@ final class StepEnumerator {
       String backend = relation.backend();
       if (backend != null
           && (relation.node() instanceof Scan
-              || (getPushdownLevel(backend).allowsOperators()
+              || (context.pushdowns.allowsOperators(backend)
                   && context.preference.allowsPushedSubquery()))) {
         relationSetsByBackend.merge(backend, 1L << index, Long::sum);
       }
@@ -75,11 +75,12 @@ final class StepEnumerator {
     relationSetsByBackend.forEach(
         (backend, relationSet) -> {
           PushdownLevel level = getPushdownLevel(backend);
+          boolean allowsOperators = context.pushdowns.allowsOperators(backend);
           for (long groupSet :
               isGreedy
                   ? listGreedyGroups(state, seedSet, relationSet & unreadSet)
                   : listGroups(relationSet & unreadSet)) {
-            if (level.allowsOperators()) {
+            if (allowsOperators) {
               if ((groupSet & seedSet) != 0) {
                 addStatementSteps(state, groupSet, steps);
               }
@@ -101,7 +102,7 @@ final class StepEnumerator {
             steps);
       }
       if (LateralJoin.find(graph.getRelations().get(index).node()) instanceof LateralJoin join
-          && getPushdownLevel(join.backend()).allowsOperators()
+          && context.pushdowns.allowsOperators(join.backend())
           && (context.preference.isCostBased() || context.preference.isRandom())) {
         steps.add(Step.createStatement(1L << index, 0, Reduction.NONE, 1).withNested(List.of()));
       }

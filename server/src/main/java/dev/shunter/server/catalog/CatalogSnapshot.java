@@ -1,5 +1,7 @@
 package dev.shunter.server.catalog;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
@@ -13,6 +15,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeDefinition.RelationRow;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.sql.RelationName;
 import java.util.Collection;
@@ -66,6 +69,11 @@ public final class CatalogSnapshot implements Catalog {
   private final Map<Long, Relation> relationsByOid = new LinkedHashMap<>();
   private final Map<RelationName, Long> indexOids = new HashMap<>();
   private final Map<Long, Relation> relationsByConstraintOid = new HashMap<>();
+  private final ListMultimap<String, Relation> relationsByObjectName =
+      ArrayListMultimap.create(0, 1);
+  private final ListMultimap<RelationName, Relation> referencingTables =
+      ArrayListMultimap.create(0, 1);
+  private final ListMultimap<Long, Relation> tablesByEnumOid = ArrayListMultimap.create();
   private final Map<String, Set<RelationName>> viewsByOwner = new HashMap<>();
   private final Set<Long> usedOids = new HashSet<>();
 
@@ -259,6 +267,26 @@ public final class CatalogSnapshot implements Catalog {
     return relation != null || base == null ? relation : base.findOwningRelation(oid);
   }
 
+  /** Finds the relations that have {@code name} themselves, or in an index or a constraint. */
+  public Stream<Relation> streamOwningRelations(String name) {
+    Stream<Relation> relations = relationsByObjectName.get(name).stream();
+    return base == null ? relations : Stream.concat(base.streamOwningRelations(name), relations);
+  }
+
+  /** Returns the table of each foreign key that refers to {@code target}. */
+  public Stream<Relation> streamReferencingTables(Relation target) {
+    return base == null
+        ? referencingTables.get(new RelationName(target.schema(), target.name())).stream()
+        : base.streamReferencingTables(target);
+  }
+
+  /** Returns the table of each column whose type or element type is the enum with {@code oid}. */
+  public List<Relation> getTablesWithEnum(long oid) {
+    return base == null
+        ? Collections.unmodifiableList(tablesByEnumOid.get(oid))
+        : base.getTablesWithEnum(oid);
+  }
+
   public @Nullable Long findIndexOid(String schema, String name) {
     return base == null
         ? indexOids.get(new RelationName(schema, name))
@@ -331,13 +359,23 @@ public final class CatalogSnapshot implements Catalog {
     for (Relation.Constraint constraint : relation.constraints()) {
       relationsByConstraintOid.put(constraint.oid(), relation);
       relationsByConstraintOid.put(constraint.getIndexOid(), relation);
-      if (constraint.isKey()) {
+      relationsByObjectName.put(constraint.definition().name(), relation);
+      if (constraint.definition().rule() instanceof TableConstraint.ForeignKey rule) {
+        referencingTables.put(new RelationName(rule.schema(), rule.table()), relation);
+      } else {
         indexOids.put(
             new RelationName(schema, constraint.definition().name()), constraint.getIndexOid());
       }
     }
     relationsBySchema.computeIfAbsent(schema, _ -> new HashMap<>()).put(name, relation);
     relationsByOid.put(oid, relation);
+    relationsByObjectName.put(name, relation);
+    if (table != null) {
+      table
+          .streamBackendTypes()
+          .filter(type -> type.kind() == TypeKind.ENUM)
+          .forEach(type -> tablesByEnumOid.put((long) type.getOid(), relation));
+    }
   }
 
   private List<Relation.Constraint> createConstraints(Table table, long tableOid) {

@@ -9,7 +9,6 @@ import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.pgwire.ClientConnection;
@@ -38,6 +37,7 @@ import dev.shunter.server.system.ActivityDirectory;
 import dev.shunter.server.system.SessionContext;
 import dev.shunter.server.view.SessionViews;
 import dev.shunter.sql.AnalysisContext;
+import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementAnalyzer;
 import dev.shunter.sql.StatementText;
@@ -141,8 +141,8 @@ final class ClientSession implements Session, SessionContext {
   }
 
   @Override
-  public PlanNode getRunningPlan() {
-    return Objects.requireNonNull(runningQuery).getQuery().getTemplate().getPlan();
+  public QueryTemplate getRunningTemplate() {
+    return Objects.requireNonNull(runningQuery).getQuery().getTemplate();
   }
 
   private <T> T runMetered(CancellationToken token, Supplier<T> action) {

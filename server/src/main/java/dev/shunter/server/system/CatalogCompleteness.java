@@ -9,6 +9,7 @@ import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.configuration.ConfigurationLoader;
 import dev.shunter.server.security.User;
+import dev.shunter.sql.QueryTemplate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -45,7 +46,7 @@ final class CatalogCompleteness {
   private CatalogCompleteness() {}
 
   /** Throws HV00N if the scan of {@code table} may lack rows that its query needs. */
-  static void checkScan(SessionContext session, Table table, List<@Nullable Object> parameters) {
+  static void checkScan(SessionContext session, Table table, List<@Nullable Object> arguments) {
     boolean listsColumns = COLUMN_LISTINGS.contains(table.name());
     if (table.schema().equals("shunter")
         || !(listsColumns || TABLE_LISTINGS.contains(table.name()))) {
@@ -57,7 +58,11 @@ final class CatalogCompleteness {
     if (missingBackends.isEmpty()) {
       return;
     }
-    PlanNode plan = session.getRunningPlan();
+    QueryTemplate template = session.getRunningTemplate();
+    PlanNode plan = template.getPlan();
+    // The keys of bind joins follow the query's own parameters.
+    List<@Nullable Object> parameters =
+        arguments.subList(0, Math.min(arguments.size(), template.getParameterCount()));
     Set<Object> objectNames = splitValues(CatalogConditions.listValues(plan, parameters, true));
     objectNames.removeAll(splitValues(CatalogConditions.listValues(plan, parameters, false)));
     Set<Object> values = splitValues(parameters);

@@ -6,6 +6,7 @@ import dev.shunter.pgwire.CatalogVectors;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.system.SystemTable.RowSource;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,13 @@ final class ColumnTables {
 
   static Map<String, RowSource> getSources() {
     return Map.of(
-        "pg_catalog.pg_attribute", ColumnTables::listAttributes,
-        "pg_catalog.pg_attrdef", ColumnTables::listDefaults,
-        "pg_catalog.pg_description", ColumnTables::listComments);
+        "pg_catalog.pg_attribute",
+            new RelationRows(ColumnTables::listAttributes)
+                .withIndex(RelationRows.BY_OID, "attrelid"),
+        "pg_catalog.pg_attrdef",
+            new RelationRows(ColumnTables::listDefaults).withIndex(RelationRows.BY_OID, "adrelid"),
+        "pg_catalog.pg_description",
+            new RelationRows(ColumnTables::listComments).withIndex(RelationRows.BY_OID, "objoid"));
   }
 
   /** Returns the comments by column number, where 0 stands for the relation itself. */
@@ -46,50 +51,49 @@ final class ColumnTables {
         : ListedColumn.listColumns(session, relation);
   }
 
-  private static Stream<Row> listAttributes(SessionContext session) {
-    return Stream.concat(
-        ListedColumn.listAll(session)
-            .map(
-                column ->
-                    describeAttribute(column, column.relation().oid(), column.number())
-                        .set("attnotnull", !column.column().isNullable())
-                        .set("atthasdef", column.details().defaultExpression() != null)
-                        .set("attidentity", column.details().identityCode())),
-        ListedConstraint.listKeys(session)
-            .flatMap(
-                key ->
-                    key.listColumns().stream()
-                        .map(
-                            column ->
-                                describeAttribute(
-                                        column,
-                                        key.getIndexOid(),
-                                        key.columnNames().indexOf(column.getName()) + 1)
-                                    .set("attnotnull", false))));
+  private static Stream<Row> listAttributes(SessionContext session, Relation relation) {
+    List<Row> rows = new ArrayList<>();
+    for (ListedColumn column : ListedColumn.listColumns(session, relation)) {
+      rows.add(describeAttribute(column, relation.oid(), column.number()));
+    }
+    for (ListedConstraint key : ListedConstraint.listKeys(relation).toList()) {
+      int number = 0;
+      for (ListedColumn column : key.listColumns()) {
+        rows.add(describeAttribute(column, key.getIndexOid(), ++number));
+      }
+    }
+    return rows.stream();
   }
 
-  private static Row describeAttribute(ListedColumn column, long relationOid, int number) {
+  /** {@code classOid} is the OID of the column's relation or of an index. */
+  private static Row describeAttribute(ListedColumn column, long classOid, int number) {
     Type type = column.getType();
-    Row properties = TypeTables.getProperties(type);
-    boolean isDeclaredArray = type.kind() == TypeKind.ARRAY && column.relation().view() == null;
-    return new Row()
-        .set("attrelid", relationOid)
-        .set("attname", column.getName())
-        .set("attnum", number)
-        .set("atttypid", CatalogVectors.getOid(type))
-        .set("atttypmod", column.getTypeModifier())
-        .set("attndims", isDeclaredArray ? 1 : 0)
-        .set("attlen", properties.requireValue("typlen"))
-        .set("attbyval", properties.requireValue("typbyval"))
-        .set("attalign", properties.requireValue("typalign"))
-        .set("attstorage", properties.requireValue("typstorage"))
-        .set("attcollation", column.getCollationOid());
+    return Row.createLazy(
+        (name, defaultValue) ->
+            switch (name) {
+              case "attrelid" -> classOid;
+              case "attname" -> column.getName();
+              case "attnum" -> number;
+              case "atttypid" -> CatalogVectors.getOid(type);
+              case "atttypmod" -> column.getTypeModifier();
+              case "attndims" ->
+                  type.kind() == TypeKind.ARRAY && column.relation().view() == null ? 1 : 0;
+              case "attlen" -> TypeTables.getProperties(type).requireValue("typlen");
+              case "attbyval" -> TypeTables.getProperties(type).requireValue("typbyval");
+              case "attalign" -> TypeTables.getProperties(type).requireValue("typalign");
+              case "attstorage" -> TypeTables.getProperties(type).requireValue("typstorage");
+              case "attcollation" -> column.getCollationOid();
+              case "attnotnull" ->
+                  classOid == column.relation().oid() && !column.column().isNullable();
+              case "atthasdef" -> column.details().defaultExpression() != null;
+              case "attidentity" -> column.details().identityCode();
+              default -> defaultValue;
+            });
   }
 
   /** {@code adbin} holds the SQL text, which {@code pg_get_expr} returns. */
-  private static Stream<Row> listDefaults(SessionContext session) {
-    return RelationTables.listRelations(session)
-        .flatMap(relation -> listColumnsIfDetailed(session, relation).stream())
+  private static Stream<Row> listDefaults(SessionContext session, Relation relation) {
+    return listColumnsIfDetailed(session, relation).stream()
         .filter(column -> column.details().defaultExpression() != null)
         .map(
             column ->
@@ -103,17 +107,14 @@ final class ColumnTables {
                     .set("adbin", column.details().defaultExpression()));
   }
 
-  private static Stream<Row> listComments(SessionContext session) {
-    return RelationTables.listRelations(session)
-        .flatMap(
-            relation ->
-                getComments(session, relation).entrySet().stream()
-                    .map(
-                        comment ->
-                            new Row()
-                                .set("objoid", relation.oid())
-                                .set("classoid", PG_CLASS_OID)
-                                .set("objsubid", comment.getKey())
-                                .set("description", comment.getValue())));
+  private static Stream<Row> listComments(SessionContext session, Relation relation) {
+    return getComments(session, relation).entrySet().stream()
+        .map(
+            comment ->
+                new Row()
+                    .set("objoid", relation.oid())
+                    .set("classoid", PG_CLASS_OID)
+                    .set("objsubid", comment.getKey())
+                    .set("description", comment.getValue()));
   }
 }

@@ -12,20 +12,33 @@ import java.util.Objects;
 
 /** The tables of pg_catalog that describe keys, their indexes, and foreign keys. */
 final class ConstraintTables {
+  private static final RelationRows.Index BY_REFERENCED_OID =
+      (catalog, oid) ->
+          RelationRows.BY_OID.findRelations(catalog, oid).flatMap(catalog::streamReferencingTables);
+
   private ConstraintTables() {}
 
   static Map<String, RowSource> getSources() {
     return Map.of(
         "pg_catalog.pg_index",
-            session -> ListedConstraint.listKeys(session).map(ConstraintTables::describeIndex),
+            new RelationRows(
+                    (_, table) ->
+                        ListedConstraint.listKeys(table).map(ConstraintTables::describeIndex))
+                .withIndex(RelationRows.BY_OID, "indexrelid", "indrelid"),
         "pg_catalog.pg_indexes",
-            session ->
-                ListedConstraint.listKeys(session).map(ConstraintTables::describeIndexByName),
+            new RelationRows(
+                    (_, table) ->
+                        ListedConstraint.listKeys(table).map(ConstraintTables::describeIndexByName))
+                .withIndex(RelationRows.BY_NAME, "tablename", "indexname"),
         "pg_catalog.pg_constraint",
-            session ->
-                ListedConstraint.listAll(session)
-                    .filter(ListedConstraint::isConstraint)
-                    .map(ConstraintTables::describeConstraint));
+            new RelationRows(
+                    (session, table) ->
+                        ListedConstraint.listConstraints(session, table)
+                            .filter(ListedConstraint::isConstraint)
+                            .map(ConstraintTables::describeConstraint))
+                .withIndex(RelationRows.BY_OID, "oid", "conrelid")
+                .withIndex(RelationRows.BY_NAME, "conname")
+                .withIndex(BY_REFERENCED_OID.allowZero(), "confrelid"));
   }
 
   private static Row describeIndex(ListedConstraint key) {

@@ -1,5 +1,6 @@
 package dev.shunter.server.system;
 
+import com.google.common.base.Suppliers;
 import dev.shunter.core.catalog.TableConstraint;
 import dev.shunter.core.catalog.TableConstraint.ForeignKey;
 import dev.shunter.core.catalog.TableConstraint.PrimaryKey;
@@ -11,6 +12,8 @@ import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.system.SystemTable.RowSource;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,16 +24,29 @@ final class InformationSchemaTables {
   static Map<String, RowSource> getSources() {
     return Map.ofEntries(
         createEntry("schemata", InformationSchemaTables::listSchemata),
-        createEntry("tables", InformationSchemaTables::listTables),
-        createEntry("views", InformationSchemaTables::listViews),
-        createEntry("columns", InformationSchemaTables::listColumns),
-        createEntry("element_types", InformationSchemaTables::listElementTypes),
-        createEntry("table_constraints", InformationSchemaTables::listConstraints),
-        createEntry("key_column_usage", InformationSchemaTables::listKeyColumns),
-        createEntry("constraint_column_usage", InformationSchemaTables::listUsedColumns),
-        createEntry("referential_constraints", InformationSchemaTables::listForeignKeys),
-        createEntry("table_privileges", InformationSchemaTables::listPrivileges),
-        createEntry("role_table_grants", InformationSchemaTables::listPrivileges),
+        createIndexedEntry("tables", InformationSchemaTables::listTables, "table_name"),
+        createIndexedEntry("views", InformationSchemaTables::listViews, "table_name"),
+        createIndexedEntry("columns", InformationSchemaTables::listColumns, "table_name"),
+        createIndexedEntry(
+            "element_types", InformationSchemaTables::listElementTypes, "object_name"),
+        createIndexedEntry(
+            "table_constraints",
+            InformationSchemaTables::listConstraints,
+            "table_name",
+            "constraint_name"),
+        createIndexedEntry(
+            "key_column_usage",
+            InformationSchemaTables::listKeyColumns,
+            "table_name",
+            "constraint_name"),
+        createIndexedEntry(
+            "constraint_column_usage", InformationSchemaTables::listUsedColumns, "constraint_name"),
+        createIndexedEntry(
+            "referential_constraints", InformationSchemaTables::listForeignKeys, "constraint_name"),
+        createIndexedEntry(
+            "table_privileges", InformationSchemaTables::listPrivileges, "table_name"),
+        createIndexedEntry(
+            "role_table_grants", InformationSchemaTables::listPrivileges, "table_name"),
         createEntry(
             "character_sets",
             session ->
@@ -39,6 +55,14 @@ final class InformationSchemaTables {
 
   private static Map.Entry<String, RowSource> createEntry(String tableName, RowSource source) {
     return Map.entry("information_schema." + tableName, source);
+  }
+
+  private static Map.Entry<String, RowSource> createIndexedEntry(
+      String tableName,
+      BiFunction<SessionContext, Relation, Stream<Row>> describer,
+      String... nameColumns) {
+    return createEntry(
+        tableName, new RelationRows(describer).withIndex(RelationRows.BY_NAME, nameColumns));
   }
 
   private static Stream<Row> listSchemata(SessionContext session) {
@@ -50,78 +74,91 @@ final class InformationSchemaTables {
                     .set("schema_name", schema.getKey()));
   }
 
-  private static Stream<Row> listTables(SessionContext session) {
-    return RelationTables.listRelations(session)
-        .map(
-            relation ->
-                describeRelation(session, relation)
-                    .set(
-                        "table_type",
-                        relation.view() == null
-                            ? "BASE TABLE"
-                            : relation.schema().equals(View.TEMPORARY_SCHEMA)
-                                ? "LOCAL TEMPORARY"
-                                : "VIEW"));
+  private static Stream<Row> listTables(SessionContext session, Relation relation) {
+    return Stream.of(
+        describeRelation(session, relation)
+            .set(
+                "table_type",
+                relation.view() == null
+                    ? "BASE TABLE"
+                    : relation.schema().equals(View.TEMPORARY_SCHEMA)
+                        ? "LOCAL TEMPORARY"
+                        : "VIEW"));
   }
 
-  private static Stream<Row> listViews(SessionContext session) {
-    return RelationTables.listRelations(session)
-        .filter(relation -> relation.view() != null)
-        .map(view -> describeRelation(session, view).set("view_definition", view.findDefinition()));
+  private static Stream<Row> listViews(SessionContext session, Relation relation) {
+    return relation.view() == null
+        ? Stream.empty()
+        : Stream.of(
+            describeRelation(session, relation).set("view_definition", relation.findDefinition()));
   }
 
-  private static Stream<Row> listPrivileges(SessionContext session) {
-    return RelationTables.listRelations(session)
-        .map(
-            table ->
-                describeRelation(session, table)
-                    .set("grantee", session.getUser().name())
-                    .set(
-                        "grantor",
-                        Objects.requireNonNullElse(table.findOwner(), ServerTables.OWNER_NAME)));
+  private static Stream<Row> listPrivileges(SessionContext session, Relation relation) {
+    return Stream.of(
+        describeRelation(session, relation)
+            .set("grantee", session.getUser().name())
+            .set(
+                "grantor",
+                Objects.requireNonNullElse(relation.findOwner(), ServerTables.OWNER_NAME)));
   }
 
-  private static Stream<Row> listColumns(SessionContext session) {
-    return ListedColumn.listAll(session)
+  private static Stream<Row> listColumns(SessionContext session, Relation relation) {
+    return ListedColumn.listColumns(session, relation).stream()
         .filter(column -> column.isReadable(session))
-        .map(
-            column -> {
-              String identityCode = column.details().identityCode();
-              Row row =
-                  describeColumn(session, column)
-                      .setAll(describeType(session, column, column.getType()))
-                      .set("ordinal_position", column.number())
-                      .set("dtd_identifier", column.number())
-                      .set("column_default", column.details().defaultExpression())
-                      .set("is_nullable", formatFlag(column.column().isNullable()))
-                      .set("is_identity", formatFlag(!identityCode.isEmpty()))
-                      .set(
-                          "identity_generation",
-                          Map.of("a", "ALWAYS", "d", "BY DEFAULT").get(identityCode));
+        .map(column -> describeDefinition(session, column));
+  }
+
+  private static Row describeDefinition(SessionContext session, ListedColumn column) {
+    String identityCode = column.details().identityCode();
+    Supplier<Row> typeRow =
+        Suppliers.memoize(
+            () -> {
+              Row row = describeType(session, column, column.getType());
               new DeclaredType(column.getType(), column.getTypeModifier()).describeModifiers(row);
               return row;
             });
+    return Row.createLazy(
+        (name, defaultValue) ->
+            switch (name) {
+              case "table_catalog" -> session.getDatabaseName();
+              case "table_schema" -> column.relation().schema();
+              case "table_name" -> column.relation().name();
+              case "column_name" -> column.getName();
+              case "ordinal_position", "dtd_identifier" -> column.number();
+              case "column_default" -> column.details().defaultExpression();
+              case "is_nullable" -> formatFlag(column.column().isNullable());
+              case "is_identity" -> formatFlag(!identityCode.isEmpty());
+              case "identity_generation" ->
+                  Map.of("a", "ALWAYS", "d", "BY DEFAULT").get(identityCode);
+              default -> typeRow.get().getValue(name, defaultValue);
+            });
   }
 
-  private static Stream<Row> listElementTypes(SessionContext session) {
-    return ListedColumn.listAll(session)
+  private static Stream<Row> listElementTypes(SessionContext session, Relation relation) {
+    return ListedColumn.listColumns(session, relation).stream()
         .filter(column -> column.getType().kind() == TypeKind.ARRAY && column.isReadable(session))
         .map(
             column ->
-                describeName(
-                        session, "object", column.relation().schema(), column.relation().name())
-                    .setAll(describeType(session, column, column.getType().getElementType()))
+                describeType(session, column, column.getType().getElementType())
+                    .setAll(
+                        describeName(
+                            session,
+                            "object",
+                            column.relation().schema(),
+                            column.relation().name()))
                     .set("object_type", "TABLE")
                     .set("collection_type_identifier", column.number())
                     .set("dtd_identifier", "a" + column.number()));
   }
 
-  private static Stream<ListedConstraint> streamConstraints(SessionContext session) {
-    return ListedConstraint.listAll(session).filter(ListedConstraint::isConstraint);
+  private static Stream<ListedConstraint> streamConstraints(
+      SessionContext session, Relation relation) {
+    return ListedConstraint.listConstraints(session, relation)
+        .filter(ListedConstraint::isConstraint);
   }
 
-  private static Stream<Row> listConstraints(SessionContext session) {
-    return streamConstraints(session)
+  private static Stream<Row> listConstraints(SessionContext session, Relation relation) {
+    return streamConstraints(session, relation)
         .map(
             listed -> {
               TableConstraint definition = listed.constraint().definition();
@@ -140,8 +177,8 @@ final class InformationSchemaTables {
             });
   }
 
-  private static Stream<Row> listKeyColumns(SessionContext session) {
-    return streamConstraints(session)
+  private static Stream<Row> listKeyColumns(SessionContext session, Relation relation) {
+    return streamConstraints(session, relation)
         .flatMap(
             listed ->
                 IntStream.range(0, listed.columnNames().size())
@@ -163,8 +200,8 @@ final class InformationSchemaTables {
     return row;
   }
 
-  private static Stream<Row> listUsedColumns(SessionContext session) {
-    return streamConstraints(session)
+  private static Stream<Row> listUsedColumns(SessionContext session, Relation relation) {
+    return streamConstraints(session, relation)
         .flatMap(
             listed ->
                 Objects.requireNonNullElse(listed.referencedKey(), listed).listColumns().stream()
@@ -174,8 +211,8 @@ final class InformationSchemaTables {
                                 .setAll(describeColumn(session, column))));
   }
 
-  private static Stream<Row> listForeignKeys(SessionContext session) {
-    return streamConstraints(session)
+  private static Stream<Row> listForeignKeys(SessionContext session, Relation relation) {
+    return streamConstraints(session, relation)
         .mapMulti(
             (listed, rows) -> {
               if (listed.getRule() instanceof ForeignKey rule
@@ -197,19 +234,24 @@ final class InformationSchemaTables {
 
   private static Row describeType(SessionContext session, ListedColumn column, Type type) {
     TypeKind kind = type.kind();
-    String schema =
-        Objects.requireNonNullElse(
-            TypeTables.findOwnSchema(session.getCatalog(), type), "pg_catalog");
-    Row row =
-        describeName(session, "udt", schema, TypeTables.getCatalogName(type))
-            .set(
-                "data_type",
-                kind == TypeKind.ARRAY
-                    ? "ARRAY"
-                    : kind.isSentAsText() ? "USER-DEFINED" : kind.getSqlName());
-    return column.findCollationName() instanceof String collation
-        ? row.setAll(describeName(session, "collation", "pg_catalog", collation))
-        : row;
+    return Row.createLazy(
+        (name, defaultValue) ->
+            switch (name) {
+              case "udt_catalog" -> session.getDatabaseName();
+              case "udt_schema" ->
+                  Objects.requireNonNullElse(
+                      TypeTables.findOwnSchema(session.getCatalog(), type), "pg_catalog");
+              case "udt_name" -> TypeTables.getCatalogName(type);
+              case "data_type" ->
+                  kind == TypeKind.ARRAY
+                      ? "ARRAY"
+                      : kind.isSentAsText() ? "USER-DEFINED" : kind.getSqlName();
+              case "collation_catalog" ->
+                  column.findCollationName() == null ? null : session.getDatabaseName();
+              case "collation_schema" -> column.findCollationName() == null ? null : "pg_catalog";
+              case "collation_name" -> column.findCollationName();
+              default -> defaultValue;
+            });
   }
 
   private static Row describeColumn(SessionContext session, ListedColumn column) {

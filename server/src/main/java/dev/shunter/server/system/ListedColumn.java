@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +24,6 @@ import org.jspecify.annotations.Nullable;
 record ListedColumn(Relation relation, int number, TableColumn column, ColumnDetails details) {
   private static final Map<String, Long> COLLATION_OIDS =
       CatalogDefinitions.indexOids("pg_collation", "collname");
-
-  static Stream<ListedColumn> listAll(SessionContext session) {
-    return RelationTables.listRelations(session)
-        .flatMap(relation -> listColumns(session, relation).stream());
-  }
 
   static List<ListedColumn> listColumns(SessionContext session, Relation relation) {
     List<ListedColumn> columns = new ArrayList<>();

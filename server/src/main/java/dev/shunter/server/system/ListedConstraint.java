@@ -31,14 +31,6 @@ record ListedConstraint(
       Map.of(
           "a", "NO ACTION", "r", "RESTRICT", "c", "CASCADE", "n", "SET NULL", "d", "SET DEFAULT");
 
-  static Stream<ListedConstraint> listAll(SessionContext session) {
-    return RelationTables.listRelations(session).flatMap(table -> listConstraints(session, table));
-  }
-
-  static Stream<ListedConstraint> listKeys(SessionContext session) {
-    return RelationTables.listRelations(session).flatMap(ListedConstraint::listKeys);
-  }
-
   static Stream<ListedConstraint> listKeys(Relation table) {
     return table
         .streamKeys()

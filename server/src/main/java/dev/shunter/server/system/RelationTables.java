@@ -3,10 +3,10 @@ package dev.shunter.server.system;
 import dev.shunter.core.catalog.View;
 import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.system.SystemTable.RowSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The tables of pg_catalog that describe relations. A user sees only those that it may read. */
@@ -15,17 +15,31 @@ final class RelationTables {
 
   static Map<String, RowSource> getSources() {
     return Map.of(
-        "pg_catalog.pg_namespace", RelationTables::listNamespaces,
-        "pg_catalog.pg_class", RelationTables::listClasses,
-        "pg_catalog.pg_tables", RelationTables::listTables,
-        "pg_catalog.pg_stat_user_tables", RelationTables::listTableStatistics,
-        "pg_catalog.pg_views", RelationTables::listViews);
+        "pg_catalog.pg_namespace",
+        RelationTables::listNamespaces,
+        "pg_catalog.pg_class",
+        new RelationRows(RelationTables::listClasses)
+            .withIndex(RelationRows.BY_OID, "oid")
+            .withIndex(RelationRows.BY_OID.allowZero(), "reltype")
+            .withIndex(RelationRows.BY_NAME, "relname"),
+        "pg_catalog.pg_tables",
+        new RelationRows(RelationTables::listTables).withIndex(RelationRows.BY_NAME, "tablename"),
+        "pg_catalog.pg_stat_user_tables",
+        new RelationRows(RelationTables::listTableStatistics)
+            .withIndex(RelationRows.BY_OID, "relid")
+            .withIndex(RelationRows.BY_NAME, "relname"),
+        "pg_catalog.pg_views",
+        new RelationRows(RelationTables::listViews).withIndex(RelationRows.BY_NAME, "viewname"));
   }
 
   static Stream<Relation> listRelations(SessionContext session) {
     return session.getCatalog().getRelations().stream()
-        .filter(relation -> !relation.isPartition())
-        .filter(relation -> session.getUser().canReadAnyColumn(relation.schema(), relation.name()));
+        .filter(relation -> isListed(session, relation));
+  }
+
+  static boolean isListed(SessionContext session, Relation relation) {
+    return !relation.isPartition()
+        && session.getUser().canReadAnyColumn(relation.schema(), relation.name());
   }
 
   static Stream<Map.Entry<String, Long>> listSchemas(SessionContext session) {
@@ -45,79 +59,89 @@ final class RelationTables {
   }
 
   /** psql looks for a table's foreign keys only if the table has triggers, which enforce them. */
-  private static Set<Long> listOidsWithTriggers(SessionContext session) {
-    return ListedConstraint.listAll(session)
-        .flatMap(
-            each ->
-                each.referencedKey() instanceof ListedConstraint key
-                    ? Stream.of(each, key)
-                    : Stream.empty())
-        .map(each -> each.table().oid())
-        .collect(Collectors.toSet());
+  private static boolean hasTriggers(SessionContext session, Relation table) {
+    return ListedConstraint.listConstraints(session, table)
+            .anyMatch(each -> each.referencedKey() != null)
+        || session
+            .getCatalog()
+            .streamReferencingTables(table)
+            .filter(referencing -> isListed(session, referencing))
+            .flatMap(referencing -> ListedConstraint.listConstraints(session, referencing))
+            .anyMatch(
+                each ->
+                    each.referencedKey() instanceof ListedConstraint key
+                        && key.table().oid() == table.oid());
   }
 
-  private static Stream<Row> listClasses(SessionContext session) {
-    Set<Long> oidsWithTriggers = listOidsWithTriggers(session);
-    Stream<Row> relations =
-        listRelations(session)
-            .map(
-                relation ->
-                    new Row()
-                        .set("oid", relation.oid())
-                        .set("relname", relation.name())
-                        .set("relnamespace", relation.schemaOid())
-                        .set("reltype", relation.isSystemTable() ? 0 : relation.oid())
-                        .set("relkind", relation.view() == null ? "r" : "v")
-                        .set("relreplident", relation.view() == null ? "d" : "n")
-                        .set("relowner", getOwnerOid(relation))
-                        .set(
-                            "relpersistence",
-                            relation.schema().equals(View.TEMPORARY_SCHEMA) ? "t" : "p")
-                        .set("relhasindex", relation.streamKeys().findAny().isPresent())
-                        .set("relhastriggers", oidsWithTriggers.contains(relation.oid()))
-                        .set("relnatts", session.listColumns(relation).size()));
-    Stream<Row> indexes =
-        ListedConstraint.listKeys(session)
-            .map(
-                key ->
-                    new Row()
-                        .set("oid", key.getIndexOid())
-                        .set("relname", key.getName())
-                        .set("relnamespace", key.table().schemaOid())
-                        .set("relkind", "i")
-                        .set("relreplident", "n")
-                        .set("relam", ServerTables.BTREE_OID)
-                        .set("relnatts", key.columnNames().size()));
-    return Stream.concat(relations, indexes);
+  private static Stream<Row> listClasses(SessionContext session, Relation relation) {
+    List<Row> rows = new ArrayList<>();
+    rows.add(describeClass(session, relation));
+    for (Relation.Constraint constraint : relation.constraints()) {
+      if (constraint.isKey()) {
+        rows.add(describeIndexClass(relation, constraint));
+      }
+    }
+    return rows.stream();
   }
 
-  private static Stream<Row> listTables(SessionContext session) {
-    Set<Long> oidsWithTriggers = listOidsWithTriggers(session);
-    return listRelations(session)
-        .filter(relation -> relation.table() != null)
-        .map(
-            table ->
-                describeByName(table, "tablename")
-                    .set("hasindexes", table.streamKeys().findAny().isPresent())
-                    .set("hastriggers", oidsWithTriggers.contains(table.oid())));
+  private static Row describeClass(SessionContext session, Relation relation) {
+    return Row.createLazy(
+        (column, defaultValue) ->
+            switch (column) {
+              case "oid" -> relation.oid();
+              case "relname" -> relation.name();
+              case "relnamespace" -> relation.schemaOid();
+              case "reltype" -> relation.isSystemTable() ? 0 : relation.oid();
+              case "relkind" -> relation.view() == null ? "r" : "v";
+              case "relreplident" -> relation.view() == null ? "d" : "n";
+              case "relowner" -> getOwnerOid(relation);
+              case "relpersistence" -> relation.schema().equals(View.TEMPORARY_SCHEMA) ? "t" : "p";
+              case "relhasindex" -> relation.streamKeys().findAny().isPresent();
+              case "relhastriggers" -> hasTriggers(session, relation);
+              case "relnatts" -> session.listColumns(relation).size();
+              default -> defaultValue;
+            });
   }
 
-  private static Stream<Row> listTableStatistics(SessionContext session) {
-    return listRelations(session)
-        .filter(relation -> relation.table() != null && !relation.isSystemTable())
-        .map(table -> describeByName(table, "relname").set("relid", table.oid()));
+  private static Row describeIndexClass(Relation table, Relation.Constraint key) {
+    return Row.createLazy(
+        (column, defaultValue) ->
+            switch (column) {
+              case "oid" -> key.getIndexOid();
+              case "relname" -> key.definition().name();
+              case "relnamespace" -> table.schemaOid();
+              case "relkind" -> "i";
+              case "relreplident" -> "n";
+              case "relam" -> ServerTables.BTREE_OID;
+              case "relnatts" -> key.definition().columnNames().size();
+              default -> defaultValue;
+            });
   }
 
-  private static Stream<Row> listViews(SessionContext session) {
-    return listRelations(session)
-        .filter(relation -> relation.view() != null)
-        .map(
-            view ->
-                describeByName(view, "viewname")
-                    .set(
-                        "viewowner",
-                        Objects.requireNonNullElse(view.findOwner(), ServerTables.OWNER_NAME))
-                    .set("definition", view.findDefinition()));
+  private static Stream<Row> listTables(SessionContext session, Relation relation) {
+    return relation.table() == null
+        ? Stream.empty()
+        : Stream.of(
+            describeByName(relation, "tablename")
+                .set("hasindexes", relation.streamKeys().findAny().isPresent())
+                .set("hastriggers", hasTriggers(session, relation)));
+  }
+
+  private static Stream<Row> listTableStatistics(SessionContext session, Relation relation) {
+    return relation.table() == null || relation.isSystemTable()
+        ? Stream.empty()
+        : Stream.of(describeByName(relation, "relname").set("relid", relation.oid()));
+  }
+
+  private static Stream<Row> listViews(SessionContext session, Relation relation) {
+    return relation.view() == null
+        ? Stream.empty()
+        : Stream.of(
+            describeByName(relation, "viewname")
+                .set(
+                    "viewowner",
+                    Objects.requireNonNullElse(relation.findOwner(), ServerTables.OWNER_NAME))
+                .set("definition", relation.findDefinition()));
   }
 
   static Row describeByName(Relation relation, String nameColumn) {

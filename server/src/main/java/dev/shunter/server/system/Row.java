@@ -2,7 +2,6 @@ package dev.shunter.server.system;
 
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -25,15 +24,19 @@ final class Row {
       };
 
   private final Map<String, @Nullable Object> values = new HashMap<>();
-  private Map<String, @Nullable Object> baseValues = Collections.emptyMap();
+  private Computation computation = (_, defaultValue) -> defaultValue;
   private @Nullable Record source;
 
-  /**
-   * Creates a row whose unset columns have the values that are set in {@code base}, without a copy.
-   */
-  static Row createFromBase(Row base) {
+  /** Returns the value of {@code column}, or {@code defaultValue} if the row does not set it. */
+  @FunctionalInterface
+  interface Computation {
+    @Nullable Object computeValue(String column, @Nullable Object defaultValue);
+  }
+
+  /** Creates a row that computes only the columns that a query reads. */
+  static Row createLazy(Computation computation) {
     Row row = new Row();
-    row.baseValues = base.values;
+    row.computation = computation;
     return row;
   }
 
@@ -54,7 +57,7 @@ final class Row {
     return Objects.requireNonNull(values.get(column));
   }
 
-  /** Sets the columns that are set in {@code other}. */
+  /** Sets the columns that are set in {@code other}, which excludes those that it computes. */
   Row setAll(Row other) {
     values.putAll(other.values);
     return this;
@@ -71,10 +74,13 @@ final class Row {
   }
 
   @Nullable Object getValue(String column, @Nullable Object defaultValue) {
+    if (values.containsKey(column)) {
+      return values.get(column);
+    }
     Method accessor = source == null ? null : ACCESSORS.get(source.getClass()).get(column);
     try {
-      return accessor == null || values.containsKey(column)
-          ? values.getOrDefault(column, baseValues.getOrDefault(column, defaultValue))
+      return accessor == null
+          ? computation.computeValue(column, defaultValue)
           : accessor.invoke(source);
     } catch (ReflectiveOperationException exception) {
       throw new IllegalStateException("cannot read " + accessor, exception);

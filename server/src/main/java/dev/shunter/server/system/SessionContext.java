@@ -5,7 +5,6 @@ import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.ObjectNameResolver;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.pgwire.StatementRegistry;
@@ -15,6 +14,7 @@ import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.security.User;
 import dev.shunter.server.security.UserDirectory;
 import dev.shunter.server.settings.SessionSettings;
+import dev.shunter.sql.QueryTemplate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -54,8 +54,7 @@ public interface SessionContext extends ObjectNameResolver {
 
   Duration getStatementTimeout();
 
-  /** Returns the logical plan of the running query. */
-  PlanNode getRunningPlan();
+  QueryTemplate getRunningTemplate();
 
   /** Returns the token of the running statement. */
   CancellationToken getCancellation();

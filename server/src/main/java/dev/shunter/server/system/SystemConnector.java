@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,22 +23,11 @@ import org.jspecify.annotations.Nullable;
  * query is evaluated like any other instead of being recognized by its text.
  */
 public final class SystemConnector implements Connector {
-  private record SystemScan(PlanNode.Scan scan) implements PreparedFragment {
-    @Override
-    public String getNativeText() {
-      return "scan " + scan.table().getQualifiedName();
-    }
-  }
-
   private static final class SystemSession implements BackendSession {
     @Override
     public void executeFragment(
         PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
-      PlanNode.Scan scan = ((SystemScan) fragment).scan();
-      SystemTable table = (SystemTable) Objects.requireNonNull(scan.table().handle());
-      SessionContext session = SessionContext.getFrom(arguments.context());
-      CatalogCompleteness.checkScan(session, scan.table(), arguments.context().parameters());
-      table.scanRows(session, scan.columnIndexes(), sink);
+      ((SystemScan) fragment).writeRows(arguments.context(), sink);
     }
 
     @Override
@@ -61,7 +49,12 @@ public final class SystemConnector implements Connector {
 
   @Override
   public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
-    return fragment instanceof PlanNode.Scan scan ? new SystemScan(scan) : null;
+    return SystemScan.translateFragment(fragment);
+  }
+
+  @Override
+  public boolean supportsOperators() {
+    return false;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.shunter.server.system;
 
+import com.google.common.collect.Maps;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.type.Interval;
@@ -17,19 +18,32 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table whose rows are computed from the node's state for the session that scans it. */
-final class SystemTable implements FixedOid {
+final class SystemTable implements FixedOid, Table.Unprobed {
   /** The rows of one table. */
   @FunctionalInterface
   interface RowSource {
     Stream<Row> listRows(SessionContext session);
+  }
+
+  /** A source that finds rows by a column's value, without reading the others. */
+  interface IndexedSource extends RowSource {
+    Set<String> getIndexedColumns();
+
+    /** Returns a superset of the rows that have one of {@code keys} in an indexed column. */
+    Stream<Row> findRows(SessionContext session, String columnName, Collection<?> keys);
   }
 
   record SystemColumn(String name, Type type, @Nullable Object defaultValue) {}
@@ -50,6 +64,7 @@ final class SystemTable implements FixedOid {
   private final String qualifiedName;
   private final long oid;
   private final List<SystemColumn> columns;
+  private final Map<String, SystemColumn> columnsByName;
   private final RowSource source;
 
   SystemTable(String qualifiedName, long oid, List<SystemColumn> columns, RowSource source) {
@@ -57,6 +72,7 @@ final class SystemTable implements FixedOid {
     this.oid = oid;
     this.columns = columns;
     this.source = source;
+    columnsByName = Maps.uniqueIndex(columns, SystemColumn::name);
   }
 
   /** Creates a table with one column per component of {@code recordClass}. */
@@ -94,6 +110,12 @@ final class SystemTable implements FixedOid {
     return oid;
   }
 
+  /** Errs high for a table with indexes, so that joins read it by keys. */
+  @Override
+  public double getAssumedRowCount() {
+    return source instanceof IndexedSource ? 100_000 : 10;
+  }
+
   Table describeTable() {
     String[] names = qualifiedName.split("\\.", 2);
     return new Table(
@@ -104,31 +126,66 @@ final class SystemTable implements FixedOid {
             .map(column -> new TableColumn(column.name(), column.type(), true))
             .toList(),
         List.of(),
-        List.of(),
+        IntStream.range(0, columns.size())
+            .filter(
+                index ->
+                    source instanceof IndexedSource rows
+                        && rows.getIndexedColumns().contains(columns.get(index).name()))
+            .mapToObj(List::of)
+            .toList(),
         this);
   }
 
-  void scanRows(SessionContext session, List<Integer> columnIndexes, BatchSink sink) {
+  /** Writes the rows that have one of the keys in each indexed column of {@code keysByColumn}. */
+  void scanRows(
+      SessionContext session,
+      List<Integer> columnIndexes,
+      Map<String, Set<Object>> keysByColumn,
+      BatchSink sink) {
     List<SystemColumn> selected = columnIndexes.stream().map(columns::get).toList();
     BatchWriter writer = new BatchWriter(selected.stream().map(SystemColumn::type).toList(), sink);
-    source
-        .listRows(session)
+    findRows(session, keysByColumn)
         .forEach(
             row -> {
               for (int index = 0; index < selected.size(); index++) {
-                SystemColumn column = selected.get(index);
-                Object value = row.getValue(column.name(), column.defaultValue());
-                writer.getColumn(index).appendValue(boxValue(column.type(), value));
+                writer.getColumn(index).appendValue(readValue(row, selected.get(index)));
               }
               writer.endRow();
             });
     writer.finish();
   }
 
+  private Stream<Row> findRows(SessionContext session, Map<String, Set<Object>> keysByColumn) {
+    if (keysByColumn.isEmpty()) {
+      return source.listRows(session);
+    }
+    var conditions = keysByColumn.entrySet();
+    var smallest =
+        Collections.min(conditions, Comparator.comparingInt(each -> each.getValue().size()));
+    return ((IndexedSource) source)
+        .findRows(session, smallest.getKey(), smallest.getValue())
+        .filter(
+            row ->
+                conditions.stream()
+                    .allMatch(
+                        each ->
+                            each.getValue()
+                                .contains(
+                                    readValue(
+                                        row,
+                                        Objects.requireNonNull(
+                                            columnsByName.get(each.getKey()))))));
+  }
+
+  private static @Nullable Object readValue(Row row, SystemColumn column) {
+    return boxValue(column.type(), row.getValue(column.name(), column.defaultValue()));
+  }
+
   /** Converts a Java value to the boxed form of {@code type}. */
   private static @Nullable Object boxValue(Type type, @Nullable Object value) {
     return switch (value) {
       case null -> null;
+      case String text -> text;
       case Boolean flag -> flag;
       case Instant time -> ChronoUnit.MICROS.between(Instant.EPOCH, time);
       case Number number when type.kind().getStorage() == TypeKind.Storage.LONG ->

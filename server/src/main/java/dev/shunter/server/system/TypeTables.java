@@ -9,12 +9,9 @@ import dev.shunter.pgwire.CatalogVectors;
 import dev.shunter.server.catalog.CatalogSnapshot;
 import dev.shunter.server.catalog.Relation;
 import dev.shunter.server.system.SystemTable.RowSource;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +46,13 @@ final class TypeTables {
   static Map<String, RowSource> getSources() {
     return Map.of(
         "pg_catalog.pg_type",
-        TypeTables::listTypes,
+        new RelationRows((_, relation) -> describeRowTypes(relation))
+            .withOtherRows(TypeTables::listScalarTypes)
+            .withIndex(RelationRows.BY_OID, "oid")
+            .withIndex(RelationRows.BY_OID.allowZero(), "typrelid", "typelem", "typarray")
+            .withIndex(TypeTables::findRowTypeOwners, "typname"),
         "pg_catalog.pg_enum",
-        TypeTables::listEnumLabels);
+        new EnumLabelRows());
   }
 
   static Map<String, Long> getFunctionOids() {
@@ -147,65 +148,56 @@ final class TypeTables {
         .flatMap(type -> Stream.of(type, Type.createArray(type)));
   }
 
-  private static Stream<Row> listTypes(SessionContext session) {
+  private static Stream<Relation> findRowTypeOwners(CatalogSnapshot catalog, Object typeName) {
+    String name = (String) typeName;
+    return Stream.of(name, name.startsWith("_") ? name.substring(1) : name)
+        .flatMap(catalog::streamOwningRelations);
+  }
+
+  /** Lists the built-in types and those of backends, with their array types. */
+  private static Stream<Row> listScalarTypes(SessionContext session) {
     CatalogSnapshot catalog = session.getCatalog();
-    return Stream.of(
-            CatalogDefinitions.getConstantRows("pg_catalog.pg_type").stream(),
-            listBackendTypes(catalog).map(type -> describeBackendType(catalog, type)),
-            RelationTables.listRelations(session)
-                .filter(relation -> !relation.isSystemTable())
-                .flatMap(TypeTables::describeRowTypes))
-        .flatMap(rows -> rows);
+    return Stream.concat(
+        CatalogDefinitions.getConstantRows("pg_catalog.pg_type").stream(),
+        listBackendTypes(catalog).map(type -> describeBackendType(catalog, type)));
   }
 
   private static Row describeBackendType(CatalogSnapshot catalog, Type type) {
-    Row row =
-        Row.createFromBase(getProperties(type))
-            .set("oid", type.getCatalogOid())
-            .set("typname", getCatalogName(type));
-    if (findOwnSchema(catalog, type) instanceof String schema) {
-      row.set("typnamespace", catalog.getSchemaOids().get(schema));
-    }
-    return type.kind() == TypeKind.ARRAY
-        ? row.set("typelem", type.getElementType().getCatalogOid())
-        : row.set("typarray", Type.createArray(type).getCatalogOid());
+    boolean isArray = type.kind() == TypeKind.ARRAY;
+    return Row.createLazy(
+        (column, defaultValue) ->
+            switch (column) {
+              case "oid" -> type.getCatalogOid();
+              case "typname" -> getCatalogName(type);
+              case "typnamespace" ->
+                  catalog
+                      .getSchemaOids()
+                      .get(Objects.requireNonNullElse(findOwnSchema(catalog, type), "pg_catalog"));
+              case "typelem" -> isArray ? type.getElementType().getCatalogOid() : 0;
+              case "typarray" -> isArray ? 0 : Type.createArray(type).getCatalogOid();
+              default -> getProperties(type).getValue(column, defaultValue);
+            });
   }
 
   private static Stream<Row> describeRowTypes(Relation relation) {
-    return Stream.of(
-            Row.createFromBase(ROW_PROPERTIES)
-                .set("oid", relation.oid())
-                .set("typname", relation.name())
-                .set("typrelid", relation.oid())
-                .set("typarray", relation.getRowArrayOid()),
-            Row.createFromBase(ROW_ARRAY_PROPERTIES)
-                .set("oid", relation.getRowArrayOid())
-                .set("typname", "_" + relation.name())
-                .set("typelem", relation.oid()))
-        .map(
-            row ->
-                row.set("typnamespace", relation.schemaOid())
-                    .set("typowner", RelationTables.getOwnerOid(relation)));
+    return relation.isSystemTable()
+        ? Stream.empty()
+        : Stream.of(describeRowType(relation, false), describeRowType(relation, true));
   }
 
-  /** Labels are data, so a user sees only those of the columns that the user may read. */
-  private static Stream<Row> listEnumLabels(SessionContext session) {
-    Set<Integer> listedOids = new HashSet<>();
-    return ListedColumn.listAll(session)
-        .filter(column -> column.isReadable(session))
-        .map(column -> column.getType().getScalarType())
-        .filter(type -> type.kind() == TypeKind.ENUM && listedOids.add(type.getOid()))
-        .flatMap(
-            type ->
-                IntStream.range(0, type.getLabels().size())
-                    .mapToObj(index -> describeLabel(type, index)));
-  }
-
-  private static Row describeLabel(Type type, int index) {
-    return new Row()
-        .set("oid", CatalogSnapshot.hashToOid("label " + type.getOid() + " " + index))
-        .set("enumtypid", type.getOid())
-        .set("enumsortorder", index + 1.0)
-        .set("enumlabel", type.getLabels().get(index));
+  private static Row describeRowType(Relation relation, boolean isArray) {
+    return Row.createLazy(
+        (column, defaultValue) ->
+            switch (column) {
+              case "oid" -> isArray ? relation.getRowArrayOid() : relation.oid();
+              case "typname" -> isArray ? "_" + relation.name() : relation.name();
+              case "typnamespace" -> relation.schemaOid();
+              case "typowner" -> RelationTables.getOwnerOid(relation);
+              case "typrelid" -> isArray ? 0 : relation.oid();
+              case "typelem" -> isArray ? relation.oid() : 0;
+              case "typarray" -> isArray ? 0 : relation.getRowArrayOid();
+              default ->
+                  (isArray ? ROW_ARRAY_PROPERTIES : ROW_PROPERTIES).getValue(column, defaultValue);
+            });
   }
 }

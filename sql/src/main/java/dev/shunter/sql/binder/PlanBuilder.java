@@ -17,6 +17,7 @@ import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Generator;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Mark;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.plan.SortKey;
 import dev.shunter.sql.Laziness;
 import dev.shunter.sql.algebra.ConditionSimplifier;
@@ -376,10 +377,13 @@ final class PlanBuilder {
   /**
    * Restates the outer references of a subquery over the plan's columns. If the subquery can fail,
    * they are NULL for the rows that do not reach it, as with {@code CASE WHEN x <> 0 THEN (SELECT
-   * sum(y / x) ...)}.
+   * sum(y / x) ...)}. The same holds if it has a correlated recursion, so that those rows share one
+   * run.
    */
   private PlanNode prepareSubquery(PlanNode subquery, Supplier<Expression> guard) {
-    Expression condition = needsGuard(subquery) ? guard.get() : Literal.TRUE;
+    boolean canFail = needsGuard(subquery);
+    boolean skipsRecursions = !canFail && hasCorrelatedRecursion(subquery);
+    Expression condition = canFail || skipsRecursions ? guard.get() : Literal.TRUE;
     Map<Column, Expression> replacements = new HashMap<>();
     for (Column column : PlanExpressions.collectFreeColumns(subquery)) {
       Expression reference = new ColumnReference(column);
@@ -388,7 +392,32 @@ final class PlanBuilder {
         replacements.put(column, value);
       }
     }
-    return PlanExpressions.replaceAll(subquery, replacements);
+    PlanNode restated = PlanExpressions.replaceAll(subquery, replacements);
+    return skipsRecursions && !condition.equals(Literal.TRUE)
+        ? filterRecursions(restated, guard)
+        : restated;
+  }
+
+  private static boolean hasCorrelatedRecursion(PlanNode node) {
+    return node instanceof PlanNode.Recursion
+        ? !PlanExpressions.collectFreeColumns(node).isEmpty()
+        : Plans.getChildren(node).stream().anyMatch(PlanBuilder::hasCorrelatedRecursion);
+  }
+
+  /** Starts each correlated recursion with no rows unless {@code guard} holds. */
+  private PlanNode filterRecursions(PlanNode plan, Supplier<Expression> guard) {
+    PlanNode node = Plans.mapChildren(plan, child -> filterRecursions(child, guard));
+    return node
+                instanceof
+                PlanNode.Recursion(int id, var initial, var step, var isDistinct, var columns)
+            && hasCorrelatedRecursion(node)
+        ? new PlanNode.Recursion(
+            id,
+            new PlanNode.Filter(initial, addGuard(Literal.TRUE, guard)),
+            step,
+            isDistinct,
+            columns)
+        : node;
   }
 
   private void addAssignment(Column column, Expression value) {

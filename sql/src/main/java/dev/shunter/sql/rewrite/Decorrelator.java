@@ -35,8 +35,10 @@ import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.parameter.Constants;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +118,43 @@ final class Decorrelator {
     if (result == null) {
       result = DomainJoin.rewriteJoin(join, correlation, factory);
     }
-    return result == null ? createApply(join, correlation) : result;
+    if (result != null) {
+      return result;
+    }
+    Join guarded = hoistGuardedValues(join);
+    return createApply(guarded, PlanExpressions.findCorrelation(guarded.left(), guarded.right()));
+  }
+
+  /**
+   * Computes in the left input each CASE over its columns, since rows with equal parameters share a
+   * run.
+   */
+  private Join hoistGuardedValues(Join join) {
+    Map<Expression, Column> hoisted = new LinkedHashMap<>();
+    Set<Column> leftColumns = Set.copyOf(join.left().columns());
+    PlanNode right =
+        PlanExpressions.mapAll(join.right(), value -> hoistCases(value, leftColumns, hoisted));
+    List<Assignment> assignments = new ArrayList<>();
+    hoisted.forEach((value, column) -> assignments.add(new Assignment(column, value)));
+    return new Join(
+        join.kind(),
+        Nodes.addColumns(join.left(), assignments),
+        right,
+        join.condition(),
+        join.mark());
+  }
+
+  private Expression hoistCases(
+      Expression value, Set<Column> leftColumns, Map<Expression, Column> hoisted) {
+    if (value instanceof Expression.Case
+        && Constants.hasColumns(value)
+        && leftColumns.containsAll(Expressions.collectColumns(value))
+        && ExpressionProperties.isSafe(value)
+        && !Expressions.containsMatch(value, factory.getParameters()::isCorrelation)) {
+      return new ColumnReference(
+          hoisted.computeIfAbsent(value, _ -> factory.createColumn("case", value.type())));
+    }
+    return Expressions.mapChildren(value, child -> hoistCases(child, leftColumns, hoisted));
   }
 
   private @Nullable PlanNode moveTopOperator(Join join, List<Column> correlation) {

@@ -133,6 +133,59 @@ class CatalogComparisonTest {
         .containsExactlyInAnyOrderElementsOf(Queries.readRows(postgres, text));
   }
 
+  /** The function call keeps the second query's condition from using an index. */
+  @Test
+  void findsByKeyTheRowsOfAScan() throws SQLException {
+    List<List<String>> columns =
+        Queries.readRows(
+            shunter,
+            """
+        SELECT table_schema || '.' || table_name, column_name, udt_name FROM information_schema.columns
+        WHERE table_schema IN ('pg_catalog', 'information_schema') AND udt_name IN ('oid', 'name')""");
+    int indexCount = 0;
+    for (List<String> column : columns) {
+      String rows = "SELECT * FROM " + column.getFirst() + " WHERE ";
+      String name = column.get(1);
+      if (!explainQuery(rows + name + " = '1'").contains("| look up")) {
+        continue;
+      }
+      indexCount++;
+      for (int group = 0; group < 4; group++) {
+        String keys =
+            Queries.readValue(
+                shunter,
+                """
+            SELECT quote_literal(array_agg(k) || '{NULL,1}') FROM (
+              SELECT %1$s k, dense_rank() OVER (ORDER BY %1$s) n FROM %2$s) s WHERE n %% 4 = %3$d"""
+                    .formatted(name, column.getFirst(), group));
+        String test = " = ANY (%s::%s[])".formatted(keys, column.getLast());
+        assertThat(Queries.readRows(shunter, rows + name + test))
+            .as("%s%s", column, test)
+            .containsExactlyInAnyOrderElementsOf(
+                Queries.readRows(shunter, rows + "nullif(" + name + ", '1')" + test));
+      }
+    }
+    assertThat(indexCount).isGreaterThan(30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT typname FROM pg_type WHERE oid = 'sales.customers'::regtype",
+        "SELECT enumlabel FROM pg_type t JOIN pg_enum ON enumtypid = t.oid WHERE typname = 'priority'",
+        "SELECT attname, typname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid JOIN pg_type t ON t.oid = atttypid WHERE relname = 'modifiers' AND attnum > 0",
+        "SELECT conname FROM pg_constraint WHERE confrelid = 'sales.customers'::regclass",
+        "SELECT column_name FROM information_schema.columns WHERE table_schema = 'sales' AND table_name IN ('customers', 'absent')"
+      })
+  void answersALookUpWithoutAScan(String text) throws SQLException {
+    assertThat(explainQuery(text)).doesNotContain("| scan");
+    interpretsCatalogRowsAsPostgresql(text);
+  }
+
+  private static String explainQuery(String text) throws SQLException {
+    return Queries.readRows(shunter, "EXPLAIN " + text).toString();
+  }
+
   /** catalog-differences.txt permits any built-in type and function to be missing. */
   @Test
   void listsEachTypeAndFunctionThatARowRefersTo() throws SQLException {

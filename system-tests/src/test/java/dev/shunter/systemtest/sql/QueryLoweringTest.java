@@ -1268,6 +1268,22 @@ class QueryLoweringTest {
     assertSameOutcomes("UTC", 1, query);
   }
 
+  /** The recursions do not end for a quantity of 0 or NULL. */
+  @Test
+  void startsNoRecursionForARowThatDoesNotReachIt() throws SQLException {
+    assertSameOutcomes(
+        "UTC",
+        1,
+        """
+        SELECT order_id, CASE WHEN quantity > 0 THEN (%1$s SELECT max(n) FROM r) END FROM sales.orders
+        SELECT order_id, CASE WHEN quantity > 0 THEN region IN (%1$s TABLE r) ELSE false END FROM sales.orders
+        SELECT quantity, CASE WHEN min(quantity) > 0 THEN (%1$s SELECT count(*) FROM r) END FROM sales.orders GROUP BY quantity
+        SELECT order_id, (SELECT CASE WHEN quantity > 0 THEN (%1$s SELECT n FROM r ORDER BY n DESC LIMIT 1) END) FROM sales.orders
+        """
+            .formatted(
+                "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n IS DISTINCT FROM quantity)"));
+  }
+
   /** QRY111. Only the group with key 9 overflows, and no depot has that key. */
   @Test
   void ignoresAnOverflowInAGroupThatNoOuterRowSelects() throws SQLException {

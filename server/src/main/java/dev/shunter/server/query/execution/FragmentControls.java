@@ -5,6 +5,7 @@ import dev.shunter.core.plan.Plans;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.server.query.BackendDirectory;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -37,7 +38,12 @@ public final class FragmentControls {
     Map<Integer, FragmentControl> controls = new HashMap<>();
     boolean hasAlternatives = plan.getStatements().size() > 1 || reducesCentrally(plan.getRoot());
     for (Statement statement : plan.getStatements()) {
-      boolean isAdaptive = hasAlternatives && !statement.isRepeated();
+      // Catalog queries train no estimates, so a cap would abandon the same plan at every
+      // execution.
+      boolean isAdaptive =
+          hasAlternatives
+              && !statement.isRepeated()
+              && !statement.remote().backend().equals(BackendDirectory.SYSTEM_BACKEND);
       controls.put(
           statement.remote().fragmentId(),
           new FragmentControl(

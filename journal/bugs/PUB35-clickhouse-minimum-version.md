@@ -11,3 +11,5 @@
 **Cost.** One statement per discovery.
 
 **Test.** `ClickHouseRaceTest.refusesAServerBelowTheMinimumVersion`, through a proxy that rewrites the version.
+
+The version alone still let the emulation give its wrong answer. So a server that lacks one of the settings that define the generated SQL also gets only bare scans (`ServerSettingsTest`).

@@ -134,7 +134,7 @@ public final class ServerSettings {
           SHARD_ROUTING);
 
   /** The defaults that define the generated SQL. Scans restore the profile's values. */
-  private static final Map<String, String> SEMANTICS =
+  static final Map<String, String> SEMANTICS =
       parseSettings(
           """
       prefer_column_name_to_alias=0 date_time_overflow_behavior=ignore join_default_strictness=ALL
@@ -190,7 +190,10 @@ public final class ServerSettings {
                 .formatted(name, MANDATORY.get(name)));
       }
     }
-    allowsPushdown = canApply(ANALYZER) && canApply(EXACT_EVALUATION) && canApply(SEMANTICS);
+    // A server that lacks one of these settings has the behavior that preceded it.
+    boolean hasSemantics = profile.isEmpty() || profile.keySet().containsAll(SEMANTICS.keySet());
+    allowsPushdown =
+        hasSemantics && canApply(ANALYZER) && canApply(EXACT_EVALUATION) && canApply(SEMANTICS);
     // Values equal to the profile's are sent too, since the profile can change at any time.
     parameters =
         BASE_PARAMETERS

@@ -17,6 +17,9 @@ A partly superseded entry says which claims no longer hold.
 - [numeric-nan](numeric-nan.md): Representing NaN and the infinities of `numeric`.
 - [backend-types](backend-types.md): Enums, `citext`, opaque types and Unicode case. *Partly superseded.*
 - [collations](collations.md): Columns with their own collation.
+- [date-input](date-input.md): Date and time input in two passes.
+- [emulated-catalogs](emulated-catalogs.md): Comparing every catalog row with PostgreSQL's, and what the added rows cost.
+- [view-barrier-proofs](view-barrier-proofs.md): Lists of what cannot fail, and what closed views cost.
 
 ## Placement and learning
 
@@ -84,6 +87,9 @@ A partly superseded entry says which claims no longer hold.
 - [cluster-simulation](cluster-simulation.md): The deterministic simulation, and what it missed. *Partly superseded.*
 - [cluster-scaling](cluster-scaling.md): Runs with up to 48 planners.
 - [cluster-recovery](cluster-recovery.md): The first restart rule, which could lose observations. **Superseded** by [cluster-restart-rule](cluster-restart-rule.md).
+- [replicated-accounts](replicated-accounts.md): Accounts, roles and grants in the Raft log.
+- [cluster-ids](cluster-ids.md): A forced recovery creates a new cluster.
+- [cluster-relay](cluster-relay.md): Training while links have failed.
 
 ## Connectors
 
@@ -112,6 +118,11 @@ A partly superseded entry says which claims no longer hold.
 - [lake-many-files](lake-many-files.md): Scans of many small files.
 - [lake-distribution](lake-distribution.md): Aggregating a large table on all planners.
 - [lake-key-lookups](lake-key-lookups.md): Look-ups without a listing. **Superseded** by [lake-snapshots](lake-snapshots.md).
+- [committed-columns](committed-columns.md): Inferred names and types in the replicated catalog.
+- [accepted-primary](accepted-primary.md): Which PostgreSQL host a cluster reads.
+- [engine-versions](engine-versions.md): Differences between engine versions, and how tests find them.
+- [clickhouse-proofs](clickhouse-proofs.md): Server counters against reversed changes, refusals and stale replicas.
+- [lake-file-stems](lake-file-stems.md): Telling datasets apart by file names.
 
 ## Checks
 
@@ -125,13 +136,17 @@ A partly superseded entry says which claims no longer hold.
 - [answers-check](answers-check.md): Answers on new inputs.
 - [protocol-review](protocol-review.md): The wire clients against their servers' documentation. *Partly superseded.*
 - [review](review.md): The review of the first release. *Partly superseded.*
+- [verdict-review](verdict-review.md): A model's review of what is called defined, impossible or refused.
+- [test-runner](test-runner.md): One JVM per test class, scheduled across modules.
 
 ## Benchmarks and past runs
 
 - [sandbox-data](sandbox-data.md): The data generator and process control.
 - [standin-costs](standin-costs.md): Stand-in backends and their modelled times.
 - [benchmark-method](benchmark-method.md): The peak mix, the driver and the oracle. *Partly superseded.*
-- [benchmark-writers](benchmark-writers.md): Checking answers while the tables are written.
+- [benchmark-writers](benchmark-writers.md): Checking answers while the tables are written. *Partly superseded.*
+- [benchmark-hot-rows](benchmark-hot-rows.md): Checking answers while writers change the rows that are read.
+- [third-release-comparison](third-release-comparison.md): What the correctness fixes cost against 38670cd3, and the first run of the portal mix.
 - [held-out-suite](held-out-suite.md): A placement suite that nothing was tuned to.
 - [throughput-with-writers](throughput-with-writers.md): The peak mix beside writers.
 - [baseline](baseline.md): The baseline 656da06, and the first runs against it.

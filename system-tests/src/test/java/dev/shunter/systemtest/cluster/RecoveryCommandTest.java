@@ -35,7 +35,11 @@ class RecoveryCommandTest {
       List<String> majority = List.of("planner2", "planner3");
       majority.forEach(sandbox::pause);
       waitForResult(sandbox, 0, "reaches 1 of 3");
-      runClusterCommand(sandbox, "force-recover", "planner2", "planner3");
+      assertThat(runClusterCommand(sandbox, "force-recover", "planner2", "planner3"))
+          .contains("cluster forget planner2", "cluster forget planner3");
+      assertThat(runClusterCommand(sandbox, "forget", "planner3"))
+          .contains("cluster forget planner2")
+          .doesNotContain("cluster forget planner3");
       long recoveredVersion = readVersion(sandbox, 0);
 
       majority.forEach(sandbox::resume);

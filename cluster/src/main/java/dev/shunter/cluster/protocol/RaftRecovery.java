@@ -4,6 +4,7 @@ import dev.shunter.cluster.Member;
 import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.RaftAdmission.Mode;
 import dev.shunter.cluster.state.Command.Join;
+import dev.shunter.cluster.state.Command.JoinBase;
 import dev.shunter.cluster.state.ControlState;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -257,7 +258,9 @@ final class RaftRecovery {
               0,
               configuredMembers,
               createHashKey(),
-              peers.findCommonFormats()));
+              peers.findCommonFormats(),
+              new JoinBase(
+                  peers.getView().epoch(), peers.getViewIncarnations().getOrDefault(name, 0L))));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.shunter.cluster.VersionedModel;
 import dev.shunter.cluster.state.Command.ChangeDefinitions;
 import dev.shunter.cluster.state.Command.ForgetLostName;
 import dev.shunter.cluster.state.Command.Join;
+import dev.shunter.cluster.state.Command.JoinBase;
 import dev.shunter.cluster.state.Command.PermitLease;
 import dev.shunter.cluster.state.Command.Publish;
 import dev.shunter.cluster.state.Command.RestoreModel;
@@ -90,6 +91,14 @@ public record AppliedState<M>(
     Map<String, Long> incarnations = new HashMap<>(control.incarnations());
     Long previous = incarnations.put(join.name(), join.incarnation());
     if (!view.hasMember(join.name()) || (previous != null && previous == join.incarnation())) {
+      return control;
+    }
+    // A delayed proposal must not displace an incarnation that has joined since.
+    if (control.formats().hasCatalogProtocol()
+        && join.base() instanceof JoinBase base
+        && base.epoch() < view.epoch()
+        && previous != null
+        && previous != base.incarnation()) {
       return control;
     }
     long epoch = view.epoch() + 1;

@@ -22,6 +22,7 @@ public sealed interface Command {
    * @param members the node's configuration: its own address, and the members of a new cluster
    * @param hashKey the cluster's secret, if this command creates the cluster
    * @param formats the write formats, if this command creates the cluster
+   * @param base null in entries of releases up to 38670cd3
    */
   record Join(
       String name,
@@ -30,12 +31,20 @@ public sealed interface Command {
       long wallMillis,
       List<Member> members,
       byte[] hashKey,
-      Formats formats)
+      Formats formats,
+      @Nullable JoinBase base)
       implements Command {
     public Join {
       formats = Objects.requireNonNullElse(formats, Formats.OLDEST);
     }
   }
+
+  /**
+   * The view that the proposer of a {@link Join} knew.
+   *
+   * @param incarnation the one of the proposer's name that had joined last, or 0
+   */
+  record JoinBase(long epoch, long incarnation) {}
 
   /** Raises the write formats, in a new version; ignored unless {@code baseEpoch} is current. */
   record SetFormats(long baseEpoch, Formats formats) implements Command {}

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.simulation.InvariantViolation.Invariant;
 import dev.shunter.cluster.simulation.Simulation.Summary;
+import dev.shunter.testing.KnownBug;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,24 @@ class SimulationTest {
   @Test
   void keepsBatchesForTheRemovedCoordinatorOfAForcedRecovery() {
     assertThat(runSeed(51_036).committedCount()).isPositive();
+  }
+
+  /** CORE113: the delayed join of a crashed process made its intact disk count as lost. */
+  @Test
+  void ignoresTheDelayedJoinOfAnEarlierIncarnation() {
+    assertThat(runSeed(102_819).committedCount()).isPositive();
+  }
+
+  @Test
+  @KnownBug(id = "CORE114", symptom = "NO_FORGOTTEN_VOTE")
+  void countsNoVoteOfAReplacedProcessAfterEveryPeerHasRestarted() {
+    assertThat(runSeed(119_252).committedCount()).isPositive();
+  }
+
+  @Test
+  @KnownBug(id = "CORE115", symptom = "has left two clusters")
+  void commitsNoConflictAfterTheOperatorHasEndedIt() {
+    assertThat(runSeed(117_210).committedCount()).isPositive();
   }
 
   @ParameterizedTest

@@ -86,9 +86,6 @@ final class CheckConfigCommand implements Callable<Integer> {
     }
     if (configuration.security().ldap() instanceof LdapConfiguration ldap) {
       runCheck("security.ldap", () -> LdapSettings.load(ldap).verifyGroups() + " groups");
-      ldap.roles().keySet().stream()
-          .filter(role -> !grantsByGrantee.containsKey("role " + role))
-          .forEach(role -> warnings.add("security.ldap: the users file has no role " + role));
     }
     ServerConfiguration.Tls tls = configuration.listen().tls();
     if (tls != null) {

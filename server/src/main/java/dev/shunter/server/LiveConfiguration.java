@@ -104,16 +104,25 @@ public final class LiveConfiguration {
     reloadListeners.add(listener);
   }
 
-  /** Reads both files again, and returns their problems or null. */
+  /**
+   * Reads both files again, and returns null, or their problems and which file took effect
+   * nonetheless.
+   */
   public @Nullable String reload() {
+    boolean hasUsersEdit = !usersFiles.findChangedFiles().isEmpty();
     String usersProblem =
         startConfiguration.security().usersFile() instanceof Path file
             ? usersFiles.reloadFiles(() -> reloadUsers(file))
             : null;
-    String problems =
-        joinProblems(usersProblem, configurationFiles.reloadFiles(this::reloadConfiguration));
+    String configurationProblem = configurationFiles.reloadFiles(this::reloadConfiguration);
     reloadListeners.forEach(Runnable::run);
-    return problems;
+    if (usersProblem != null && configurationProblem == null) {
+      return "the configuration was applied, but not the users file:\n" + usersProblem;
+    }
+    if (usersProblem == null && configurationProblem != null && hasUsersEdit) {
+      return "the users file was loaded, but not the configuration:\n" + configurationProblem;
+    }
+    return joinProblems(usersProblem, configurationProblem);
   }
 
   private static @Nullable String joinProblems(@Nullable String first, @Nullable String second) {

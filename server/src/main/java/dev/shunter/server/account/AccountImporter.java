@@ -126,7 +126,7 @@ final class AccountImporter {
     lines.add("imported %d new or edited entries".formatted(lines.size()));
     for (StoredView view : listUnadoptedViews()) {
       lines.add(
-          "view %s.%s cannot be read, because only the name \"%s\" identifies its owner; if it is that user's, %s"
+          "view %s.%s cannot be read, because only the name \"%s\" links it to an account; if it is that user's, %s"
               .formatted(
                   view.schema(),
                   view.name(),
@@ -146,10 +146,20 @@ final class AccountImporter {
     return lines;
   }
 
-  /** Gives the present account of {@code name} all records that store only that name. */
+  /**
+   * Gives the present account of {@code name} all records that store only that name, or the id of a
+   * hand-written entry that the cluster has never held.
+   */
   void adoptRecords(String name) {
     List<LdapAccount> ldapAccounts =
         ldap.findAccounts(source.getUsers().isLdapName(name) ? List.of(name) : List.of());
+    // The views need no member's record. An absent member can withhold only query history.
+    Set<String> knownIds = new TreeSet<>();
+    listViews().forEach(view -> knownIds.add(view.creation().owner()));
+    for (MemberUsers member : memberCall.gatherRows("", LOGGER::warn)) {
+      knownIds.addAll(member.names().verifierIds().getIds(name));
+      knownIds.addAll(member.names().verifierIds().removedIds());
+    }
     store.commitChanges(
         transaction -> {
           AccountCatalog catalog = AccountCatalog.read(transaction);
@@ -163,10 +173,15 @@ final class AccountImporter {
             catalog.addLdapAccount(ldapAccounts.getFirst(), transaction);
             accountId = ldapAccounts.getFirst().formatId();
           }
+          Set<String> ids = new TreeSet<>(knownIds);
+          if (catalog.adoptions().get(name) instanceof Adoption existing) {
+            ids.addAll(existing.verifierIds());
+          }
+          ids.removeIf(id -> !AccountId.getUserName(id).equals(name) || !isAdoptableId(id));
           transaction.putEntry(
               AccountCatalog.ADOPTIONS,
               name,
-              new Adoption(accountId, Instant.EPOCH, Instant.EPOCH));
+              new Adoption(accountId, Instant.EPOCH, Instant.EPOCH, ids));
         });
     LOGGER.info("User \"{}\" has adopted the records of its name", name);
   }
@@ -217,11 +232,18 @@ final class AccountImporter {
     UserDirectory users = source.getUsers();
     return listViews().stream()
         .filter(
-            view ->
-                view.resolveOwner(users)
-                    .equals(AccountId.formatUnadoptedId(view.creation().owner())))
+            view -> {
+              String owner = view.resolveOwner(users);
+              return owner.equals(AccountId.formatUnadoptedId(view.creation().owner()))
+                  || (isAdoptableId(owner) && users.findAccount(owner) == null);
+            })
         .sorted(Comparator.comparing(StoredView::schema).thenComparing(StoredView::name))
         .toList();
+  }
+
+  private boolean isAdoptableId(String accountId) {
+    return AccountId.isVerifierId(accountId)
+        && !store.getEntries(AccountCatalog.REMOVED_ACCOUNTS).containsKey(accountId);
   }
 
   private Collection<StoredView> listViews() {

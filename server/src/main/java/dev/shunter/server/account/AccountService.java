@@ -135,13 +135,18 @@ public final class AccountService implements AutoCloseable {
     }
   }
 
-  /** Returns what an operator must do about this planner's users file. */
+  /** Returns what an operator must do about this planner's users file and LDAP roles. */
   public List<String> listWarnings() {
     if (!cluster.isReady() || !getUsers().isPasswordRequired()) {
       return List.of();
     }
-    return Stream.ofNullable(
-            getUsers().isCommitted() ? findIgnoredEdits() : importer.findImportAdvice())
+    return Stream.concat(
+            Stream.ofNullable(
+                getUsers().isCommitted() ? findIgnoredEdits() : importer.findImportAdvice()),
+            source.findMissingLdapRoles().stream()
+                .map(
+                    "security.ldap.roles: role \"%s\" does not exist; create it with \"shunter role set\""
+                        ::formatted))
         .toList();
   }
 

@@ -5,6 +5,7 @@ import dev.shunter.cluster.storage.DurableFiles;
 import dev.shunter.server.catalog.AccountId;
 import dev.shunter.server.configuration.ConfigurationException;
 import dev.shunter.server.peer.Json;
+import dev.shunter.server.security.Account;
 import dev.shunter.server.security.Adoption;
 import dev.shunter.server.security.UsersFile;
 import dev.shunter.server.security.UsersFile.UserEntry;
@@ -32,6 +33,7 @@ record EarlierNames(
     @Nullable Instant directoryCreatedAt,
     boolean wasUnauthenticated,
     @Nullable Map<String, String> firstIds,
+    VerifierIds verifierIds,
     ReleasedHistory released) {
 
   private static final String FILE_NAME = "earlier-names.json";
@@ -55,15 +57,25 @@ record EarlierNames(
     ReleasedHistory released =
         readFile(dataDirectory.resolve("user-names.json"), ReleasedHistory.class)
             .orElse(new ReleasedHistory(Map.of(), Map.of(), Map.of(), Instant.EPOCH));
+    Optional<EarlierNames> previous =
+        readFile(dataDirectory.resolve(FILE_NAME), EarlierNames.class);
     // The history has changed if 38670cd3 has run again after an aborted upgrade.
-    return readFile(dataDirectory.resolve(FILE_NAME), EarlierNames.class)
+    return previous
         .filter(stored -> released.equals(stored.released))
         .orElse(
             new EarlierNames(
                 Files.notExists(dataDirectory.resolve("cluster")) ? Instant.now() : null,
                 !Instant.EPOCH.equals(released.unauthenticatedUntil),
                 released.accountIds.isEmpty() ? null : released.accountIds,
+                previous.map(stored -> stored.applyRemovals(released)).orElse(VerifierIds.EMPTY),
                 released));
+  }
+
+  private VerifierIds applyRemovals(ReleasedHistory next) {
+    return verifierIds.removeNames(
+        name ->
+            !name.equals(next.accountIds.get(name))
+                || !Objects.equals(released.removals.get(name), next.removals.get(name)));
   }
 
   void write(Path dataDirectory) throws IOException {
@@ -75,18 +87,19 @@ record EarlierNames(
   /** Returns the state after a load of {@code file}, which is null without a users file. */
   EarlierNames applyFile(@Nullable UsersFile file) {
     if (file == null) {
-      return new EarlierNames(directoryCreatedAt, true, firstIds, released);
+      return new EarlierNames(directoryCreatedAt, true, firstIds, verifierIds, released);
     }
     Map<String, String> fileIds = new TreeMap<>();
     file.users().forEach((name, entry) -> fileIds.put(name, formatEarlierId(name, entry)));
     Map<String, String> ids = new TreeMap<>(Objects.requireNonNullElse(firstIds, fileIds));
     ids.replaceAll((name, id) -> id.equals(name) && !id.equals(fileIds.get(name)) ? "" : id);
-    return new EarlierNames(directoryCreatedAt, wasUnauthenticated, ids, released);
+    return new EarlierNames(
+        directoryCreatedAt, wasUnauthenticated, ids, verifierIds.applyFile(file), released);
   }
 
   /**
    * Returns the records of {@code name} that its present account has had, under the id by which
-   * 38670cd3 knows that account; null if they are known to be another account's.
+   * 38670cd3 knows that account, if it does; null if all are known to be another account's.
    *
    * @param entry null for an LDAP user
    * @param isAssumed whether to include the records that precede an entry's {@code created_at}, or
@@ -101,7 +114,13 @@ record EarlierNames(
               ? entry == null || !firstId.equals(id)
               : entry != null && createdAt == null;
       if (isOtherAccount) {
-        return null;
+        return entry == null || createdAt != null
+            ? null
+            : new Adoption(
+                Account.convertFileEntry(name, entry).id(),
+                Instant.MAX,
+                Instant.MAX,
+                verifierIds.getIds(name));
       }
     }
     Instant reusedAt =
@@ -117,7 +136,10 @@ record EarlierNames(
             : Objects.requireNonNullElse(
                 createdAt, released.additions.getOrDefault(name, Instant.EPOCH));
     return new Adoption(
-        id, createdAt == null ? reusedAt : Instant.MAX, Comparators.max(reusedAt, addedAt));
+        id,
+        createdAt == null ? reusedAt : Instant.MAX,
+        Comparators.max(reusedAt, addedAt),
+        verifierIds.getIds(name));
   }
 
   private static String formatEarlierId(String name, UserEntry entry) {

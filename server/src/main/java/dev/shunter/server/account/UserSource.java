@@ -1,5 +1,6 @@
 package dev.shunter.server.account;
 
+import com.google.common.collect.Sets;
 import dev.shunter.server.LiveConfiguration;
 import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.security.AccountSet;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +81,12 @@ public final class UserSource {
 
   List<String> listLocalLdapNames() {
     return localLdapAccounts.values().stream().map(LdapAccount::name).toList();
+  }
+
+  Set<String> findMissingLdapRoles() {
+    return findLdapKeys() instanceof LdapConfiguration ldap
+        ? Sets.difference(ldap.roles().keySet(), getUsers().getRoles().keySet())
+        : Set.of();
   }
 
   /** Returns null without {@code security.ldap}. */

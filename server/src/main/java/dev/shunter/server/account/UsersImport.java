@@ -1,8 +1,10 @@
 package dev.shunter.server.account;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.server.catalog.AccountId;
 import dev.shunter.server.security.Account;
 import dev.shunter.server.security.Adoption;
 import dev.shunter.server.security.LdapAccount;
@@ -44,6 +46,10 @@ record UsersImport(
         .forEach(
             (name, account) ->
                 problems.addAll(findAccountProblems(name, account, catalog, labels, removedIds)));
+    // The file of an earlier release can have a user and a role of one name.
+    if (catalog.importedFile() != null) {
+      problems.addAll(findNewSharedNames(catalog, labels));
+    }
     if (!problems.isEmpty()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -120,6 +126,19 @@ record UsersImport(
     return problems;
   }
 
+  private List<String> findNewSharedNames(AccountCatalog catalog, Set<String> labels) {
+    Set<String> userNames = catalog.accounts().keySet();
+    Set<String> roleNames = catalog.roles().keySet();
+    return Sets.union(file.users().keySet(), file.roles().keySet()).stream()
+        .filter(name -> !(userNames.contains(name) && roleNames.contains(name)))
+        .filter(
+            name -> userNames.contains(name) || labels.contains(EntryDigests.formatUserLabel(name)))
+        .filter(
+            name -> roleNames.contains(name) || labels.contains(EntryDigests.formatRoleLabel(name)))
+        .map("a user and a role cannot share the name \"%s\": rename the new entry"::formatted)
+        .toList();
+  }
+
   private List<String> findOmittedEntries(EntryDigests edited) {
     List<String> problems = new ArrayList<>();
     for (MemberUsers member : members) {
@@ -144,7 +163,14 @@ record UsersImport(
         || (existing != null && !existing.accountId().equals(accountId))) {
       return;
     }
-    Adoption adoption = new Adoption(accountId, Instant.EPOCH, Instant.EPOCH);
+    // In the members' files, the successor of a removed account resembles a new password.
+    Set<String> verifierIds =
+        AccountId.isVerifierId(accountId)
+                && !transaction.getEntries(AccountCatalog.REMOVED_ACCOUNTS).containsValue(name)
+            ? VerifierIds.mergeIds(
+                members.stream().map(member -> member.names().verifierIds()).toList(), name)
+            : Set.of();
+    Adoption adoption = new Adoption(accountId, Instant.EPOCH, Instant.EPOCH, verifierIds);
     for (MemberUsers member : members) {
       if (!(member.names().findAdoption(name, entry, isAdopting) instanceof Adoption allowed)) {
         return;

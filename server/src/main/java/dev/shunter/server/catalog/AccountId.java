@@ -1,5 +1,6 @@
 package dev.shunter.server.catalog;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -15,6 +16,9 @@ public final class AccountId {
       Pattern.compile(
           "(.*):(?:[-+0-9]+T[0-9:.]+Z|(\\p{XDigit}{8}-[-\\p{XDigit}]{27}))", Pattern.DOTALL);
 
+  /** The UUID version for custom formats, which no random id and no LDAP account has. */
+  private static final int VERIFIER_UUID_VERSION = 8;
+
   private AccountId() {}
 
   public static String formatId(String userName, Instant createdAt) {
@@ -23,6 +27,19 @@ public final class AccountId {
 
   public static String formatId(String userName, UUID uuid) {
     return userName + ":" + uuid;
+  }
+
+  /** Returns the id of a hand-written entry of a users file. */
+  public static String formatVerifierId(String userName, String verifier) {
+    UUID hash = UUID.nameUUIDFromBytes((verifier + userName).getBytes(StandardCharsets.UTF_8));
+    long highBits = (hash.getMostSignificantBits() & ~0xF000L) | (VERIFIER_UUID_VERSION << 12);
+    return formatId(userName, new UUID(highBits, hash.getLeastSignificantBits()));
+  }
+
+  /** Tests whether {@code accountId} is a result of {@link #formatVerifierId}. */
+  public static boolean isVerifierId(String accountId) {
+    String key = getKey(accountId);
+    return !key.equals(accountId) && UUID.fromString(key).version() == VERIFIER_UUID_VERSION;
   }
 
   /** Returns the owner of a record that has only {@code userName}, and that no account adopted. */

@@ -52,10 +52,10 @@ public sealed interface AccountChange {
             SqlState.INVALID_NAME,
             "a user name must have 1 to 63 characters, without colons or control characters");
       }
+      requireUnusedName(users, "user", name);
+      requireUnusedName(roles, "role", name);
       UserEntry user = new UserEntry(password, false, List.of(), List.of(), null);
-      if (users.putIfAbsent(name, edit.applyTo(user, roles)) != null) {
-        throw new SqlException(SqlState.DUPLICATE_OBJECT, "user \"" + name + "\" already exists");
-      }
+      users.put(name, edit.applyTo(user, roles));
     }
   }
 
@@ -105,6 +105,9 @@ public sealed interface AccountChange {
             "the queue share must be between 1 and %d, but is %d"
                 .formatted(QueryLimits.MAXIMUM_QUEUE_SHARE, queueShare));
       }
+      if (!roles.containsKey(name)) {
+        requireUnusedName(users, "user", name);
+      }
       RoleEntry role = roles.getOrDefault(name, new RoleEntry(List.of(), null, null, null));
       roles.put(
           name,
@@ -129,6 +132,12 @@ public sealed interface AccountChange {
             }
           });
       roles.remove(name, requireEntry(roles, "role", name));
+    }
+  }
+
+  private static void requireUnusedName(Map<String, ?> entries, String kind, String name) {
+    if (entries.containsKey(name)) {
+      throw new SqlException(SqlState.DUPLICATE_OBJECT, kind + " \"" + name + "\" already exists");
     }
   }
 

@@ -129,6 +129,10 @@ public final class UserDirectory {
                   && adoption.includesRecord(isExact, time)
               ? adoption.accountId()
               : AccountId.formatUnadoptedId(owner);
+    } else if (source.adoptions().apply(AccountId.getUserName(owner)) instanceof Adoption adoption
+        && adoption.verifierIds().contains(owner)
+        && !usersById.containsKey(owner)) {
+      accountId = adoption.accountId();
     }
     return !AccountId.isPlainName(accountId)
             && usersByKey.get(AccountId.getKey(accountId)) instanceof User user

@@ -57,6 +57,42 @@ class EarlierNamesTest {
         .isNotEqualTo(users.findUser("ana").accountId());
   }
 
+  /** ADM132. */
+  @Test
+  void adoptsNoIdFromAMemberThatMissedARemoval() throws Exception {
+    VerifierIds initial = VerifierIds.EMPTY.applyFile(readUsers(BASE_USERS));
+    UsersFile successor = readUsersWithNewVerifiers();
+    List<VerifierIds> members =
+        List.of(
+            initial.applyFile(successor),
+            initial.applyFile(readUsers("format_version: 1")).applyFile(successor));
+
+    assertThat(VerifierIds.mergeIds(members, "ana"))
+        .containsExactly(successor.convertUsers().get("ana").id());
+  }
+
+  /** ADM132. */
+  @Test
+  void keepsTheIdsAcrossARollbackUnlessItRemovedTheirName() throws Exception {
+    EarlierNames.read(directory).applyFile(readUsers(BASE_USERS)).write(directory);
+    Files.writeString(
+        directory.resolve("user-names.json"),
+        """
+        {"accountIds": {"admin": "admin", "ana": "ana"}, "additions": {},
+         "removals": {"ana": {"removedAt": "2026-01-31T12:00:00Z"}}}
+        """);
+
+    VerifierIds ids =
+        EarlierNames.read(directory).applyFile(readUsersWithNewVerifiers()).verifierIds();
+
+    assertThat(ids.getIds("admin")).hasSize(2);
+    assertThat(ids.getIds("ana")).hasSize(1);
+  }
+
+  private UsersFile readUsersWithNewVerifiers() throws IOException {
+    return readUsers(BASE_USERS.replace("$4096:", "$8192:"));
+  }
+
   private UsersFile readUsers(String text) throws IOException {
     return UsersFile.read(Files.writeString(directory.resolve("users.yaml"), text));
   }

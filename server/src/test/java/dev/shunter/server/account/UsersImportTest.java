@@ -106,6 +106,61 @@ class UsersImportTest {
     }
   }
 
+  /** ADM133. */
+  @Test
+  void refusesANewUserOrRoleWithTheNameOfTheOtherKind() throws Exception {
+    try (TestNode node = new TestNode(directory)) {
+      String listing = node.runCommands("role set eve", "user add bob", "user list");
+      assertThatThrownBy(() -> node.runCommands("user add analysts"))
+          .hasMessageContaining("role \"analysts\" already exists");
+      assertThatThrownBy(() -> node.runCommands("role set ana --grant sales"))
+          .hasMessageContaining("user \"ana\" already exists");
+
+      node.writeUsers(USERS_WITH_EVE.replace("roles:\n", "roles:\n  bob: {grants: [hr]}\n"));
+      assertThatThrownBy(node::importUsers)
+          .hasMessageContainingAll("share the name \"eve\"", "share the name \"bob\"");
+      assertThat(node.runCommands("user list")).isSubstringOf(listing);
+    }
+  }
+
+  /** ADM133. */
+  @Test
+  void importsAndChangesAUserAndARoleThatAlreadyShareAName() throws Exception {
+    Files.createDirectories(directory.resolve("shunter-data/cluster"));
+    Files.writeString(directory.resolve("users.yaml"), BASE_USERS.replace("analysts", "ana"));
+    try (TestNode node = new TestNode(directory);
+        Connection session = node.connect("ana")) {
+      node.importUsers("--adopt");
+      node.writeUsers(USERS_WITH_EVE.replace("analysts", "ana").replace("reports", "hr"));
+      node.importUsers();
+      node.runCommands("role set ana --grant sales", "user alter ana --grant reports");
+
+      assertThat(runSql(session, "TABLE reports.total_pay", "TABLE sales.salaries")).hasSize(10);
+    }
+  }
+
+  /** ADM134. */
+  @Test
+  void reportsThatAReloadWithAnIgnoredEditAppliedTheConfiguration() throws Exception {
+    try (TestNode node = new TestNode(directory);
+        Connection administrator = node.connect("admin")) {
+      node.writeUsers(USERS_WITH_EVE);
+      node.writeConfiguration(BASE_CONFIGURATION.replace("total_pay", "payroll"));
+      assertThatThrownBy(() -> runSql(administrator, "SELECT pg_reload_conf()"))
+          .hasMessageContainingAll("the configuration was applied", "have no effect");
+      assertThat(runSql(administrator, "TABLE reports.payroll")).hasSize(1);
+
+      node.writeConfiguration(BASE_CONFIGURATION + "unknown_key: 1\n");
+      assertThatThrownBy(() -> runSql(administrator, "SELECT pg_reload_conf()"))
+          .hasMessageContainingAll("unknown_key", "have no effect")
+          .hasMessageNotContaining("was applied");
+
+      node.writeUsers(BASE_USERS);
+      assertThatThrownBy(() -> runSql(administrator, "SELECT pg_reload_conf()"))
+          .hasMessageContainingAll("the users file was loaded", "unknown_key");
+    }
+  }
+
   /** ADM92. No planner's file decides for the others. */
   @Test
   void foundsAClusterOnlyWithEqualFiles() throws Exception {

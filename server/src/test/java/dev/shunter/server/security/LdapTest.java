@@ -17,9 +17,11 @@ import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestCluster;
+import dev.shunter.server.TestCommands;
 import dev.shunter.server.TestNode;
 import dev.shunter.server.configuration.LdapConfiguration;
 import dev.shunter.server.configuration.ServerConfiguration;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -27,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +39,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sign-in through an LDAP server that offers StartTLS. */
 class LdapTest {
@@ -500,13 +505,7 @@ class LdapTest {
   /** ADM96. A directory that an earlier release has used founds no cluster. */
   @Test
   void keepsSessionsAcrossTheImportAndAdoptsViewsOnRequest() throws Exception {
-    node.close();
-    Files.move(directory.resolve("shunter-data"), directory.resolve("unused"));
-    Files.createDirectories(directory.resolve("shunter-data/cluster"));
-    node = node.restart();
-    try (Connection owner = node.connect("root")) {
-      runSql(owner, "CREATE VIEW reports.pay AS TABLE sales.salaries");
-    }
+    createViewBeforeImport();
     node = node.restart();
 
     try (Connection analyst = node.connect("bea")) {
@@ -515,6 +514,67 @@ class LdapTest {
       assertThat(catchState(analyst, "TABLE reports.pay")).isEqualTo("42501");
       node.importUsers("--adopt");
       assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10);
+    }
+  }
+
+  /** With {@code hasLeftFile}, 38670cd3 has recorded that the name left the users file again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void adoptsTheViewsOfANameThatLaterEnteredTheUsersFile(boolean hasLeftFile) throws Exception {
+    createViewBeforeImport();
+    if (hasLeftFile) {
+      Files.writeString(
+          directory.resolve("shunter-data/user-names.json"),
+          """
+          {"accountIds": {"admin": "admin", "ana": "ana"}, "additions": {},
+           "removals": {"root": {"removedAt": "%s"}}, "unauthenticatedUntil": "%s"}
+          """
+              .formatted(Instant.now(), Instant.EPOCH));
+    } else {
+      node.writeUsers(
+          TestNode.BASE_USERS.replace("admin: {", "admin: &admin {") + "  root: *admin\n");
+    }
+    node = node.restart();
+
+    try (Connection analyst = node.connect("bea")) {
+      assertThat(node.importUsers("--adopt")).contains("view reports.pay cannot be read");
+      assertThat(catchState(analyst, "TABLE reports.pay")).isEqualTo("42501");
+      node.runCommands("user adopt root");
+      assertThat(runSql(analyst, "TABLE reports.pay")).hasSize(10);
+    }
+  }
+
+  /** ADM135. */
+  @Test
+  void warnsOfAMappedRoleOnlyIfTheClusterLacksIt() throws Exception {
+    String configuration =
+        Files.readString(directory.resolve("shunter.yaml")).replace("{analysts:", "{auditors:");
+    node.writeConfiguration(configuration);
+    reloadNode();
+    String previousStatus = node.runCommands("cluster status");
+    node.runCommands("role set auditors --grant sales");
+
+    Files.createDirectory(directory.resolve("lake"));
+    Path file =
+        Files.writeString(
+            directory.resolve("checked.yaml"),
+            configuration.replaceAll(
+                "(?s)views:.*", "backends: {lake: {type: lake, location: lake}}"));
+    StringWriter output = new StringWriter();
+    TestCommands.runCommand(output, "", List.of("check-config", "--config", file.toString()));
+
+    assertThat(output.toString()).contains("ok      security.ldap").doesNotContain("auditors");
+    assertThat(previousStatus).contains("role \"auditors\" does not exist");
+    assertThat(node.runCommands("cluster status")).doesNotContain("auditors");
+  }
+
+  private void createViewBeforeImport() throws Exception {
+    node.close();
+    Files.move(directory.resolve("shunter-data"), directory.resolve("unused"));
+    Files.createDirectories(directory.resolve("shunter-data/cluster"));
+    node = node.restart();
+    try (Connection owner = node.connect("root")) {
+      runSql(owner, "CREATE VIEW reports.pay AS TABLE sales.salaries");
     }
   }
 

@@ -43,4 +43,25 @@ class UnresponsiveContactTest {
       }
     }
   }
+
+  /** CORE120: the other members reach node 0, so they report it as ready. */
+  @Test
+  void choosesAReadyMemberThatTheOperatorReaches(@TempDir Path directory) throws Exception {
+    try (var cluster = new LocalCluster(directory, 3);
+        var socket = new ServerSocket(0, 256, InetAddress.getLoopbackAddress())) {
+      cluster.startAndWait(0, 1, 2);
+      LocalCluster.waitUntil(
+          "node1 reports every member as ready",
+          () ->
+              cluster.getNode(1).getMembers().stream()
+                  .allMatch(status -> status.state().acceptsClients()));
+      List<Member> contacts = new ArrayList<>(cluster.getMembers());
+      String host = socket.getInetAddress().getHostAddress();
+      contacts.set(0, new Member("node0", host, socket.getLocalPort()));
+
+      try (var admin = new ClusterAdmin(contacts, null, LocalCluster.TIMEOUT)) {
+        assertThat(admin.waitForReadyMember().name()).isIn("node1", "node2");
+      }
+    }
+  }
 }

@@ -241,15 +241,32 @@ public final class ClusterAdmin implements AutoCloseable {
     callLeader(new RepublishModel(version));
   }
 
-  /** Returns a member that accepts clients. */
+  /** Returns a member that has itself told this client that it accepts clients. */
   public Member waitForReadyMember() throws IOException {
-    return retryAttempt(
-        () ->
-            describeCluster().stream()
-                .filter(status -> status.state().acceptsClients())
-                .findFirst()
-                .orElseThrow(() -> new IOException("no member is ready"))
-                .member());
+    return retryAttempt(this::findReadyMember);
+  }
+
+  private Member findReadyMember() throws IOException {
+    var failure = new IOException("no member is ready");
+    for (MemberStatus status : describeCluster()) {
+      if (status.state().acceptsClients()) {
+        Member member = resolveContact(status.member());
+        try {
+          if (requireMember(describeNode(member).members(), member.name())
+              .state()
+              .acceptsClients()) {
+            return member;
+          }
+        } catch (IOException e) {
+          failure =
+              new IOException(
+                  "node %s is ready, but does not respond: %s"
+                      .formatted(member.name(), e.getMessage()),
+                  e);
+        }
+      }
+    }
+    throw failure;
   }
 
   /** Calls the operator {@code service} of {@code member} once, without a retry. */

@@ -4,6 +4,7 @@ import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
 import dev.shunter.testing.ReservedPorts;
@@ -12,7 +13,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,6 +134,39 @@ class SplitBrainTest {
       assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(0))).containsExactly("earlier");
       cluster.commitRecords(0, 1);
       assertThat(cluster.getDataDirectory(1).resolve("raft.quarantined")).doesNotExist();
+    }
+  }
+
+  /** CORE122: the links hold each leader's move request until the other leader has sent its own. */
+  @Test
+  void retainsOneClusterIfOperatorsKeepBothConcurrently() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3);
+        var minorityAdmin = new ClusterAdmin(cluster.getMembers().subList(0, 1), null, TIMEOUT);
+        var admin = cluster.connectAdmin()) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      LocalCluster.storeDefinition(cluster.getNode(0), "view", 10);
+      cluster.partitionNodes(Set.of(0));
+      cluster.waitForRefusal(0, "waits for node1, node2");
+      minorityAdmin.forceRecovery(Set.of("node1", "node2"), 0);
+      cluster.partitionNodes(Set.of());
+      waitForConflict(cluster);
+
+      for (int index = 1; index < 3; index++) {
+        cluster.setDirectionHeld(0, index, true);
+        cluster.setDirectionHeld(index, 0, true);
+      }
+      try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        var first = executor.submit(() -> catchThrowable(() -> minorityAdmin.keepCluster("node0")));
+        var second = executor.submit(() -> catchThrowable(() -> admin.keepCluster("node1")));
+        Thread.sleep(Duration.ofSeconds(1));
+        cluster.repairLinks();
+        assertThat(Stream.of(first.get(), second.get()).filter(Objects::nonNull))
+            .allSatisfy(failure -> assertThat(failure).hasMessageContaining("at the same time"));
+      }
+
+      admin.keepCluster("node0");
+      assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(0))).containsExactly("view");
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.shunter.cluster.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.admin.AdminRequest.ForceRecovery;
 import dev.shunter.cluster.protocol.ForcedRecovery;
@@ -36,6 +38,9 @@ final class RecoveryService<M> {
   private final String localName;
   private final Supervisor<M> supervisor;
   private final ModelMachine<M> machine;
+
+  /** The running calls of {@link #keepCluster}, during which this node refuses to move. */
+  private int keepCallCount;
 
   /**
    * Tells a node to discard its Raft state, and to join the cluster of {@code view}. The other
@@ -105,6 +110,20 @@ final class RecoveryService<M> {
    * Without a majority, completes an interrupted recovery.
    */
   void keepCluster() throws IOException {
+    changeKeepCallCount(1);
+    try {
+      resolveConflict();
+    } finally {
+      changeKeepCallCount(-1);
+    }
+  }
+
+  /** Waits for a running {@link #handleMoveRequest}. */
+  private synchronized void changeKeepCallCount(int difference) {
+    keepCallCount += difference;
+  }
+
+  private void resolveConflict() throws IOException {
     ReplicaStatus status = getStatus();
     if (!status.hasMajority()) {
       completeRecovery(status);
@@ -153,7 +172,13 @@ final class RecoveryService<M> {
     if (reachesCounters(heartbeats, view)) {
       setRivals(view.rivalNames(), ForeignNodes.computeHigherCounter(heartbeats.values()));
     }
-    moveNodes(heartbeats, getControlState().view());
+    // Leaders move first: one that is keeping its own cluster refuses before any follower moves.
+    Map<String, Status> leaders = new TreeMap<>();
+    Map<String, Status> followers = new TreeMap<>();
+    heartbeats.forEach(
+        (name, node) -> (name.equals(node.raft().leader()) ? leaders : followers).put(name, node));
+    moveNodes(leaders, getControlState().view());
+    moveNodes(followers, getControlState().view());
   }
 
   private void setRivals(Set<String> names, long minimumCounter) throws IOException {
@@ -182,17 +207,22 @@ final class RecoveryService<M> {
                   .startCall(name, MOVE_SERVICE, CODEC.encode(request), Supervisor.CHANGE_TIMEOUT));
         });
     for (Map.Entry<String, CompletableFuture<byte[]>> call : calls.entrySet()) {
+      byte[] refusal;
       try {
-        Calls.waitForResult(call.getValue(), "the request");
+        refusal = Calls.waitForResult(call.getValue(), "the request");
       } catch (IOException e) {
         throw new IOException(
             "node %s has not moved to the cluster of %s, and needs \"shunter cluster add\": %s"
                 .formatted(call.getKey(), localName, e.getMessage()),
             e);
       }
+      if (refusal.length > 0) {
+        throw new RefusedException(new String(refusal, UTF_8));
+      }
     }
   }
 
+  /** Returns the text of a refusal, or no bytes. */
   private synchronized byte[] handleMoveRequest(byte[] payload) throws IOException {
     MoveRequest request = CODEC.decode(payload);
     ReplicaStatus status = getStatus();
@@ -204,6 +234,11 @@ final class RecoveryService<M> {
         || !request.previousClusterId().equals(clusterId)
         || (status.hasMajority() && !request.hasMajority())) {
       throw new IOException("it has restarted or found a majority during the command");
+    }
+    if (keepCallCount > 0) {
+      return "another command keeps the cluster of node %s at the same time; choose one cluster"
+          .formatted(localName)
+          .getBytes(UTF_8);
     }
     supervisor.changeCluster(request.view(), null);
     return new byte[0];

@@ -203,8 +203,9 @@ public final class SequenceBackend
 
   private LongStream searchIds(
       Scan scan, Expression predicate, boolean isDescending, EvaluationContext context) {
+    long rowCount = rowCounts.get(scan.table().name());
     long low = 1;
-    long high = rowCounts.get(scan.table().name());
+    long high = rowCount;
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
       List<Expression> operands = Expressions.getChildren(conjunct);
       if (operands.size() == 2
@@ -212,15 +213,16 @@ public final class SequenceBackend
           && Set.of("id", "account").contains(column.name())
           && operands.getLast() instanceof Parameter parameter) {
         Object value = context.parameters().get(parameter.index());
+        long width = column.name().equals("id") ? 1 : ROWS_PER_ACCOUNT;
         if (value instanceof List<?> keys) {
-          long width = column.name().equals("id") ? 1 : ROWS_PER_ACCOUNT;
           return keys.stream()
               .mapToLong(Long.class::cast)
-              .flatMap(key -> LongStream.rangeClosed((key - 1) * width + 1, key * width));
+              .flatMap(key -> LongStream.rangeClosed((key - 1) * width + 1, key * width))
+              .filter(id -> id >= 1 && id <= rowCount);
         }
         switch (((Comparison) conjunct).operator()) {
-          case GREATER_OR_EQUAL -> low = Math.max(low, (Long) value);
-          case LESS_OR_EQUAL -> high = Math.min(high, (Long) value);
+          case GREATER_OR_EQUAL -> low = Math.max(low, ((Long) value - 1) * width + 1);
+          case LESS_OR_EQUAL -> high = Math.min(high, (Long) value * width);
           default -> {}
         }
       }

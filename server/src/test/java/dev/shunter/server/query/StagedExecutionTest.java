@@ -70,6 +70,21 @@ class StagedExecutionTest {
     assertThat(BACKEND.readCounts.get("charges")).isLessThan(10_000_000);
   }
 
+  /** QRY130: a challenger of the joins above sends a range of accounts instead of their ids. */
+  @Test
+  void rangeOfAccountsReturnsAllTheirCharges() throws SQLException {
+    assertThat(
+            runQuery(
+                "SELECT count(*), min(id), max(id) FROM store.charges WHERE account >= 1000 AND account <= 1001"))
+        .containsExactly("8000|3996001|4004000");
+  }
+
+  @Test
+  void keysOutsideTheTableReturnNoRows() throws SQLException {
+    assertThat(runQuery("SELECT id FROM store.charges WHERE id IN (0, 7, 400000001)"))
+        .containsExactly("7");
+  }
+
   private static List<String> runQuery(String... statements) throws SQLException {
     try (Connection connection = node.connect("admin")) {
       return runSql(connection, statements);

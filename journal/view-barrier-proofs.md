@@ -30,7 +30,8 @@ a hidden row against `TotalOperators`, `TotalExpressions` and the connector's `R
 - "A pushed comparison decodes nothing" holds only while it is pushed. A reader can make the backend reject a fragment, and the fallback
   kept the reader's plain comparison but dropped the view's `OR`. Such a backend now falls back to bare scans at once.
 - It does not hold for the lake, whose scan decodes what it compares, and where any file can have a conflicting type.
-- `ordered_at > now() - interval '30 days'` casts every row in a zone with transitions, which can overflow. The second run casts only the rows within 25 hours of the bound.
+- `ordered_at > now() - interval '30 days'` casts every row in a zone with transitions, which can overflow. Casting only the rows within 25 hours of the bound still let the reader's zone cause a rejection, so a query with a barrier now compares local times only.
+- No filter is pushed "whatever its parameters"; see [USER133](bugs/USER133-rejected-filter-of-a-view.md).
 - A closed look-up of a virtual column first counted as safe, as a closed inner view does. The test of USER82 showed the leak.
 
 ## Cost
@@ -62,3 +63,7 @@ since any error that decoding might raise now starts the late reads.
 `TimeZone` can decide whether a closed view reaches a failing row (USER106). A fixed zone would change answers. Refusing would fail every closed view that compares a
 local time with `now()`, to protect one time of one failing row, within a day of the view's bound.
 [A later review](verdict-review.md#the-time-zone-of-a-closed-view) closed this, by a refusal outside UTC only.
+
+A review of that refusal found that `pg_settings`, `pg_stat_activity` and `has_table_privilege(name, ...)` also let a reader's settings filter a closed view; they are refused now.
+It had needlessly refused intervals of hours, `extract(epoch ...)`, functions with a named zone, literals with an offset, `concat` of dates, and outputs after a `WITH`.
+`now() - interval '30 days'` stays refused. Serving it whenever its value equals that in UTC would be safe, but would fail for a month after each transition.

@@ -16,6 +16,6 @@ In a view that joined that table to a PostgreSQL table, the error occurred only 
 | Keep the conjuncts that the proof relies on | Chosen |
 
 **Fix.** `ViewFilters` holds those conjuncts and the keys of late reads. The pushdown level `VIEW_FILTERS` pushes only them, and they have precedence when a conjunction is too large.
-A temporary view has no barrier any more: only its owner reads it, and its conditions would otherwise count as a view's. [USER133](USER133-rejected-filter-of-a-view.md) remains.
+A temporary view has no barrier any more: only its owner reads it, and its conditions would otherwise count as a view's. [USER133](USER133-rejected-filter-of-a-view.md) covers a rejection of those conjuncts.
 
 **Test.** `HiddenEngineValuesTest.keepsTheViewsFiltersAfterARejectedParameter`.

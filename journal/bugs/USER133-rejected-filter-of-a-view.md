@@ -1,4 +1,4 @@
-# USER133: a backend rejects an open view's own filter (open)
+# USER133: a backend rejects an open view's own filter (fixed)
 
 **Found by** testing the fix of [USER130](USER130-rejected-parameter-drops-a-views-filter.md).
 
@@ -7,6 +7,27 @@ A reader can cause the rejection through a setting that a view compares, or with
 A literal in the view that the connector cannot translate, such as `amount > 1e90` in ClickHouse, has the same effect.
 
 **Cause.** The last fallback is a bare scan of all tables of the backend, although the proof assumed that the filter runs there. A refusal instead would leak more; see USER130.
-A fix needs connectors that accept every value in a comparison, or a proof that trusts only filters that no value can make a backend reject.
+A reader could also cause it in PostgreSQL, with a time zone for which the backend has other rules, such as `Europe/Riga`.
 
-**Test.** `HiddenEngineValuesTest.decodesNoHiddenValueAfterTheViewsOwnFilterIsRejected` is expected to fail.
+**Options.**
+
+| Option | Result |
+|---|---|
+| Connectors accept every value | Not built. ClickHouse limits a statement's size |
+| Trust only filters that no value can make a backend reject | Not built. Any computed number, date or text can be out of ClickHouse's range or too long, so it would close or refuse ordinary views |
+| Ask the connectors before the first row, with the execution's values | Chosen. No row can affect the answer |
+
+**Fix.** `ViewFilterCheck` translates the view's filters, without I/O. If one is rejected, the query is proved again under `Laziness.UNFILTERED_VALUES`, which trusts only the keys of late reads.
+A view that only outputs its undecodable columns then gives the exact answer. Any other is closed, or refused if it reads a setting.
+The rejections that only a server can make are avoided beforehand:
+
+- `LocalTimeBound` compares local times without a cast, so no view's filter needs PostgreSQL's time zone rules.
+- The proof trusts no filter of more than 1,000 nodes or 32 levels, nor any filter of a ClickHouse user without pushdown.
+
+**Limits.** One rejected filter affects all views of the query. So a reader can close an open view, and learn what any closed view reveals: that some hidden row fails.
+A backend that rejects a small statement for lack of memory, or under parser limits far below its defaults, still causes a bare scan.
+
+**Cost.** A reader's query translates each such filter once more, or twice for ClickHouse. It sends no additional statement. The latency was not measured.
+
+**Tests.** `HiddenEngineValuesTest.decodesNoHiddenValueAfterTheViewsOwnFilterIsRejected` and `closesAViewWhoseRejectedFilterReadsAnUndecodableValue`,
+`HiddenValuesTest.keepsTheViewsFilterInATimeZoneWithOtherRules`, and `ClickHouseDatabaseTest.reportsTheFiltersThatAProfileRejects`.

@@ -24,7 +24,10 @@ public enum Laziness {
   HIDDEN_ROWS,
 
   /** Also the columns of a view's rows, which are read only after the rows prove to be visible. */
-  HIDDEN_VALUES;
+  HIDDEN_VALUES,
+
+  /** The same, where a backend may return the rows that a view's filters reject. */
+  UNFILTERED_VALUES;
 
   /** The errors of {@link FailureMode#OVERFLOW}. */
   public static final List<SqlState> OVERFLOW_STATES =
@@ -32,6 +35,11 @@ public enum Laziness {
 
   public boolean includes(Laziness other) {
     return compareTo(other) >= 0;
+  }
+
+  /** Tests whether a hidden row may have failed the previous run, which a refusal would reveal. */
+  public boolean mayFollowHiddenError() {
+    return this == HIDDEN_ROWS || this == HIDDEN_VALUES;
   }
 
   /** Tests whether {@code expression} can fail in a way that this laziness must avoid. */

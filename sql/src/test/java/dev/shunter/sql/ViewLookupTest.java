@@ -122,6 +122,12 @@ class ViewLookupTest {
       strings = {
         "created > now()",
         "due > current_date - 30",
+        "created at time zone 'UTC' > now() - interval '1 day'",
+        "quantity > extract(hour from now())",
+        "created at time zone 'UTC' > date_trunc('day', now(), 'CST')",
+        "created at time zone 'UTC' > '2020-01-01 00:00'",
+        "note > concat(now())",
+        "id in (with days as (select id, created::timestamptz as day from orders) select a.id from days a join days b using (day))",
         "age(created) > interval '1 day'",
         "note > to_char(now(), 'HH24')",
         "note > (select json_agg(now())::text from customers)",
@@ -141,6 +147,14 @@ class ViewLookupTest {
         "select id, created::timestamptz, current_date from orders where 1 / quantity > 0",
         "select id, max(created::timestamptz) from orders where 1 / quantity > 0 group by 1 order by 2",
         "select id from orders where 1 / quantity > 0 and due > '2020-01-01'",
+        "select id from orders where to_timestamp(id) > now() - interval '720 hours'",
+        "select id from orders where to_timestamp(id) + interval '15 minutes' > now()",
+        "select id from orders where to_timestamp(id) > '2020-01-01 00:00+01'",
+        "select id from orders where to_timestamp(id) > date_trunc('day', now(), 'Europe/Berlin')",
+        "select id from orders where to_timestamp(id) > date_subtract(now(), '30 days', 'UTC')",
+        "select id from orders where id + 60 > extract(epoch from now())",
+        "select id from orders where concat(due, note) <> ''",
+        "with o as (select * from orders where 1 / quantity > 0) select a.id, max(b.created::timestamptz) from o a join o b using (id) group by 1",
         "select id from orders where (now() at time zone 'Europe/Berlin')::date - due < 30",
         "select id from orders where 1 / quantity > 0 and created > now() at time zone 'UTC' - interval '1 day'"
       })

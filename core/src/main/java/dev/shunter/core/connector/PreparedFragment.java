@@ -1,5 +1,7 @@
 package dev.shunter.core.connector;
 
+import dev.shunter.core.function.EvaluationContext;
+
 /** A fragment in a backend's native form. Immutable, and shared by concurrent executions. */
 public interface PreparedFragment {
   /** Returns the native text for EXPLAIN, with placeholders and without secrets. */
@@ -8,5 +10,10 @@ public interface PreparedFragment {
   /** Tests whether the backend's result can be read as several concurrent ranges. */
   default boolean isSplittable() {
     return false;
+  }
+
+  /** Tests, without I/O, whether the backend evaluates the fragment in {@code context}. */
+  default boolean acceptsContext(EvaluationContext context) {
+    return true;
   }
 }

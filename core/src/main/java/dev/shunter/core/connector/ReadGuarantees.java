@@ -32,8 +32,9 @@ public interface ReadGuarantees {
   FailingRows getFailingRows(TableColumn column);
 
   /**
-   * Tests whether a scan's filter runs in the backend, whatever its parameters, if this holds for
-   * each {@code node} in it that is a column, a call or a cast.
+   * Tests whether a scan's filter runs in the backend, if this holds for each {@code node} in it
+   * that is a column, a call or an IN test. {@link PreparedFragment#acceptsContext} reports the
+   * exceptions.
    */
   boolean isAlwaysPushed(Expression node);
 

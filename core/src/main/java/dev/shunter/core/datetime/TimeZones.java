@@ -6,6 +6,7 @@ import static dev.shunter.core.error.SqlState.INVALID_PARAMETER_VALUE;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Type;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -29,6 +30,9 @@ public final class TimeZones {
   private static final Pattern UNSUPPORTED_SYNTAX =
       Pattern.compile(
           "dst|" + POSIX_SYNTAX + "(?:<[^>]*>|(?!:)[^\\d,+-]+)(?:" + POSIX_OFFSET + ")?(?:,.*)?");
+
+  /** More than any change of an offset, and less than half the time between two transitions. */
+  private static final Duration TRANSITION_MARGIN = Duration.ofHours(30);
 
   private static final Pattern HOURS_SYNTAX = Pattern.compile("[+-]?\\d{1,2}(?:\\.\\d+)?");
   private static final Map<String, String> IDS_BY_LOWER_CASE =
@@ -117,6 +121,17 @@ public final class TimeZones {
     return zone.getRules()
         .getOffset(Instant.ofEpochSecond(Math.floorDiv(instant, MICROSECONDS_PER_SECOND)))
         .getTotalSeconds();
+  }
+
+  /**
+   * Returns the transition that can affect how local times compare with {@code instant}, or null.
+   */
+  public static @Nullable ZoneOffsetTransition findNearbyTransition(Instant instant, ZoneId zone) {
+    ZoneOffsetTransition transition =
+        zone.getRules().nextTransition(instant.minus(TRANSITION_MARGIN));
+    return transition == null || transition.getInstant().isAfter(instant.plus(TRANSITION_MARGIN))
+        ? null
+        : transition;
   }
 
   public static long convertToLocal(long instant, ZoneId zone) {

@@ -105,6 +105,10 @@ final class QueryRetries implements RequestSource {
     boolean isPlanVisible = !handle.readsUngrantedTable();
     if (!isPlanVisible) {
       progress.hidePlan();
+      if (!laziness.mayFollowHiddenError()) {
+        ViewFilterCheck.requirePushdown(
+            query.getTemplate(), context, session.getServices().backends());
+      }
     }
     return new QueryRequest(
         query.getTemplate(),
@@ -160,7 +164,9 @@ final class QueryRetries implements RequestSource {
       return variant == null ? handle.getQuery().findSharedScanVariant(change.getBackend()) : null;
     }
     Laziness needed;
-    if (isBound
+    if (error instanceof ViewFilterCheck.RejectedFilterException) {
+      needed = Laziness.UNFILTERED_VALUES;
+    } else if (isBound
         && (error.getState().isDataError() || ROW_STATES.contains(error.getState()))
         && handle.readsUngrantedTable()) {
       needed =

@@ -112,8 +112,7 @@ final class BarrierCloser {
       requiredFilters.addAll(proof.getRequiredFilters());
       return barrier;
     }
-    // The refusal of a run that follows an error on a row would reveal that error.
-    if (!factory.getLaziness().includes(Laziness.HIDDEN_ROWS)
+    if (!factory.getLaziness().mayFollowHiddenError()
         && PlanExpressions.getAll(barrier).stream().anyMatch(this::readsSetting)) {
       throw new ClosedViewException(hazard);
     }
@@ -125,8 +124,7 @@ final class BarrierCloser {
     PlanNode guarded =
         addInnerBarriers(canRunAgain ? AggregateOverflows.deferOverflows(view, factory) : view);
     Set<Column> lookupKeys = new HashSet<>();
-    BarrierProof proof =
-        new BarrierProof(normalizer.apply(guarded), factory.getParameters(), lookupKeys);
+    BarrierProof proof = new BarrierProof(normalizer.apply(guarded), factory, lookupKeys);
     if (!canRunAgain || proof.getFallibleColumns().isEmpty()) {
       return proof;
     }
@@ -134,7 +132,7 @@ final class BarrierCloser {
     PlanNode deferred = LateColumnReads.deferReads(guarded, factory, fallibleColumns, lookupKeys);
     return lookupKeys.isEmpty()
         ? proof
-        : new BarrierProof(normalizer.apply(deferred), factory.getParameters(), lookupKeys);
+        : new BarrierProof(normalizer.apply(deferred), factory, lookupKeys);
   }
 
   private boolean readsSetting(Expression expression) {

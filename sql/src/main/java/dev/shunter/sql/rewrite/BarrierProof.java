@@ -36,13 +36,14 @@ import dev.shunter.core.plan.PlanNode.Reference;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.sql.Laziness;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.algebra.TotalOperators;
 import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.parameter.Constants;
-import dev.shunter.sql.parameter.ParameterTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -59,7 +60,13 @@ import org.jspecify.annotations.Nullable;
  * ReadGuarantees}.
  */
 final class BarrierProof {
+  /** A backend's parser may reject a scan's filters if they have more nodes, or are deeper. */
+  private static final int MAXIMUM_FILTER_NODE_COUNT = 1000;
+
+  private static final int MAXIMUM_FILTER_DEPTH = 32;
+
   private final TotalExpressions expressions;
+  private final boolean areFiltersPushed;
   private final Set<Column> lookupKeys;
   private final Set<Column> usedColumns = new HashSet<>();
   private final Set<Integer> hiddenRelationIds = new HashSet<>();
@@ -71,9 +78,10 @@ final class BarrierProof {
   /**
    * @param lookupKeys the columns by which {@link LateColumnReads} searches for visible rows
    */
-  BarrierProof(PlanNode plan, ParameterTable parameters, Set<Column> lookupKeys) {
+  BarrierProof(PlanNode plan, PlanFactory factory, Set<Column> lookupKeys) {
+    areFiltersPushed = !factory.getLaziness().includes(Laziness.UNFILTERED_VALUES);
     this.lookupKeys = lookupKeys;
-    expressions = new TotalExpressions(plan, parameters);
+    expressions = new TotalExpressions(plan, factory.getParameters());
     usedColumns.addAll(plan.columns());
     checkNode(plan, false);
     if (!hiddenRelationIds.isEmpty()) {
@@ -207,12 +215,13 @@ final class BarrierProof {
             partitionColumns.add(column);
           }
         });
+    boolean mayPushFilters = (areFiltersPushed || isLookup(scan)) && fitParserLimits(conjuncts);
     List<Expression> unpushed = new ArrayList<>();
     List<Expression> pushed = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
       if (!Predicates.usesOnly(conjunct, partitionColumns)
           || ExpressionProperties.getFailureMode(conjunct) != FailureMode.NEVER) {
-        (isAlwaysPushed(conjunct, guarantees) ? pushed : unpushed).add(conjunct);
+        (mayPushFilters && isAlwaysPushed(conjunct, guarantees) ? pushed : unpushed).add(conjunct);
       }
     }
     usedColumns.addAll(PlanExpressions.collectColumns(unpushed));
@@ -243,15 +252,29 @@ final class BarrierProof {
         });
   }
 
+  private static boolean fitParserLimits(List<Expression> conjuncts) {
+    List<Expression> nodes = conjuncts;
+    int nodeCount = 0;
+    for (int depth = 0; depth < MAXIMUM_FILTER_DEPTH && !nodes.isEmpty(); depth++) {
+      nodeCount += nodes.size();
+      if (nodeCount > MAXIMUM_FILTER_NODE_COUNT) {
+        return false;
+      }
+      nodes = nodes.stream().flatMap(node -> Expressions.getChildren(node).stream()).toList();
+    }
+    return nodes.isEmpty();
+  }
+
   private static boolean isAlwaysPushed(Expression node, ReadGuarantees guarantees) {
     boolean isNodePushed =
         switch (node) {
           case Literal _, Parameter _, And _, Or _, Not _, IsNull _, Comparison _ -> true;
           case ArrayComparison(var operator, var isAll, var _, var array) ->
               operator == (isAll ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL)
-                  && Constants.isValue(array);
-          case ColumnReference _, Call _, Cast _ -> guarantees.isAlwaysPushed(node);
-          case Case _, Coalesce _, Constructor _ -> false;
+                  && Constants.isValue(array)
+                  && guarantees.isAlwaysPushed(node);
+          case ColumnReference _, Call _ -> guarantees.isAlwaysPushed(node);
+          case Cast _, Case _, Coalesce _, Constructor _ -> false;
         };
     return isNodePushed
         && Expressions.getChildren(node).stream()

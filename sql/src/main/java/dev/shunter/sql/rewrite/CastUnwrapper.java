@@ -29,12 +29,12 @@ import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.parameter.Constants;
-import dev.shunter.sql.parameter.ParameterTable;
 import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,15 +54,15 @@ final class CastUnwrapper {
 
   private final PlanFactory factory;
   private final boolean hasFixedOffset;
-  private final boolean guardsCasts;
+  private final boolean removesZoneCasts;
   private final boolean derivesIntegerBounds;
 
   /** The scanned columns whose types are not inferred. */
   private final Set<Column> declaredColumns = new HashSet<>();
 
   private CastUnwrapper(
-      PlanNode plan, PlanFactory factory, boolean hasFixedOffset, boolean guardsCasts) {
-    this.guardsCasts = guardsCasts;
+      PlanNode plan, PlanFactory factory, boolean hasFixedOffset, boolean removesZoneCasts) {
+    this.removesZoneCasts = removesZoneCasts;
     derivesIntegerBounds = !InferredSchema.mayHoldFractions(plan);
     Plans.visitAll(
         plan,
@@ -78,17 +78,17 @@ final class CastUnwrapper {
   /**
    * Rewrites all comparisons; {@code hasFixedOffset} if the session's time zone has no transitions.
    *
-   * @param guardsCasts whether to convert only the local times near the constant, which cannot
-   *     overflow
+   * @param removesZoneCasts whether to compare local times without a cast, which can overflow, and
+   *     which a backend with other time zone rules rejects
    */
   static PlanNode unwrapCasts(
-      PlanNode plan, PlanFactory factory, boolean hasFixedOffset, boolean guardsCasts) {
+      PlanNode plan, PlanFactory factory, boolean hasFixedOffset, boolean removesZoneCasts) {
     if (factory.getLaziness() == Laziness.CONSTANTS) {
       // A constant has failed, and it may be one that this rewrite derived.
       return plan;
     }
     return PlanExpressions.mapAll(
-        plan, new CastUnwrapper(plan, factory, hasFixedOffset, guardsCasts)::unwrap);
+        plan, new CastUnwrapper(plan, factory, hasFixedOffset, removesZoneCasts)::unwrap);
   }
 
   private Expression unwrap(Expression expression) {
@@ -112,7 +112,7 @@ final class CastUnwrapper {
         return compareRange(operator, operand, start, factory.createCall("+", start, REST_OF_DAY));
       }
       if (source == TypeKind.TIMESTAMP && type.kind() == TypeKind.TIMESTAMPTZ) {
-        return compareLocalTime(operator, operand, new Cast(constant, Type.TIMESTAMP), expression);
+        return compareLocalTime(operator, operand, constant, expression);
       }
       if (findRoundedColumn(((Comparison) expression).left()) instanceof ColumnReference reference
           && !declaredColumns.contains(reference.column())) {
@@ -160,44 +160,36 @@ final class CastUnwrapper {
     return compareRange(operator, date, ceiling, floor);
   }
 
-  /** Near a change of offset, local time is not monotonic, so {@code original} must stay there. */
+  /** Near a change of offset, local time is not monotonic, so a range alone is not exact. */
   private Expression compareLocalTime(
-      ComparisonOperator operator, Expression operand, Expression localTime, Expression original) {
+      ComparisonOperator operator, Expression operand, Expression instant, Expression original) {
+    Expression localTime = new Cast(instant, Type.TIMESTAMP);
     if (hasFixedOffset) {
       return compareValue(operator, operand, localTime);
     }
     Expression earliest = factory.createCall("-", localTime, OFFSET_MARGIN);
     Expression latest = factory.createCall("+", localTime, OFFSET_MARGIN);
     Expression exact =
-        guardsCasts
-            ? new Or(
-                List.of(
-                    compareValue(LESS, operand, earliest),
-                    compareValue(GREATER, operand, latest),
-                    original))
-            : original;
+        removesZoneCasts ? compareAroundTransition(operator, operand, instant) : original;
     return Predicates.conjoin(
         compareRange(includeBound(operator), operand, earliest, latest), exact);
   }
 
-  /** Recognizes the disjunction of {@link #compareLocalTime} for a column. */
-  static boolean isGuardedLocalTime(Expression expression, ParameterTable parameters) {
-    return expression instanceof Or(var operands)
-        && operands.size() == 3
-        && operands.getLast()
-            instanceof Comparison(_, Cast(ColumnReference column, _), var constant)
-        && Constants.isValue(constant)
-        && isMarginTest(operands.get(0), LESS, column, parameters)
-        && isMarginTest(operands.get(1), GREATER, column, parameters);
-  }
-
-  private static boolean isMarginTest(
-      Expression test, ComparisonOperator operator, Expression column, ParameterTable parameters) {
-    return test instanceof Comparison comparison
-        && comparison.operator() == operator
-        && comparison.left().equals(column)
-        && parameters.findDerivation(comparison.right()) instanceof Call bound
-        && bound.arguments().contains(OFFSET_MARGIN);
+  private Expression compareAroundTransition(
+      ComparisonOperator operator, Expression operand, Expression instant) {
+    Function<LocalTimeBound, Expression> conversion =
+        bound -> new Call(bound, List.of(instant), Type.TIMESTAMP);
+    Expression transition = conversion.apply(LocalTimeBound.TRANSITION);
+    return new Or(
+        List.of(
+            Predicates.conjoin(
+                compareValue(LESS, operand, transition),
+                compareValue(
+                    operator, operand, conversion.apply(LocalTimeBound.BEFORE_TRANSITION))),
+            Predicates.conjoin(
+                compareValue(GREATER_OR_EQUAL, operand, transition),
+                compareValue(
+                    operator, operand, conversion.apply(LocalTimeBound.AFTER_TRANSITION)))));
   }
 
   /** Compares with a constant that equals exactly the values from {@code first} to {@code last}. */

@@ -14,17 +14,22 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Project;
+import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.Union;
 import dev.shunter.core.plan.PlanNode.Window;
+import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.plan.WindowCall;
+import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.parameter.ParameterTable;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -38,7 +43,15 @@ final class ClosedViewSettings {
   /** The functions that read {@code search_path} or {@code client_encoding}. */
   private static final Pattern SETTING_FUNCTION =
       Pattern.compile(
-          "current_schemas?|pg_client_encoding|to_reg\\w+|pg_\\w+_is_visible|format_type");
+          "current_schemas?|pg_client_encoding|to_reg\\w+|pg_\\w+_is_visible|format_type|pg_get_(\\w+def|expr|serial_sequence)");
+
+  /** These use {@code search_path} unless they get the object's OID. */
+  private static final Pattern PRIVILEGE_FUNCTION =
+      Pattern.compile("has_(table|column|any_column|sequence|function|type)_privilege");
+
+  /** The tables of {@code pg_catalog} whose values a session chooses. */
+  private static final Set<String> SESSION_TABLE_NAMES =
+      Set.of("pg_settings", "pg_stat_activity", "pg_prepared_statements", "pg_cursors");
 
   private static final List<TypeKind> TEMPORAL_KINDS =
       List.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
@@ -49,9 +62,12 @@ final class ClosedViewSettings {
   /** Excludes words such as "today". */
   private static final Pattern NUMERIC_DATE_TIME = Pattern.compile("[\\d :.T-]+");
 
+  private static final Pattern TIMESTAMP_WITH_OFFSET =
+      Pattern.compile("[\\d-]+[ T]\\d+:[\\d:.]+ ?(Z|UTC|[+-][\\d:]+)");
+
   /** The text of these depends on {@code search_path}. */
   private static final List<TypeKind> OBJECT_NAME_KINDS =
-      List.of(TypeKind.REGCLASS, TypeKind.REGTYPE);
+      List.of(TypeKind.REGCLASS, TypeKind.REGTYPE, TypeKind.REGPROC);
 
   private final ParameterTable parameters;
   private final boolean isUtc;
@@ -82,11 +98,20 @@ final class ClosedViewSettings {
     switch (node) {
       case Project _, Aggregate _, Window _, Sort _, Union _ ->
           Plans.getChildren(node).forEach(this::checkConditions);
+      case With(_, var definition, var body) -> {
+        Plans.visitAll(definition, this::checkOperator);
+        checkConditions(body);
+      }
       default -> Plans.visitAll(node, this::checkOperator);
     }
   }
 
   private void checkOperator(PlanNode node) {
+    if (node instanceof Scan scan
+        && scan.table().schema().equals("pg_catalog")
+        && SESSION_TABLE_NAMES.contains(scan.table().name())) {
+      throw createRefusal(scan.table().name(), "");
+    }
     List<Expression> expressions = PlanExpressions.getOwn(node);
     if (containsMatch(expressions, ClosedViewSettings::readsOtherSetting)) {
       throw createRefusal("search_path or client_encoding", "");
@@ -108,22 +133,57 @@ final class ClosedViewSettings {
   }
 
   private static boolean readsOtherSetting(Expression node) {
-    return (node instanceof Call call
-            && SETTING_FUNCTION.matcher(call.function().getName()).matches())
+    return (node instanceof Call(var function, var arguments, _)
+            && (SETTING_FUNCTION.matcher(function.getName()).matches()
+                || (PRIVILEGE_FUNCTION.matcher(function.getName()).matches()
+                    && Types.isString(getPrivilegeObject(function.getName(), arguments).type()))))
         || isStableOver(node, OBJECT_NAME_KINDS);
+  }
+
+  private static Expression getPrivilegeObject(String functionName, List<Expression> arguments) {
+    return arguments.get(arguments.size() - (functionName.equals("has_column_privilege") ? 3 : 2));
   }
 
   private static boolean readsTimeZone(Expression node) {
     boolean isIndependent =
         switch (node) {
-          case Call(var function, var arguments, _) when function.getName().equals("timezone") ->
-              arguments.getFirst() instanceof Literal(String zone, _)
-                  && ZONE_NAME.matcher(zone).matches();
+          case Call call -> ignoresTimeZone(call);
           case Cast(Literal(String text, _), var type) ->
-              !type.containsKind(TypeKind.TIMESTAMPTZ) && NUMERIC_DATE_TIME.matcher(text).matches();
+              (type.containsKind(TypeKind.TIMESTAMPTZ) ? TIMESTAMP_WITH_OFFSET : NUMERIC_DATE_TIME)
+                  .matcher(text)
+                  .matches();
           default -> false;
         };
     return !isIndependent && isStableOver(node, TEMPORAL_KINDS);
+  }
+
+  /** Recognizes the calls of stable functions whose arguments leave the session's zone unused. */
+  private static boolean ignoresTimeZone(Call call) {
+    List<Expression> arguments = call.arguments();
+    return switch (call.function().getName()) {
+      case "timezone" -> isZoneName(arguments.getFirst());
+      case "date_trunc", "date_add", "date_subtract", "make_timestamptz" ->
+          isZoneName(arguments.getLast());
+      case "+", "-" -> arguments.stream().anyMatch(ClosedViewSettings::isFixedDuration);
+      case "extract", "date_part" ->
+          arguments.getFirst() instanceof Literal(String field, _)
+              && field.equalsIgnoreCase("epoch");
+      case "age" -> false;
+      default ->
+          TEMPORAL_KINDS.stream().noneMatch(call.type()::containsKind)
+              && arguments.stream()
+                  .noneMatch(each -> each.type().containsKind(TypeKind.TIMESTAMPTZ));
+    };
+  }
+
+  private static boolean isZoneName(Expression argument) {
+    return argument instanceof Literal(String zone, _) && ZONE_NAME.matcher(zone).matches();
+  }
+
+  private static boolean isFixedDuration(Expression argument) {
+    return argument instanceof Literal(Interval interval, _)
+        && interval.months() == 0
+        && interval.days() == 0;
   }
 
   /** Tests whether {@code node} itself is stable, and takes or returns one of {@code kinds}. */

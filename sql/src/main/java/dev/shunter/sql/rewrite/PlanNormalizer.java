@@ -40,13 +40,16 @@ public final class PlanNormalizer {
 
   private final PlanFactory factory;
   private final boolean hasFixedOffset;
+  private final boolean hasBarrier;
 
   /** Whether no other run follows an error, so that nothing may fail on a view's hidden row. */
   private final boolean guardsHiddenRows;
 
-  private PlanNormalizer(PlanFactory factory, boolean hasFixedOffset, boolean guardsHiddenRows) {
+  private PlanNormalizer(
+      PlanFactory factory, boolean hasFixedOffset, boolean hasBarrier, boolean guardsHiddenRows) {
     this.factory = factory;
     this.hasFixedOffset = hasFixedOffset;
+    this.hasBarrier = hasBarrier;
     this.guardsHiddenRows = guardsHiddenRows;
   }
 
@@ -66,13 +69,13 @@ public final class PlanNormalizer {
     plan = liftExpressions(new ColumnPruner(false).pruneColumns(plan), factory);
     checkDepth(plan, 1);
     if (!ViewBarriers.containsBarrier(plan)) {
-      return new PlanNormalizer(factory, hasFixedOffset, false)
+      return new PlanNormalizer(factory, hasFixedOffset, false, false)
           .createForms(plan, BarrierVerdicts.NONE);
     }
     // A second run has no side effects, although its deferred constants count as volatile.
     boolean isSecondRun = factory.getLaziness().includes(Laziness.HIDDEN_ROWS);
     boolean canRunAgain = isSecondRun || !PlanProperties.hasSideEffects(plan);
-    PlanNormalizer guarding = new PlanNormalizer(factory, hasFixedOffset, true);
+    PlanNormalizer guarding = new PlanNormalizer(factory, hasFixedOffset, true, true);
     BarrierCloser closer =
         new BarrierCloser(
             factory,
@@ -80,12 +83,12 @@ public final class PlanNormalizer {
             view ->
                 guarding.finishPlan(guarding.pushFilters(liftExpressions(view, factory)), false));
     plan = closer.closeBarriers(plan);
-    if (!isSecondRun) {
+    if (!factory.getLaziness().mayFollowHiddenError()) {
       ClosedViewSettings.checkPlan(plan, factory.getParameters(), isUtc);
     }
     return isSecondRun || !canRunAgain
         ? guarding.createForms(liftExpressions(plan, factory), closer.getVerdicts())
-        : new PlanNormalizer(factory, hasFixedOffset, false)
+        : new PlanNormalizer(factory, hasFixedOffset, true, false)
             .createForms(
                 liftExpressions(ViewBarriers.removeUnneededBarriers(plan), factory),
                 closer.getVerdicts());
@@ -123,7 +126,7 @@ public final class PlanNormalizer {
         liftExpressions(Decorrelator.decorrelate(filtered, factory, keepsIndexSearches), factory);
     plan =
         CastUnwrapper.unwrapCasts(
-            JoinSimplifier.simplifyJoins(plan), factory, hasFixedOffset, guardsHiddenRows);
+            JoinSimplifier.simplifyJoins(plan), factory, hasFixedOffset, hasBarrier);
     plan = guardsHiddenRows ? TableFunctionLifter.liftTableFunctions(plan) : plan;
     plan = FilterPushdown.pushFilters(ProjectionLifter.liftProjections(plan));
     plan = WindowTopN.limitWindows(plan, factory.getParameters());

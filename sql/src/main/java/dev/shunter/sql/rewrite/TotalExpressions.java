@@ -49,12 +49,10 @@ final class TotalExpressions {
           TypeKind.DATE,
           TypeKind.TIMESTAMP);
 
-  private final ParameterTable parameters;
   private final Predicate<Call> hasValidPattern;
 
   /** Creates the list for the expressions of {@code plan}. */
   TotalExpressions(PlanNode plan, ParameterTable parameters) {
-    this.parameters = parameters;
     hasValidPattern = ViewPatterns.createValidityTest(plan, parameters);
   }
 
@@ -64,9 +62,6 @@ final class TotalExpressions {
 
   /** Returns the first operation in {@code expression} that is not on the list, or null. */
   @Nullable Expression findFalliblePart(Expression expression) {
-    if (CastUnwrapper.isGuardedLocalTime(expression, parameters)) {
-      return null;
-    }
     for (Expression child : Expressions.getChildren(expression)) {
       if (findFalliblePart(child) instanceof Expression part) {
         return part;

@@ -12,6 +12,7 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.ReadGuarantees;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.plan.PlanNode;
@@ -265,6 +266,24 @@ final class ClickHouseDatabaseTest extends ClickHouseFixture {
               Outcome.NULL + "|" + Outcome.NULL, "t|" + Outcome.NULL, Outcome.NULL + "|0");
       assertThat(own.readRows("SELECT sum(CASE WHEN k = 1 THEN NULL ELSE v + 1 END) FROM t"))
           .containsExactly("22");
+    }
+  }
+
+  /** USER133. */
+  @Test
+  void reportsTheFiltersThatAProfileRejects() throws Exception {
+    createDatabase("CREATE TABLE @.t (label String) ORDER BY label");
+    try (ConnectorHarness own = createHarness(Map.of("user", "short_queries"))) {
+      for (int length : List.of(10, 10_000)) {
+        var fragment = own.prepareQuery("SELECT label FROM t WHERE label = $1", "a".repeat(length));
+        assertThat(fragment.prepared().acceptsContext(fragment.context())).isEqualTo(length == 10);
+      }
+    }
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only_nonstandard"))) {
+      Table table = own.getTable("t");
+      assertThat(ReadGuarantees.findFor(table))
+          .extracting(guarantees -> guarantees.getFailingRows(table.columns().getFirst()))
+          .isEqualTo(ReadGuarantees.FailingRows.ANY);
     }
   }
 

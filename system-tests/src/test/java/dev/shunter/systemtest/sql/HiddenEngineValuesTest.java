@@ -13,7 +13,6 @@ import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.sandbox.engine.SeaweedFsServer;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -38,6 +38,9 @@ class HiddenEngineValuesTest {
           "SELECT count(label) FROM reports.probed WHERE salary > %d",
           "SELECT id FROM reports.probed WHERE salary > %d AND label <> 'x' LIMIT 1",
           "SELECT label FROM (VALUES (%d + 1)) v(salary) JOIN reports.probed USING (salary)");
+
+  private static final String BONUS_CONDITION =
+      "bonus < current_setting('app.maximum', true)::numeric";
 
   private static Sandbox sandbox;
 
@@ -71,7 +74,7 @@ class HiddenEngineValuesTest {
       case ClickHouseServer warehouse ->
           warehouse.executeStatement(
               "CREATE TABLE warehouse.staff ENGINE = MergeTree ORDER BY id AS"
-                  + " SELECT *, toDecimal64(salary, 2) AS bonus FROM"
+                  + " SELECT *, toDecimal64(salary, 2) AS bonus, toDate(id) AS hired_on FROM"
                   + " values('id Int32, team Int32, salary Int32, label String', "
                   + rows.formatted("'\\xff'")
                   + ")");
@@ -169,17 +172,67 @@ class HiddenEngineValuesTest {
     }
   }
 
-  @Test
-  @KnownBug(id = "USER133", symptom = "HV004")
-  void decodesNoHiddenValueAfterTheViewsOwnFilterIsRejected() throws SQLException {
+  /** USER133. */
+  @ParameterizedTest
+  @MethodSource("listRejectedConditions")
+  void decodesNoHiddenValueAfterTheViewsOwnFilterIsRejected(String condition) throws SQLException {
     try (Connection viewer = ViewReader.openConnection(sandbox);
         Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
-      replaceView(
-          administrator,
-          "warehouse.staff WHERE team = 1 AND bonus < current_setting('app.maximum', true)::numeric");
+      replaceView(administrator, "warehouse.staff WHERE team = 1 AND " + condition);
       Sql.executeStatement(viewer, "SET app.maximum = '1e90'");
       assertThat(readOutcome(viewer, "SELECT label FROM reports.probed WHERE id > 1"))
           .isEqualTo("[[b]]");
+      assertOutcomes(viewer, "[]", "[[0]]");
+    }
+  }
+
+  static List<String> listRejectedConditions() {
+    return List.of(
+        BONUS_CONDITION,
+        "bonus < 1e90",
+        "bonus <> 'NaN'",
+        "(id > 0 AND (salary < 0 OR ".repeat(15) + "id < 99" + "))".repeat(15),
+        "hired_on > '0100-01-01 BC'",
+        "(id > 0 AND (salary < 0 OR ".repeat(40) + "id < 99" + "))".repeat(40));
+  }
+
+  /**
+   * USER133. Shunter may have to decode each {@code label} to compare it, so the view is closed.
+   */
+  @Test
+  void closesAViewWhoseRejectedFilterReadsAnUndecodableValue() throws SQLException {
+    try (Connection viewer = ViewReader.openConnection(sandbox);
+        Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      replaceView(administrator, "warehouse.staff WHERE label < 'c' AND bonus < 1e90");
+      assertOutcomes(viewer, "[]", "[[0]]");
+      replaceView(
+          administrator,
+          "warehouse.staff WHERE label < 'c' AND bonus < 1e90 + length(current_user)");
+      assertOutcomes(viewer, "HV004");
+
+      replaceView(administrator, "warehouse.staff WHERE label < 'c' AND " + BONUS_CONDITION);
+      Sql.executeStatement(viewer, "SET app.maximum = '1e90'");
+      assertOutcomes(viewer, "42501");
+      Sql.executeStatement(viewer, "SET app.maximum = '100'");
+      assertOutcomes(viewer, "[]", "[[0]]");
+
+      replaceView(
+          administrator,
+          "warehouse.staff WHERE label = repeat('a', current_setting('app.length')::integer)");
+      Sql.executeStatement(viewer, "SET app.length = 300000");
+      assertOutcomes(viewer, "42501");
+      Sql.executeStatement(viewer, "SET app.length = 1");
+      assertOutcomes(viewer, "[]", "[[0]]");
+    }
+  }
+
+  private static void assertOutcomes(Connection viewer, String... expectedOutcomes) {
+    for (String query : QUERIES) {
+      for (int bound : List.of(89, 90)) {
+        assertThat(readOutcome(viewer, query.formatted(bound)))
+            .as(query, bound)
+            .isIn(List.of(expectedOutcomes));
+      }
     }
   }
 

@@ -1,16 +1,23 @@
 package dev.shunter.systemtest.sql;
 
 import static dev.shunter.systemtest.sql.ViewReader.readOutcome;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** USER22. The hidden row 9 has an array of two dimensions, which Shunter cannot decode. */
 class HiddenValuesTest {
@@ -58,6 +67,8 @@ class HiddenValuesTest {
       CREATE TABLE sales.codes AS SELECT 'Ann'::char(5) COLLATE sales.ignoring_case AS code,
         'Ann '::varchar COLLATE sales.ignoring_case AS label;
       INSERT INTO sales.people VALUES (1, 'Ann', 'bob'), (9, 'Eve', 'e');
+      CREATE TABLE sales.local_times AS SELECT (row_number() OVER ())::integer AS id, day + n * interval '30 minutes' AS local_time
+        FROM unnest('{2011-12-30,2024-03-31,2024-10-27}'::timestamp[]) day, generate_series(-80, 100) n UNION ALL SELECT 0, NULL;
       ANALYZE;
       """;
 
@@ -599,7 +610,7 @@ class HiddenValuesTest {
 
   /** USER130. The backend rejects the reader's template, and still gets the view's filter. */
   @Test
-  void revealsNoHiddenRowAfterARejectedFragment() throws SQLException {
+  void revealsNoHiddenRowAfterARejectedFragment() throws Exception {
     TwoBackendFixture.runScript(
         SharedFixtures.openConnection(sandbox, 0),
         "CREATE VIEW reports.due AS SELECT id, salary FROM sales.details WHERE due IS NULL OR due < '2100-01-01'");
@@ -610,9 +621,79 @@ class HiddenValuesTest {
       String rejectedBranch =
           " UNION ALL SELECT id FROM reports.searched WHERE to_char(id, upper('9g9')) = ''";
       for (int bound : List.of(89, 90)) {
+        double rejectionCount = fetchRejectionCount();
         assertThat(readOutcome(viewer, text + bound)).isEqualTo("[]");
+        assertThat(fetchRejectionCount()).isEqualTo(rejectionCount);
         assertThat(readOutcome(viewer, text + bound + rejectedBranch)).isEqualTo("[]");
+        assertThat(fetchRejectionCount()).isEqualTo(rejectionCount + 1);
       }
+    }
+  }
+
+  /**
+   * USER133. The backend has other rules for Europe/Riga, so it would reject a cast of {@code due}.
+   */
+  @Test
+  void keepsTheViewsFilterInATimeZoneWithOtherRules() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      Sql.executeStatement(viewer, "SET TimeZone = 'Europe/Riga'");
+      replaceSearchedView("sales.details WHERE due IS NULL OR due < now()");
+      assertThat(readOutcome(viewer, "SELECT id FROM reports.searched")).isEqualTo("[[1]]");
+      assertThat(readOutcome(viewer, "SELECT id FROM reports.searched WHERE id = 9"))
+          .isEqualTo("[]");
+    }
+  }
+
+  /** The administrator's query has no barrier, and casts each local time. */
+  @ParameterizedTest
+  @CsvSource({
+    "Europe/Berlin, 2024-03-31 01:00Z",
+    "Europe/Berlin, 2024-10-27 01:00Z",
+    "Pacific/Apia, 2011-12-30 10:00Z",
+    "America/New_York, 2024-03-31 01:00Z",
+    "Europe/Berlin, infinity"
+  })
+  void comparesLocalTimesAroundATransition(String zone, String transition) throws SQLException {
+    try (Connection viewer = connectViewer();
+        Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      for (String operator : List.of("<", "<=", "=", ">=", ">")) {
+        replaceSearchedView(
+            "sales.local_times WHERE (local_time %s current_setting('app.start')::timestamptz + current_setting('app.shift')::interval) IS NOT FALSE"
+                .formatted(operator));
+        for (int minuteCount : List.of(-1560, -1440, -90, -60, -30, 0, 30, 60, 90, 1440, 1560)) {
+          for (Connection connection : List.of(viewer, administrator)) {
+            Sql.executeStatement(
+                connection,
+                "SET TimeZone = '%s'; SET app.start = '%s'; SET app.shift = '%d minutes'"
+                    .formatted(zone, transition, minuteCount));
+          }
+          String text = "SELECT id FROM reports.searched ORDER BY id";
+          assertThat(Queries.readRows(viewer, text))
+              .as("%s %d minutes", operator, minuteCount)
+              .isNotEmpty()
+              .isEqualTo(Queries.readRows(administrator, text));
+        }
+      }
+    }
+  }
+
+  private static double fetchRejectionCount() throws IOException {
+    URLConnection request =
+        URI.create(sandbox.getCluster().planners().getFirst().consoleUrl())
+            .resolve("/metrics")
+            .toURL()
+            .openConnection();
+    String credentials = SandboxSecrets.ADMINISTRATOR + ":" + sandbox.getSecrets().readPassword();
+    request.setRequestProperty(
+        "Authorization",
+        "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)));
+    String series = "shunter_backend_retries_total{backend=\"sales\",cause=\"rejection\"";
+    try (InputStream body = request.getInputStream()) {
+      return new String(body.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith(series))
+          .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+          .sum();
     }
   }
 
@@ -621,11 +702,35 @@ class HiddenValuesTest {
   void refusesAClosedViewThatReadsTheSearchPathOrTheEncoding() throws SQLException {
     try (Connection viewer = connectViewer()) {
       for (String value :
-          List.of("current_schema", "pg_client_encoding()", "to_regclass('staff')::text")) {
+          List.of(
+              "current_schema",
+              "pg_client_encoding()",
+              "to_regclass('staff')::text",
+              "has_table_privilege(label, 'SELECT')::text")) {
         replaceSearchedView("sales.staff WHERE label > " + value + " AND 1 / (id - 9) > 0");
         assertThat(catchError(viewer, "TABLE reports.searched").getMessage())
             .as(value)
             .contains("search_path or client_encoding", "security_barrier = false");
+      }
+    }
+  }
+
+  /** USER106. The setting would decide whether the row 9 reaches the division. */
+  @Test
+  void revealsNoHiddenRowThroughATableOfSettings() throws SQLException {
+    try (Connection viewer = connectViewer()) {
+      for (String subquery :
+          List.of(
+              "max(setting) FROM pg_settings WHERE name = 'application_name'",
+              "max(application_name) FROM pg_stat_activity WHERE pid = pg_backend_pid()")) {
+        replaceSearchedView(
+            "sales.staff WHERE CASE WHEN label = (SELECT "
+                + subquery
+                + ") THEN 1 / (id - 9) > 1 END");
+        for (String label : List.of("merger", "other")) {
+          Sql.executeStatement(viewer, "SET application_name = " + label);
+          assertThat(readOutcome(viewer, "TABLE reports.searched")).as(subquery).isEqualTo("42501");
+        }
       }
     }
   }

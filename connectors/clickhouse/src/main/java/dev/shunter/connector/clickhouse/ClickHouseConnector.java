@@ -84,7 +84,7 @@ final class ClickHouseConnector implements Connector {
     SqlStatement statement =
         StatementGenerator.tryGenerate(
             fragment, new ClickHouseDialect(null, new ScanTranslator(settings, Map.of())));
-    return statement == null ? null : new ClickHouseFragment(fragment, statement.text());
+    return statement == null ? null : new ClickHouseFragment(fragment, statement.text(), settings);
   }
 
   @Override

@@ -5,7 +5,6 @@ import dev.shunter.core.connector.ReadGuarantees;
 import dev.shunter.core.connector.ReadGuarantees.FailingRows;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Call;
-import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.type.TypeKind;
 import java.util.List;
 import java.util.Set;
@@ -39,8 +38,6 @@ record PostgresReadGuarantees(boolean isUtf8, List<String> virtualColumnNames)
   public boolean isAlwaysPushed(Expression node) {
     TypeKind kind = node.type().kind();
     return switch (node) {
-      case Cast cast ->
-          kind == TypeKind.TIMESTAMPTZ && cast.operand().type().kind() == TypeKind.TIMESTAMP;
       case Call call ->
           isUtf8
               && (call.function().getName().equals("~~")

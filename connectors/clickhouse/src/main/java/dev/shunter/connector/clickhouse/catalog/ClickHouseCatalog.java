@@ -227,7 +227,8 @@ public final class ClickHouseCatalog {
                 viewQuery,
                 Stream.concat(accesses.stream(), exchangeable.sources().stream()).toList(),
                 definition.createSource(Aspect.COLUMNS),
-                sources.canListRowPolicies()));
+                sources.canListRowPolicies(),
+                client.getSettings().allowsPushdown()));
   }
 
   /** The statements on {@code relation} can name its sources, and so choose their database. */

@@ -4,15 +4,19 @@ import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.ReadGuarantees;
 import dev.shunter.core.connector.ReadGuarantees.FailingRows;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.type.Types;
 import java.util.Set;
 
 /**
  * What can fail a scan of a MergeTree table without row policies.
  *
  * @param computedColumns those with a default expression, which a read may evaluate
+ * @param allowsPushdown whether the user's profile lets ClickHouse evaluate filters
  */
-record ClickHouseReadGuarantees(Set<String> computedColumns) implements ReadGuarantees {
+record ClickHouseReadGuarantees(Set<String> computedColumns, boolean allowsPushdown)
+    implements ReadGuarantees {
   /** The comparison of two such decimals fits into the widest one. */
   private static final int MAXIMUM_COMPARED_PRECISION = 38;
 
@@ -25,12 +29,15 @@ record ClickHouseReadGuarantees(Set<String> computedColumns) implements ReadGuar
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> FailingRows.NONE;
       case DATE, TIMESTAMP, TIMESTAMPTZ, UUID, INET, ENUM -> FailingRows.NONE;
       // A String need not be UTF-8, but ClickHouse compares its bytes.
-      default -> FailingRows.RETURNED;
+      default -> allowsPushdown ? FailingRows.RETURNED : FailingRows.ANY;
     };
   }
 
   @Override
   public boolean isAlwaysPushed(Expression node) {
+    if (node instanceof ArrayComparison list) {
+      return !Types.isFloat(list.value().type());
+    }
     return node instanceof ColumnReference
         && switch (node.type().kind()) {
           case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE -> true;

@@ -39,7 +39,8 @@ public record ClickHouseTable(
     @Nullable ViewQuery viewQuery,
     List<SourceAccess> sources,
     Source.Definition columnDefinition,
-    boolean canListRowPolicies)
+    boolean canListRowPolicies,
+    boolean allowsPushdown)
     implements Table.UnenforcedKey,
         Table.DisjunctivePruning,
         Table.Stored,
@@ -83,7 +84,7 @@ public record ClickHouseTable(
 
   @Override
   public @Nullable ReadGuarantees findReadGuarantees() {
-    return hasPlainRows() ? new ClickHouseReadGuarantees(computedColumns) : null;
+    return hasPlainRows() ? new ClickHouseReadGuarantees(computedColumns, allowsPushdown) : null;
   }
 
   private boolean hasPlainRows() {

@@ -229,6 +229,18 @@ public final class ServerSettings {
     return profile;
   }
 
+  /** Returns the {@code max_query_size} of statements, in bytes. */
+  public long getMaximumQuerySize() {
+    String name = "max_query_size";
+    String requestedSize = requireNonNull(OPTIONAL.get(name));
+    long size =
+        Long.parseLong(
+            profile.get(name) instanceof Setting setting
+                ? getNearestValue(setting, requestedSize)
+                : requestedSize);
+    return size == 0 ? Long.MAX_VALUE : size;
+  }
+
   /** Tests whether anything but a bare scan is evaluated exactly. */
   public boolean allowsPushdown() {
     return allowsPushdown;
@@ -492,9 +504,16 @@ public final class ServerSettings {
     if (setting == null || !setting.isChangeable) {
       return "";
     }
+    return "&" + name + "=" + getNearestValue(setting, value);
+  }
+
+  private static String getNearestValue(Setting setting, String value) {
+    if (!setting.isChangeable) {
+      return setting.value;
+    }
     boolean isTooLow = !setting.minimum.isEmpty() && isGreater(setting.minimum, value);
     boolean isTooHigh = !setting.maximum.isEmpty() && isGreater(value, setting.maximum);
-    return "&" + name + "=" + (isTooLow ? setting.minimum : isTooHigh ? setting.maximum : value);
+    return isTooLow ? setting.minimum : isTooHigh ? setting.maximum : value;
   }
 
   private static boolean isGreater(String left, String right) {

@@ -16,7 +16,6 @@ import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.math.BigDecimal;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -40,9 +39,6 @@ final class CalendarTranslator {
   private static final Map<String, Long> UNIT_LENGTHS =
       Map.of("second", 1_000_000L, "minute", 60_000_000L, "hour", 3_600_000_000L);
   private static final Pattern DATE_FORMAT = Pattern.compile("(YYYY|MM|DD)([-/. ](YYYY|MM|DD))*");
-
-  /** More than any change of an offset, and less than half the time between two transitions. */
-  private static final Duration TRANSITION_MARGIN = Duration.ofHours(30);
 
   private final CompensatingDialect dialect;
   private final CalendarSyntax calendar;
@@ -103,9 +99,8 @@ final class CalendarTranslator {
     }
     Calendars.checkRange(Type.TIMESTAMPTZ, microseconds);
     Instant instant = Instant.EPOCH.plus(microseconds, ChronoUnit.MICROS);
-    ZoneOffsetTransition transition =
-        zone.getRules().nextTransition(instant.minus(TRANSITION_MARGIN));
-    if (transition == null || transition.getInstant().isAfter(instant.plus(TRANSITION_MARGIN))) {
+    ZoneOffsetTransition transition = TimeZones.findNearbyTransition(instant, zone);
+    if (transition == null) {
       return compareTimestamp(operator, local, microseconds, zone.getRules().getOffset(instant));
     }
     long transitionMicroseconds = TimeUnit.SECONDS.toMicros(transition.toEpochSecond());

@@ -166,3 +166,40 @@ test failed once on two cores of a machine at a load average of 280, where a res
 Run 5102 showed 22 s from an answer to a model, the length of its partitions, which suggested that observations waited for the repair.
 A 40 s partition gave 4.4 s. In run 5105 the longest lags belonged to paused planners: the client learns the id only when its
 `SHOW` returns. A pause of over 30 s would therefore break the rule falsely.
+
+## An independent record with accounts and link faults
+
+A separate checker, which is not in this repository, recorded the clients of five planners over PostgreSQL and a local lake, with a proxy on every link.
+Views, grants and users changed meanwhile, and idle sessions queried as soon as a change had returned. The rate was 80 to 115 statements/s, on a machine with a load average near 90. P3 was not checked.
+
+Runs A and B had kills, pauses, old and empty disks, a restart of all planners, a cut backend, and full, one-way, ring, star, random, delayed and flapping partitions.
+Run C split the cluster with `force-recover` and joined it with `keep`. A ran commit `34aecc08`; B and C had the fixes of CORE120 and CORE122.
+
+| Violations | A: 18 faults | B: 14 faults | C: 4 splits |
+|---|---|---|---|
+| P1: wrong, torn or stale answers | 0 of 21,629 | 0 of 15,183 | 0 of 14,994 |
+| P2: lost observations | 0 of 37,307 | 0 of 25,408 | 0 of 25,367 |
+| P2: oldest untrained observation in a poll | 6.9 s | 7.2 s | 60 s, across a split |
+| P4: lower versions | 0 of 38,041 | 0 of 26,002 | 0 of 8,268 outside the splits; 6,422 within (KC20, OPS90) |
+| P4: versions with two checksums | 0 of 255 | 0 of 261 | 0 of 214 |
+| P5: errors that no fault explains | 0 of 10,085 | 0 of 4,866 | 0 of 15,184 |
+| Stale or torn reads of views | 0 of 12,267 | 0 of 8,564 | 0 of 6,865 |
+| Lost changes of views and of accounts | 0 of 434 and 130 | 0 of 302 and 65 | 0 of 53 and 20 |
+| Reads and sign-ins after a revocation or removal | 0 of 6,390 | 0 of 4,701 | 0 of 5,242 |
+
+The checker flagged one error of run A: the documented 08007 of a view change on a planner that had just been cut off.
+Four more runs of `keep`, three of them aborted, found [CORE121](bugs/CORE121-keep-after-a-restart.md) and [CORE122](bugs/CORE122-concurrent-keep-commands.md); run A found [CORE120](bugs/CORE120-account-commands-need-the-first-member.md).
+In those runs, a restore discarded 153 observations and no view. A revocation that overlapped a partition was missing on the side that was then recovered by force,
+which answered 168 reads under the old grant. The manual warns of both.
+
+What the record does not show:
+
+- **That the read lease works.** A build whose lease is always valid passed too. Ten probes of PostgreSQL's statement log also found no stale query in either build:
+  the change took at least 4.1 s, and by then the isolated planner refused everything.
+- **Availability under random link faults and splits.** There the checker accepted 57P03 from any planner.
+- **Grant changes in the last five faults of B.** The script kept repeating a change that had been committed without an answer.
+- **The cause of some stalls.** Statements took up to 21 s in B and 52 s in C, and one recovery took 33 s. Both clusters stalled in the same minute, after held links were repaired.
+  The machine's load may explain it, or the search of `/proc/net/tcp` for each abandoned connection of a cluster without TLS.
+
+Two timings exceeded the manual: a statement on a planner without a majority took 7 s in A, and a recovered cluster twice still answered 7 to 9 s after the partition had healed.
+During a conflict, `cluster status` lists only one of the two clusters, whichever configuration it is given.

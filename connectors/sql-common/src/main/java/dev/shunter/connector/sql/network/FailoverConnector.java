@@ -173,6 +173,11 @@ public abstract class FailoverConnector implements Connector {
   }
 
   @Override
+  public boolean supportsOperators() {
+    return getConnector().supportsOperators();
+  }
+
+  @Override
   public boolean hasSnapshotIds() {
     return getConnector().hasSnapshotIds();
   }

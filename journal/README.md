@@ -137,6 +137,7 @@ A partly superseded entry says which claims no longer hold.
 - [protocol-review](protocol-review.md): The wire clients against their servers' documentation. *Partly superseded.*
 - [review](review.md): The review of the first release. *Partly superseded.*
 - [verdict-review](verdict-review.md): A model's review of what is called defined, impossible or refused.
+- [cluster-fault-test-review](cluster-fault-test-review.md): Planted violations in the changed fault tests.
 - [test-runner](test-runner.md): One JVM per test class, scheduled across modules.
 
 ## Benchmarks and past runs

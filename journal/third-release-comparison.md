@@ -35,6 +35,15 @@ With the warm-up, the errors were:
 After the warm-up only the two MongoDB templates failed; their medians were 2.3 and 5.6 s. In the warm-up, the median of all queries rose to 4.4 s.
 CPU per query was 6.5 ms in the planners, 6.6 in ClickHouse, 5.3 in MongoDB, 1.9 in Neo4j, 1.6 in PostgreSQL and 1.1 in S3.
 
+Alternating runs by the method above, with seed 52 and 29,877 measured queries each. Every p99 was an error, and no checked answer was wrong.
+
+| Commit | Errors | p50 | CPU ms | Refusals by the lake, with the warm-up | Undecided answers after 10 s |
+|---|---|---|---|---|---|
+| `38670cd3` | 4,071; 1,619; 564 | 1,406; 1,683; 1,969 | 23.3; 27.2; 26.9 | 1,666; 388; 197 | 859; 542; 504 |
+| `945d24d4` | 996; 1,122; 2,356 | 1,292; 173; 255 | 25.4; 24.1; 23.5 | 1,621; 1,905; 1,534 | 653; 552; 759 |
+
+Both commits are overloaded, and no change was aimed at that, so the lower median is not claimed as a gain. The lake's refusals are more frequent in the newer commit; that was not traced.
+
 ## The figures that these replace
 
 They had writers that only appended, and tuned engines. No measured query failed at this rate, and no checked answer was wrong.

@@ -4,6 +4,7 @@ import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.protocol.ForcedRecovery;
+import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.ReplicaStatus;
 import dev.shunter.cluster.state.Command.SetMembers;
 import dev.shunter.cluster.state.Command.SetRivals;
@@ -426,16 +427,34 @@ final class FaultInjector {
     if (survivorNames.isEmpty() || servingClusterCount > 1) {
       return;
     }
+    // As in RecoveryService, a new view follows the move of a rival, and voids its last heartbeats.
+    boolean isRivalMoved =
+        simulation.nodes.values().stream()
+            .anyMatch(node -> isMovable(node) && isRivalOf(leader, node));
     simulation.nodes.values().forEach(this::moveIfForeign);
-    if (!getView().rivalNames().isEmpty() && leader.isUp()) {
+    if ((isRivalMoved || !getView().rivalNames().isEmpty()) && leader.isUp()) {
       leader.appendCommand(new SetRivals(getView().epoch(), Set.of(), 0));
     }
   }
 
-  private void moveIfForeign(SimulatedNode node) {
-    if (node.isRunning()
+  /**
+   * Returns whether {@code leader} has a majority, and hears of one in the cluster of {@code node}.
+   */
+  private static boolean isRivalOf(SimulatedNode leader, SimulatedNode node) {
+    return leader.isUp()
+        && leader.replica.getStatus().hasMajority()
+        && leader.replica.getStatus().foreignHeartbeats().get(node.name) instanceof Status heartbeat
+        && heartbeat.hasMajority();
+  }
+
+  private boolean isMovable(SimulatedNode node) {
+    return node.isRunning()
         && node.disk.lastEntry.index() >= 0
-        && node.replica.getStatus().view().getClusterId().isForeignTo(getView().getClusterId())) {
+        && node.replica.getStatus().view().getClusterId().isForeignTo(getView().getClusterId());
+  }
+
+  private void moveIfForeign(SimulatedNode node) {
+    if (isMovable(node)) {
       node.changeCluster(getView(), LogEntry.NONE);
     }
   }

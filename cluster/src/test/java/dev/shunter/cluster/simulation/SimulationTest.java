@@ -73,8 +73,8 @@ class SimulationTest {
     assertThat(runSeed(119_252).committedCount()).isPositive();
   }
 
+  /** CORE115: a delayed heartbeat confirmed a rival that had already been moved. */
   @Test
-  @KnownBug(id = "CORE115", symptom = "has left two clusters")
   void commitsNoConflictAfterTheOperatorHasEndedIt() {
     assertThat(runSeed(117_210).committedCount()).isPositive();
   }

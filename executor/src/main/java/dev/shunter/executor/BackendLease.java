@@ -201,7 +201,7 @@ final class BackendLease {
             slotRequest,
             fragment.getSplitCount(),
             () -> isMultiStatement || acquireSlots(slotRequest, fragment.getSplitCount(), null),
-            result);
+ () -> fragment.getCounters().setStatementRunning(true), result);
     if (hasJoined) {
       failure.addListener(_ -> result.complete(null));
     }

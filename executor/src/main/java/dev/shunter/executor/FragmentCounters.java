@@ -18,6 +18,8 @@ final class FragmentCounters {
   private int executionCount;
   private int completionCount;
   private boolean isReused;
+ private boolean isStatementRunning;
+ private long statementStartNanos;
 
   FragmentCounters(int fragmentId, int keySetCount) {
     this.fragmentId = fragmentId;
@@ -49,9 +51,15 @@ final class FragmentCounters {
     return rowCount;
   }
 
-  synchronized void addStatement(long nanos, int memberCount, int grantedConnectionCount) {
+  synchronized void setStatementRunning(boolean isRunning) {
+ isStatementRunning = isRunning;
+ statementStartNanos = System.nanoTime();
+}
+
+synchronized void addStatement(long nanos, int memberCount, int grantedConnectionCount) {
     connectionCount = Math.max(connectionCount, grantedConnectionCount);
-    workNanos += nanos / memberCount;
+    isStatementRunning = false;
+workNanos += nanos / memberCount;
     statementCount++;
     backendNanos += nanos;
   }
@@ -74,6 +82,7 @@ final class FragmentCounters {
         slotWaitNanos,
         executionCount > 0 && completionCount == executionCount,
         isReused,
-        completionCount < executionCount);
+        completionCount < executionCount,
+ isStatementRunning ? System.nanoTime() - statementStartNanos : 0);
   }
 }

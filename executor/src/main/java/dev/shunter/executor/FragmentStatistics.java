@@ -17,6 +17,8 @@ import java.util.List;
  * @param isComplete whether the fragment was reached and all its rows were returned
  * @param isReused whether the rows came from an earlier run of the same execution
  * @param isPending whether the fragment was reached and has not returned all its rows
+ * @param runningNanos the age of the executing statement, which {@code backendNanos} does not
+ *     include yet; 0 if none executes
  */
 public record FragmentStatistics(
     int fragmentId,
@@ -31,4 +33,5 @@ public record FragmentStatistics(
     long slotWaitNanos,
     boolean isComplete,
     boolean isReused,
-    boolean isPending) {}
+    boolean isPending,
+ long runningNanos) {}

@@ -161,6 +161,7 @@ final class Statement implements BatchSink {
       fragment
           .getCounters()
           .addSlotWait(Math.max(0, waitNanos - (result == null ? 0 : result.getBackendNanos())));
+fragment.getCounters().setStatementRunning(false);
       scope.run().addIdleNanos(waitNanos);
     }
     scope.checkRunning();
@@ -202,8 +203,8 @@ final class Statement implements BatchSink {
     SiteQueue queue = lease.getBackend().getQueue();
     Slot slot = lease.getSlot();
     queue.startStatement(slot, fragment.getRequeueAction());
-    boolean isComplete = false;
-    long startNanos = System.nanoTime();
+    fragment.getCounters().setStatementRunning(true);
+boolean isComplete = false; long startNanos = System.nanoTime();
     try {
       session.executeFragment(fragment.getFragment().remote().prepared(), arguments, this);
       long endNanos = System.nanoTime();

@@ -47,8 +47,7 @@ final class SharedStatement {
   record Member(
       Lookup lookup,
       long deadlineNanos,
-      RepeatTimeBudget repeatBudget,
-      CompletableFuture<@Nullable SharedResult> result) {}
+      RepeatTimeBudget repeatBudget, Runnable startListener, CompletableFuture<@Nullable SharedResult> result) {}
 
   private final Connector connector;
   private final List<Member> members = new ArrayList<>();
@@ -97,7 +96,8 @@ final class SharedStatement {
     long deadlineNanos = System.nanoTime();
     List<RepeatTimeBudget> repeatBudgets = new ArrayList<>();
     for (Member member : copyMembers()) {
-      repeatBudgets.add(member.repeatBudget);
+      member.startListener.run();
+repeatBudgets.add(member.repeatBudget);
       Lookup lookup = member.lookup;
       distinctLookups.putIfAbsent(lookup.shape().createExactKey(lookup.context()), lookup);
       deadlineNanos =

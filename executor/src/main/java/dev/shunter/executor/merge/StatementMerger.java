@@ -94,6 +94,7 @@ public final class StatementMerger {
    * Joins a statement, or returns false if the execution should run its own.
    *
    * @param tryRunAlone returns whether the execution can start its own statement without waiting
+   * @param startListener runs when the joined statement starts in the backend
    * @param result receives the result if the execution joins; null means to go on by itself, and
    *     completing it with null leaves the statement. An execution that runs its own statement
    *     completes it afterwards
@@ -105,7 +106,7 @@ public final class StatementMerger {
       RepeatTimeBudget repeatBudget,
       SlotRequest slotRequest,
       int splitCount,
-      BooleanSupplier tryRunAlone,
+      BooleanSupplier tryRunAlone, Runnable startListener,
       CompletableFuture<@Nullable SharedResult> result) {
     boolean isHeavy = slotRequest.isLong();
     long nowNanos = clock.getAsLong();
@@ -117,7 +118,7 @@ public final class StatementMerger {
     if (key == null) {
       return false;
     }
-    Member member = new Member(new Lookup(shape, context), deadlineNanos, repeatBudget, result);
+    Member member = new Member(new Lookup(shape, context), deadlineNanos, repeatBudget, startListener, result);
     SharedStatement statement;
     Lane lane;
     Runnable gathering;

@@ -201,7 +201,8 @@ final class BackendLease {
             slotRequest,
             fragment.getSplitCount(),
             () -> isMultiStatement || acquireSlots(slotRequest, fragment.getSplitCount(), null),
- () -> fragment.getCounters().setStatementRunning(true), result);
+            () -> fragment.getCounters().setStatementRunning(true),
+            result);
     if (hasJoined) {
       failure.addListener(_ -> result.complete(null));
     }

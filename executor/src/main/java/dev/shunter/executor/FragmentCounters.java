@@ -18,8 +18,8 @@ final class FragmentCounters {
   private int executionCount;
   private int completionCount;
   private boolean isReused;
- private boolean isStatementRunning;
- private long statementStartNanos;
+  private boolean isStatementRunning;
+  private long statementStartNanos;
 
   FragmentCounters(int fragmentId, int keySetCount) {
     this.fragmentId = fragmentId;
@@ -52,14 +52,14 @@ final class FragmentCounters {
   }
 
   synchronized void setStatementRunning(boolean isRunning) {
- isStatementRunning = isRunning;
- statementStartNanos = System.nanoTime();
-}
+    isStatementRunning = isRunning;
+    statementStartNanos = System.nanoTime();
+  }
 
-synchronized void addStatement(long nanos, int memberCount, int grantedConnectionCount) {
+  synchronized void addStatement(long nanos, int memberCount, int grantedConnectionCount) {
     connectionCount = Math.max(connectionCount, grantedConnectionCount);
     isStatementRunning = false;
-workNanos += nanos / memberCount;
+    workNanos += nanos / memberCount;
     statementCount++;
     backendNanos += nanos;
   }
@@ -83,6 +83,6 @@ workNanos += nanos / memberCount;
         executionCount > 0 && completionCount == executionCount,
         isReused,
         completionCount < executionCount,
- isStatementRunning ? System.nanoTime() - statementStartNanos : 0);
+        isStatementRunning ? System.nanoTime() - statementStartNanos : 0);
   }
 }

@@ -34,4 +34,4 @@ public record FragmentStatistics(
     boolean isComplete,
     boolean isReused,
     boolean isPending,
- long runningNanos) {}
+    long runningNanos) {}

@@ -161,7 +161,7 @@ final class Statement implements BatchSink {
       fragment
           .getCounters()
           .addSlotWait(Math.max(0, waitNanos - (result == null ? 0 : result.getBackendNanos())));
-fragment.getCounters().setStatementRunning(false);
+      fragment.getCounters().setStatementRunning(false);
       scope.run().addIdleNanos(waitNanos);
     }
     scope.checkRunning();
@@ -204,7 +204,8 @@ fragment.getCounters().setStatementRunning(false);
     Slot slot = lease.getSlot();
     queue.startStatement(slot, fragment.getRequeueAction());
     fragment.getCounters().setStatementRunning(true);
-boolean isComplete = false; long startNanos = System.nanoTime();
+    boolean isComplete = false;
+    long startNanos = System.nanoTime();
     try {
       session.executeFragment(fragment.getFragment().remote().prepared(), arguments, this);
       long endNanos = System.nanoTime();

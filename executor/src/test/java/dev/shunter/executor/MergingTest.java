@@ -209,7 +209,9 @@ class MergingTest {
               budgets.get(index),
               new SlotRequest("", 0, true, false),
               1,
-              () -> true, () -> {}, results.getLast());
+              () -> true,
+              () -> {},
+              results.getLast());
       assertThat(hasJoined).isEqualTo(isLoaded && index > 0);
     }
     return results;

@@ -47,7 +47,9 @@ final class SharedStatement {
   record Member(
       Lookup lookup,
       long deadlineNanos,
-      RepeatTimeBudget repeatBudget, Runnable startListener, CompletableFuture<@Nullable SharedResult> result) {}
+      RepeatTimeBudget repeatBudget,
+      Runnable startListener,
+      CompletableFuture<@Nullable SharedResult> result) {}
 
   private final Connector connector;
   private final List<Member> members = new ArrayList<>();
@@ -97,7 +99,7 @@ final class SharedStatement {
     List<RepeatTimeBudget> repeatBudgets = new ArrayList<>();
     for (Member member : copyMembers()) {
       member.startListener.run();
-repeatBudgets.add(member.repeatBudget);
+      repeatBudgets.add(member.repeatBudget);
       Lookup lookup = member.lookup;
       distinctLookups.putIfAbsent(lookup.shape().createExactKey(lookup.context()), lookup);
       deadlineNanos =

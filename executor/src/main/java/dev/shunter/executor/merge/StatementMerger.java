@@ -106,7 +106,8 @@ public final class StatementMerger {
       RepeatTimeBudget repeatBudget,
       SlotRequest slotRequest,
       int splitCount,
-      BooleanSupplier tryRunAlone, Runnable startListener,
+      BooleanSupplier tryRunAlone,
+      Runnable startListener,
       CompletableFuture<@Nullable SharedResult> result) {
     boolean isHeavy = slotRequest.isLong();
     long nowNanos = clock.getAsLong();
@@ -118,7 +119,8 @@ public final class StatementMerger {
     if (key == null) {
       return false;
     }
-    Member member = new Member(new Lookup(shape, context), deadlineNanos, repeatBudget, startListener, result);
+    Member member =
+        new Member(new Lookup(shape, context), deadlineNanos, repeatBudget, startListener, result);
     SharedStatement statement;
     Lane lane;
     Runnable gathering;

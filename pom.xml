@@ -20,6 +20,7 @@
     <module>core</module>
     <module>sql</module>
     <module>model</module>
+    <module>scheduler</module>
     <module>planner</module>
     <module>executor</module>
     <module>pgwire</module>

@@ -36,7 +36,8 @@ class ModuleDependencyTest {
   private static boolean isAllowed(String module, String dependency) {
     return switch (module) {
       case "core", "cluster" -> false;
-      case "planner" -> Set.of("core", "sql", "model").contains(dependency);
+      case "planner" -> Set.of("core", "sql", "model", "scheduler").contains(dependency);
+      case "executor" -> Set.of("core", "scheduler").contains(dependency);
       case "connectors/postgresql", "connectors/clickhouse", "connectors/neo4j" ->
           Set.of("core", "connector-sql-common").contains(dependency);
       case "connectors/standin" ->

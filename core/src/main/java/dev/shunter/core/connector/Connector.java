@@ -119,6 +119,11 @@ public interface Connector extends AutoCloseable {
     return null;
   }
 
+  /** Returns null if no table can be copied. The result is constant, and takes no I/O. */
+  default @Nullable CopySource findCopySource() {
+    return null;
+  }
+
   /** Starts the work of one attempt of one query. Does no I/O. */
   BackendSession openSession(SessionOptions options);
 

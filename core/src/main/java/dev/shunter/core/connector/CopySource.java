@@ -1,0 +1,120 @@
+package dev.shunter.core.connector;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.vector.Batch;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a connector provides so that planners can hold copies of its tables and prove them current.
+ * The store of copies decides what to load, shares barriers, applies changes and validates queries;
+ * the connector holds no rows. Thread-safe.
+ *
+ * <p>The store holds one of the backend's slots during {@link #readBarrier}, {@link #loadParts} and
+ * each session. A feed may keep one further connection. It starts with the first reading of a
+ * {@link TableState.Position}, and must not make the backend retain its log without bound.
+ *
+ * <p>A <i>load fragment</i> is a scan, or a filter directly above a scan, that {@link
+ * Connector#prepareFragment} accepts. The filter has no parameters. It is a disjunction of ranges,
+ * each of which compares one column with literals.
+ */
+public interface CopySource {
+  /**
+   * A table, or the subset of its parts that a barrier must list.
+   *
+   * @param partitions a result of {@link #findPartitions}, or null for the whole table
+   */
+  record Scope(Table table, @Nullable Object partitions) {}
+
+  /**
+   * Returns how changes of {@code table} are detected, or null if it cannot be copied: its rows
+   * must be a function of the tracked state alone, which excludes views, row policies and volatile
+   * columns. Does no I/O and takes under a microsecond. When the result changes, as when a feed
+   * appears, the store drops the table's copies.
+   */
+  @Nullable ChangeTracking findTracking(Table table);
+
+  /**
+   * Reads a barrier: one state that the backend had at an instant during this call, for all {@code
+   * scopes} together. It includes every write that was acknowledged before the call, and every
+   * write that a session which ended before the call may have seen.
+   *
+   * <p>The store shares each call among concurrent queries, and runs few at a time. The connector
+   * need not share or pace them, and must not wait for its feed here.
+   *
+   * @param deadlineNanos the {@link System#nanoTime} at which the call must throw
+   * @return the state of each scope. A scope is omitted if a statement on its table would now fail
+   *     or mean something else, as after a revoked grant on any column, a changed definition or a
+   *     new row policy. The store then drops the table's copies, and queries send statements
+   * @throws dev.shunter.core.error.SqlException on any failure; queries then send statements
+   */
+  Map<Scope, TableState> readBarrier(Set<Scope> scopes, long deadlineNanos);
+
+  /**
+   * As {@link Connector#openSession}, for a query that may also read copies of {@code tables}. If
+   * it reads none, it calls {@link BackendSession#verifySnapshot} as usual.
+   */
+  StateSession openSession(SessionOptions options, List<Table> tables);
+
+  /**
+   * Opens a session for one load fragment of a table that is tracked by rows or by version.
+   *
+   * <p>An engine without snapshots may skip the proof if it tracks rows and never reports {@link
+   * RowChange.Marker#UNCHANGED}. {@link StateSession#readStates} then returns a position from
+   * before the statement. Every row that no change after that position affects must be returned
+   * exactly once. The others may be missing, torn or repeated, since the store replaces them.
+   *
+   * @param table as discovered; the fragment scans {@link ChangeTracking.Rows#keyedTable}
+   */
+  default StateSession openLoadSession(SessionOptions options, Table table) {
+    return openSession(options, List.of(table));
+  }
+
+  /**
+   * Returns the changes that turn the rows of {@code table} at {@code from} into those at {@code
+   * to}. Required for {@link ChangeTracking.Rows}. Intervals overlap and recur, so the connector
+   * keeps a log that is bounded in bytes, and that should cover a minute of ordinary traffic.
+   *
+   * @param from not after {@code to}
+   * @param timeoutNanos how long to wait for the feed to reach {@code to}
+   */
+  default TableChanges readChanges(
+      Table table, TableState.Position from, TableState.Position to, long timeoutNanos) {
+    return TableChanges.Gap.RESET;
+  }
+
+  /**
+   * Evaluates a load fragment on each of {@code parts}, and passes each batch to {@code sink} with
+   * its part, from one thread at a time. Required for {@link ChangeTracking.Coarse#PARTS}. Returns
+   * normally only if the rows of all parts are complete. If the sink throws, the load is aborted.
+   *
+   * @param parts from a recent {@link TableState.Parts} of the whole table
+   * @throws SnapshotChangedException if a part no longer exists
+   */
+  default void loadParts(
+      PlanNode fragment, Set<?> parts, long deadlineNanos, BiConsumer<Object, Batch> sink) {
+    throw new UnsupportedOperationException("the backend has no parts");
+  }
+
+  /**
+   * Narrows a barrier whose cost grows with the table's partitions. Does no I/O.
+   *
+   * @param filter a filter directly above a scan; {@code context} has all of its parameters
+   * @return a value with equality that names at least the partitions, present or future, in which a
+   *     row can pass {@code filter}; or null for all
+   */
+  default @Nullable Object findPartitions(PlanNode.Filter filter, EvaluationContext context) {
+    return null;
+  }
+
+  /**
+   * Describes, in a sentence or two for {@code check-config}, how changes are detected, and the
+   * commands or settings that would enable a feed if there is none. May do I/O.
+   */
+  String describeFeed();
+}

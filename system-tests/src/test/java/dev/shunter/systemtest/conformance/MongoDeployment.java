@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -39,6 +40,10 @@ final class MongoDeployment implements AutoCloseable {
 
     String getUri() {
       return "mongodb://" + getAddress() + "/";
+    }
+
+    String getUri(String user) {
+      return "mongodb://%1$s:%1$s@%2$s/".formatted(user, getAddress());
     }
 
     MongoDatabase getDatabase() {
@@ -122,6 +127,23 @@ final class MongoDeployment implements AutoCloseable {
             .formatted(name, allOptions.contains("--configsvr"), server.getAddress()));
     server.waitUntilPrimary();
     return server;
+  }
+
+  /**
+   * Starts the only member of a replica set with access control. The result's client is {@code
+   * root}, and the user {@code reader} has the role {@code read}. Passwords equal the names.
+   */
+  Server startSecuredPrimary() throws Exception {
+    Path keyFile = Files.writeString(SharedFixtures.createDirectory("key").resolve("key"), "testkey");
+    Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("r--------"));
+    Server server =
+        startPrimary("test", PortAllocator.allocateRange(1), "--keyFile", keyFile.toString());
+    server.runAdminCommand("{createUser: 'root', pwd: 'root', roles: ['root']}");
+    Server root = new Server(server.process, server.port, MongoClients.create(server.getUri("root")));
+    servers.add(root);
+    root.runAdminCommand(
+        "{createUser: 'reader', pwd: 'reader', roles: [{role: 'read', db: '%s'}]}".formatted(DATABASE));
+    return root;
   }
 
   Server startRouter(Server configurationServer, String... options) {

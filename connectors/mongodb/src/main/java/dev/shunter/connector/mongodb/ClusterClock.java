@@ -31,13 +31,22 @@ final class ClusterClock {
   private static final BsonDocument SHARD_BROADCAST =
       BsonDocument.parse("{listDatabases: 1, nameOnly: true, authorizedDatabases: true}");
 
+  /**
+   * One reading of the clock.
+   *
+   * @param needsFlush whether a replica set's commit point precedes {@code time}
+   */
+  record Reading(BsonTimestamp time, boolean needsFlush) {}
+
   private final String backend;
+  private final JournalFlusher flusher;
   private final SharedCheck sharedRead = new SharedCheck();
   private volatile BsonTimestamp latestTime = new BsonTimestamp();
   private @Nullable BsonTimestamp uncommittedTime;
   private long uncommittedSinceNanos;
 
-  ClusterClock(String backend) {
+  ClusterClock(String backend, JournalFlusher flusher) {
+    this.flusher = flusher;
     this.backend = backend;
   }
 
@@ -47,15 +56,20 @@ final class ClusterClock {
     sharedRead.runUnlessCovered(
         new SharedCheck.Reading(null, startNanos),
         cancellationCheck,
-        () ->
-            latestTime =
-                BoundedRead.runAttempts(
-                        backend,
-                        "the time of its latest write",
-                        cancellationCheck,
-                        () -> queryTime(client.get(), BoundedRead.TIMEOUT))
-                    // The server was restarted without its replica set, which a discovery detects.
-                    .orElseThrow(() -> new SnapshotChangedException(backend)));
+        () -> {
+          Reading reading =
+              BoundedRead.runAttempts(
+                      backend,
+                      "the time of its latest write",
+                      cancellationCheck,
+                      () -> queryTime(client.get(), BoundedRead.TIMEOUT))
+                  // The server was restarted without its replica set, which a discovery detects.
+                  .orElseThrow(() -> new SnapshotChangedException(backend));
+          if (reading.needsFlush()) {
+            flusher.requestFlush(reading.time());
+          }
+          latestTime = reading.time();
+        });
     return latestTime;
   }
 
@@ -64,7 +78,7 @@ final class ClusterClock {
    *
    * @throws BackendUnavailableException if a snapshot at that time would be stale, or would block
    */
-  Optional<BsonTimestamp> queryTime(MongoClient client, Duration timeout) {
+  Optional<Reading> queryTime(MongoClient client, Duration timeout) {
     MongoDatabase admin =
         client.getDatabase("admin").withTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
     if (client.getClusterDescription().getType() != ClusterType.SHARDED) {
@@ -73,10 +87,10 @@ final class ClusterClock {
       if (!hello.containsKey("msg")) {
         requirePrimary(hello);
         requireAdvancingCommitPoint(hello, startNanos);
-        return findOperationTime(hello);
+        return parseReading(hello);
       }
     }
-    return findOperationTime(admin.runCommand(SHARD_BROADCAST, BsonDocument.class));
+    return parseReading(admin.runCommand(SHARD_BROADCAST, BsonDocument.class));
   }
 
   /**
@@ -120,7 +134,13 @@ final class ClusterClock {
     return lastWrite.getDocument(name, new BsonDocument()).getTimestamp("ts", new BsonTimestamp());
   }
 
-  private static Optional<BsonTimestamp> findOperationTime(BsonDocument response) {
-    return Optional.ofNullable(response.getTimestamp("operationTime", null));
+  private static Optional<Reading> parseReading(BsonDocument response) {
+    return Optional.ofNullable(response.getTimestamp("operationTime", null))
+        .map(
+            time ->
+                new Reading(
+                    time,
+                    response.get("lastWrite") instanceof BsonDocument lastWrite
+                        && getTimestamp(lastWrite, "majorityOpTime").compareTo(time) < 0));
   }
 }

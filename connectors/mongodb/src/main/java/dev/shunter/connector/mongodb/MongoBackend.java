@@ -11,6 +11,5 @@ record MongoBackend(
     CollectionSampler sampler,
     IndexChecks indexChecks,
     ClusterClock clock,
-    RangeLimiter rangeLimiter,
     boolean allowsTornReads,
     @Nullable Duration commandTimeout) {}

@@ -49,7 +49,7 @@ final class MongoConnector implements Connector {
   MongoConnector(String backend, MongoClientSettings settings, MongoConfiguration configuration) {
     this.backend = backend;
     client = new ReplaceableClient(backend, settings, configuration.database());
-    clock = new ClusterClock(backend);
+    clock = new ClusterClock(backend, new JournalFlusher(client));
     declarations = configuration.tables();
     sampler =
         new CollectionSampler(
@@ -63,7 +63,6 @@ final class MongoConnector implements Connector {
             sampler,
             new IndexChecks(backend, client, sampler),
             clock,
-            new RangeLimiter(System::nanoTime),
             Boolean.TRUE.equals(configuration.allowTornReads()),
             configuration.findCommandTimeout());
   }

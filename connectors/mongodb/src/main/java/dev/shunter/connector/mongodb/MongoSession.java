@@ -94,23 +94,17 @@ final class MongoSession implements BackendSession {
       return;
     }
     MongoFragment fragment = (MongoFragment) prepared;
-    List<Command> commands = fragment.createCommands(arguments);
-    int desiredCount =
-        fragment.isSplittable() && commands.size() == 1 ? Math.max(1, arguments.splitCount()) : 1;
+    FragmentArguments splitArguments =
+        new FragmentArguments(
+            arguments.context(),
+            arguments.tables(),
+            fragment.isSplittable() ? Math.max(1, arguments.splitCount()) : 1);
+    List<Command> commands = fragment.createCommands(splitArguments);
 
     try {
       prepareSnapshot(fragment);
       fragment.getIndexAssumptions().forEach(this::addAssumption);
-      backend
-          .rangeLimiter()
-          .runRead(
-              desiredCount,
-              rangeCount ->
-                  readRows(
-                      fragment,
-                      commands,
-                      new FragmentArguments(arguments.context(), arguments.tables(), rangeCount),
-                      sink));
+      readRows(fragment, commands, splitArguments, sink);
     } catch (MongoException exception) {
       if (exception instanceof MongoExecutionTimeoutException
           && backend.commandTimeout() instanceof Duration timeout
@@ -169,7 +163,7 @@ final class MongoSession implements BackendSession {
               observer -> createRunner(fragment, observer),
               sample::addDocument,
               sink)
-          .readRows(commands.getFirst());
+          .readRows(commands);
     } else {
       for (Command command : commands) {
         fragment.readRows(

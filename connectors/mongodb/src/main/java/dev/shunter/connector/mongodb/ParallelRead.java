@@ -40,10 +40,11 @@ final class ParallelRead {
     this.sink = sink;
   }
 
-  /** Produces the rows of {@code command}, the fragment's only one. */
-  void readRows(Command command) {
+  /** Produces the rows of the fragment's {@code commands}. Several commands are the parts. */
+  void readRows(List<Command> commands) {
+    Command command = commands.getFirst();
     CommandRunner runner = runnerFactory.apply(_ -> {});
-    List<Command> parts = fragment.splitCommand(arguments, runner);
+    List<Command> parts = commands.size() > 1 ? commands : fragment.splitCommand(arguments, runner);
     if (parts.size() == 1) {
       fragment.readRows(command, arguments, runner, unknownFieldConsumer, sink);
     } else if (fragment.needsGroupMerge()) {

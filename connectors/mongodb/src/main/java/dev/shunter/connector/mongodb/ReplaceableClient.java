@@ -108,9 +108,7 @@ final class ReplaceableClient implements AutoCloseable {
   /** Runs {@code probe}, which needs a timeout of its own, and throws its failure. */
   void checkClient(Function<MongoClient, ?> probe) {
     MongoClient current = client;
-    if (usesRouters()) {
-      orphanedTransactions.startSearch(current);
-    }
+    orphanedTransactions.startSearch(current);
     CompletableFuture<?> response = Futures.startTask(() -> probe.apply(current));
     if (Futures.waitUntilDone(response, RESPONSE_TIMEOUT, () -> {})
         && !(response.isCompletedExceptionally()

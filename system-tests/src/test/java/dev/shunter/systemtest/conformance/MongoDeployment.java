@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -19,6 +18,7 @@ import dev.shunter.systemtest.support.SharedFixtures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -134,15 +134,18 @@ final class MongoDeployment implements AutoCloseable {
    * root}, and the user {@code reader} has the role {@code read}. Passwords equal the names.
    */
   Server startSecuredPrimary() throws Exception {
-    Path keyFile = Files.writeString(SharedFixtures.createDirectory("key").resolve("key"), "testkey");
+    Path keyFile =
+        Files.writeString(SharedFixtures.createDirectory("key").resolve("key"), "testkey");
     Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("r--------"));
     Server server =
         startPrimary("test", PortAllocator.allocateRange(1), "--keyFile", keyFile.toString());
     server.runAdminCommand("{createUser: 'root', pwd: 'root', roles: ['root']}");
-    Server root = new Server(server.process, server.port, MongoClients.create(server.getUri("root")));
+    Server root =
+        new Server(server.process, server.port, MongoClients.create(server.getUri("root")));
     servers.add(root);
     root.runAdminCommand(
-        "{createUser: 'reader', pwd: 'reader', roles: [{role: 'read', db: '%s'}]}".formatted(DATABASE));
+        "{createUser: 'reader', pwd: 'reader', roles: [{role: 'read', db: '%s'}]}"
+            .formatted(DATABASE));
     return root;
   }
 

@@ -1,16 +1,16 @@
 package dev.shunter.systemtest.conformance;
 
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import static dev.shunter.systemtest.conformance.MongoDeployment.TIMEOUT;
 import static dev.shunter.systemtest.conformance.MongoDeployment.createHarness;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Reads of a user with the role {@code read} after writes that are not journaled yet. */
 final class MongoJournalTest {
@@ -81,6 +81,10 @@ final class MongoJournalTest {
   }
 
   private long countOpenTransactions() {
-    return server.runAdminCommand("{serverStatus: 1}").getDocument("transactions").getNumber("currentOpen").longValue();
+    return server
+        .runAdminCommand("{serverStatus: 1}")
+        .getDocument("transactions")
+        .getNumber("currentOpen")
+        .longValue();
   }
 }

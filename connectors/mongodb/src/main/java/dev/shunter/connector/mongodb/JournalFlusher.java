@@ -11,6 +11,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Makes the primary flush its journal. A snapshot and a change stream include a write only once a
  * majority has journaled it, and MongoDB journals a write with {@code w: 1} up to 100 ms later.

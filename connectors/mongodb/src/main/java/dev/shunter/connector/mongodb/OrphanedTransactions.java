@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the transactions that a dead or paused planner has left, which would
- * keep their locks for 60 s. A live planner's transaction is never idle for long. Thread-safe.
+ * Ends the transactions that a dead or paused planner has left, which would keep their locks for 60
+ * s. A live planner's transaction is never idle for long. Thread-safe.
  */
 final class OrphanedTransactions {
   private static final Logger LOGGER = LoggerFactory.getLogger(OrphanedTransactions.class);

@@ -164,7 +164,9 @@ public final class MongoFragment implements PreparedFragment {
     Bindings bindings = new Bindings(backend, arguments, Map.of());
     for (KeyList keyList : divisibleKeyLists) {
       if (keyList.isTooLarge(bindings)) {
-        return keyList.divideKeys(bindings, arguments.splitCount()).stream().map(this::createCommand).toList();
+        return keyList.divideKeys(bindings, arguments.splitCount()).stream()
+            .map(this::createCommand)
+            .toList();
       }
     }
     return List.of(createCommand(bindings));

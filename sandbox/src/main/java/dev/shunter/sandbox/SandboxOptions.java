@@ -34,6 +34,7 @@ public record SandboxOptions(
     private final Map<String, Object> plannerSettings = new LinkedHashMap<>();
     private int plannerCount = 3;
     private Engines engines = Engines.STANDIN;
+    private boolean areChangeFeedsDisabled;
     private DatasetSchema schema = DatasetSchema.loadFreight();
     private List<String> backendNames = List.of();
     private double scale = 0.1;
@@ -63,6 +64,12 @@ public record SandboxOptions(
 
     public Builder engines(Engines value) {
       engines = value;
+      return this;
+    }
+
+    /** Omits PostgreSQL's publication and Neo4j's plugin, which leaves plain read-only access. */
+    public Builder disableChangeFeeds(boolean value) {
+      areChangeFeedsDisabled = value;
       return this;
     }
 
@@ -165,6 +172,7 @@ public record SandboxOptions(
           new SandboxSpecification(
               plannerCount,
               engines,
+              areChangeFeedsDisabled,
               backendNames.isEmpty() ? schema : schema.selectBackends(backendNames),
               scale,
               seed,

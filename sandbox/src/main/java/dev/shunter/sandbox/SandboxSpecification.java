@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public record SandboxSpecification(
     int plannerCount,
     Engines engines,
+    boolean areChangeFeedsDisabled,
     DatasetSchema schema,
     double scale,
     long seed,

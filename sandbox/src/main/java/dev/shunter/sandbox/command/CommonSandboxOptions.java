@@ -26,6 +26,11 @@ public class CommonSandboxOptions {
   public Engines engines = Engines.STANDIN;
 
   @Option(
+      names = "--no-change-feeds",
+      description = "Omits PostgreSQL's publication and Neo4j's plugin from real engines.")
+  public boolean areChangeFeedsDisabled;
+
+  @Option(
       names = "--seed",
       showDefaultValue = Visibility.ALWAYS,
       description = "The seed of the generated data and of a workload.")
@@ -68,6 +73,7 @@ public class CommonSandboxOptions {
         SandboxOptions.createBuilder(sandboxDirectory)
             .plannerCount(plannerCount)
             .engines(engines)
+            .disableChangeFeeds(areChangeFeedsDisabled)
             .seed(seed)
             .dataDirectory(dataDirectory)
             .explorationShare(explorationShare)

@@ -32,6 +32,12 @@
     <module>connectors/mongodb</module>
     <module>connectors/neo4j</module>
     <module>connectors/lake</module>
+    <module>configuration</module>
+    <module>peers</module>
+    <module>catalog</module>
+    <module>access</module>
+    <module>engine</module>
+    <module>pg-catalog</module>
     <module>server</module>
     <module>sandbox</module>
     <module>bench</module>
@@ -117,6 +123,21 @@
         <groupId>org.neo4j.driver</groupId>
         <artifactId>neo4j-java-driver</artifactId>
         <version>6.3.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.yaml</groupId>
+        <artifactId>snakeyaml</artifactId>
+        <version>2.7</version>
+      </dependency>
+      <dependency>
+        <groupId>com.unboundid</groupId>
+        <artifactId>unboundid-ldapsdk</artifactId>
+        <version>7.0.6</version>
+      </dependency>
+      <dependency>
+        <groupId>io.micrometer</groupId>
+        <artifactId>micrometer-registry-prometheus</artifactId>
+        <version>1.18.0</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

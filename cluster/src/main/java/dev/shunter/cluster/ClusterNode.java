@@ -21,12 +21,6 @@ public interface ClusterNode<M> extends AutoCloseable {
   /** The largest record, in bytes. */
   int MAXIMUM_RECORD_SIZE = 64 * 1024;
 
-  /** Opens the data directory and the peer listener. Recovery continues in the background. */
-  static <M> ClusterNode<M> start(ClusterOptions options, ModelMachine<M> machine)
-      throws IOException {
-    return new ReplicatedNode<>(options, machine);
-  }
-
   /** Returns the latest model on this node, without locking or I/O. */
   VersionedModel<M> getCurrentModel();
 

@@ -1,5 +1,7 @@
 package dev.shunter.cluster;
 
+import dev.shunter.cluster.node.ReplicatedNode;
+
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.findFiles;
 import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
@@ -32,7 +34,7 @@ class DamagedDirectoryTest {
   private ClusterNode<SortedMap<Long, Integer>> startNode(String name, CountingMachine machine)
       throws Exception {
     var node =
-        ClusterNode.start(
+        new ReplicatedNode<>(
             ClusterOptions.createSingleNode("only", directory.resolve(name)), machine);
     assertThat(node.waitUntilReady(TIMEOUT)).isTrue();
     return node;

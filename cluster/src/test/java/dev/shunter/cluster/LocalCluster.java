@@ -1,5 +1,7 @@
 package dev.shunter.cluster;
 
+import dev.shunter.cluster.node.ReplicatedNode;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.admin.Backups;
@@ -129,7 +131,7 @@ final class LocalCluster implements AutoCloseable {
         });
     nodes.put(
         index,
-        ClusterNode.start(
+        new ReplicatedNode<>(
             new ClusterOptions("node" + index, getDataDirectory(index), configured, null),
             machine));
   }

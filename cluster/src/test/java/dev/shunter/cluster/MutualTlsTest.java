@@ -1,5 +1,7 @@
 package dev.shunter.cluster;
 
+import dev.shunter.cluster.node.ReplicatedNode;
+
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -55,7 +57,7 @@ class MutualTlsTest {
 
   private ClusterNode<?> startNode(String name, List<Member> members, TlsFiles tls)
       throws IOException {
-    return ClusterNode.start(
+    return new ReplicatedNode<>(
         new ClusterOptions(name, directory.resolve(name), members, tls), new CountingMachine());
   }
 

@@ -1,5 +1,7 @@
 package dev.shunter.cluster;
 
+import dev.shunter.cluster.node.ReplicatedNode;
+
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,11 +31,11 @@ class PeerUserTest {
   void admitsItsOwnUser() throws Exception {
     try (var cluster = new LocalCluster(directory, 2);
         var first =
-            ClusterNode.start(
+            new ReplicatedNode<>(
                 createOptions(cluster.getMembers(), 0, null).restrictToOwnUser(),
                 new CountingMachine());
         var _ =
-            ClusterNode.start(
+            new ReplicatedNode<>(
                 createOptions(cluster.getMembers(), 1, null).restrictToOwnUser(),
                 new CountingMachine());
         var admin = cluster.connectAdmin()) {
@@ -49,7 +51,7 @@ class PeerUserTest {
             new ServerSocket(
                 cluster.getMembers().get(1).port(), 1, InetAddress.getLoopbackAddress());
         var _ =
-            ClusterNode.start(
+            new ReplicatedNode<>(
                 createOptions(cluster.getMembers(), 0, Set.of(new UnixSystem().getUid() + 1)),
                 new CountingMachine());
         var admin = new ClusterAdmin(cluster.getMembers().subList(0, 1), null, Duration.ZERO);

@@ -1,5 +1,7 @@
 package dev.shunter.cluster;
 
+import dev.shunter.cluster.node.ReplicatedNode;
+
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,7 +20,7 @@ class SingleNodeTest {
 
   private ClusterNode<SortedMap<Long, Integer>> startNode() throws Exception {
     var node =
-        ClusterNode.start(
+        new ReplicatedNode<>(
             ClusterOptions.createSingleNode("only", directory), new CountingMachine());
     assertThat(node.waitUntilReady(TIMEOUT)).isTrue();
     return node;

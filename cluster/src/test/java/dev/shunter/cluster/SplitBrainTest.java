@@ -1,5 +1,7 @@
 package dev.shunter.cluster;
 
+import dev.shunter.cluster.node.ReplicatedNode;
+
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -318,7 +320,7 @@ class SplitBrainTest {
   private ClusterNode<?> startSuccessor(LocalCluster cluster) throws IOException {
     List<Member> members = new ArrayList<>(cluster.getMembers());
     members.set(2, new Member("node2", "127.0.0.1", ReservedPorts.reservePort()));
-    return ClusterNode.start(
+    return new ReplicatedNode<>(
         new ClusterOptions("node2", directory.resolve("successor"), members, null),
         new CountingMachine());
   }

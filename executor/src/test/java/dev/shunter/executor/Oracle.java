@@ -6,7 +6,7 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.function.AggregateFunction;
 import dev.shunter.core.function.AggregateFunction.Accumulator;
 import dev.shunter.core.plan.AggregateCall;

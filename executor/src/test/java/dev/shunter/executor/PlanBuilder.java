@@ -1,5 +1,7 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.function.builtin.BuiltInFunctions;
+
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.Column;
@@ -136,7 +138,7 @@ final class PlanBuilder {
       Column filter,
       List<SortKey> ordering) {
     Resolved<AggregateFunction> resolved =
-        FunctionRegistry.getBuiltIn()
+        BuiltInFunctions.getRegistry()
             .resolveAggregate(name, arguments.stream().map(Column::type).toList());
     return new AggregateCall(
         createColumn(resolved.resultType()),
@@ -166,7 +168,7 @@ final class PlanBuilder {
 
   static Expression createOperation(String symbol, Expression left, Expression right) {
     Resolved<ScalarFunction> resolved =
-        FunctionRegistry.getBuiltIn().resolveScalar(symbol, List.of(left.type(), right.type()));
+        BuiltInFunctions.getRegistry().resolveScalar(symbol, List.of(left.type(), right.type()));
     return new Call(resolved.function(), List.of(left, right), resolved.resultType());
   }
 

@@ -1,5 +1,7 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.function.builtin.BuiltInFunctions;
+
 import static dev.shunter.executor.PlanBuilder.ECHO_KEYS;
 import static dev.shunter.executor.PlanBuilder.createJoin;
 import static dev.shunter.executor.PlanBuilder.createLimit;
@@ -255,7 +257,7 @@ class SchedulingTest {
   void advancesGeneratorsInStep() {
     Remote input = builder.createNumbers("a", 2, 0);
     TableFunction series =
-        FunctionRegistry.getBuiltIn()
+        BuiltInFunctions.getRegistry()
             .resolveTableFunction("generate_series", List.of(Type.BIGINT, Type.BIGINT))
             .function();
     List<Generator> generators =

@@ -1,5 +1,6 @@
 package dev.shunter.planner;
 
+import dev.shunter.planner.search.Policy;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;

@@ -1,5 +1,6 @@
 package dev.shunter.planner;
 
+import dev.shunter.planner.search.Policy;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.CacheLimit;

@@ -1,5 +1,6 @@
 package dev.shunter.planner;
 
+import dev.shunter.planner.search.Policy;
 import dev.shunter.core.concurrent.SingleFlight;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.model.Hashes;

@@ -1,5 +1,8 @@
 package dev.shunter.planner;
 
+import dev.shunter.core.function.builtin.BuiltInFunctions;
+
+import dev.shunter.planner.search.Policy;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -7,7 +10,7 @@ import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.expression.Expressions;
@@ -32,7 +35,7 @@ import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;
-import dev.shunter.sql.StatementAnalyzer;
+import dev.shunter.sql.analyzer.StatementAnalyzer;
 import dev.shunter.sql.StatementText;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -52,7 +55,7 @@ public final class PlannerFixture implements Catalog, Connector {
   private static final ValueHasher HASHER = new ValueHasher(new byte[16]);
 
   private final Map<String, Table> tables = new HashMap<>();
-  private final StatementAnalyzer analyzer = new StatementAnalyzer(FunctionRegistry.getBuiltIn());
+  private final StatementAnalyzer analyzer = new StatementAnalyzer(BuiltInFunctions.getRegistry());
   private final Planner planner = new Planner(_ -> this, _ -> {});
   private Model model = Model.EMPTY;
 

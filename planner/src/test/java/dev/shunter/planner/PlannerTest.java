@@ -1,5 +1,6 @@
 package dev.shunter.planner;
 
+import dev.shunter.planner.search.Policy;
 import static dev.shunter.planner.PlannerFixture.summarizePlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,5 +1,6 @@
 package dev.shunter.sandbox;
 
+import dev.shunter.sandbox.support.SandboxException;
 import java.util.List;
 
 /** The content of cluster.json. */

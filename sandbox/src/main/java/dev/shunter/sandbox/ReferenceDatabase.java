@@ -1,5 +1,7 @@
 package dev.shunter.sandbox;
 
+import dev.shunter.sandbox.process.HostAssignment;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.Sql;

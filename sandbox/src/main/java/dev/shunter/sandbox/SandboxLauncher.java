@@ -1,5 +1,6 @@
 package dev.shunter.sandbox;
 
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetValidator;
 import dev.shunter.sandbox.data.FreightGenerator;

@@ -1,5 +1,6 @@
 package dev.shunter.sandbox;
 
+import dev.shunter.sandbox.process.HostAssignment;
 import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.network.NetworkConditions;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package dev.shunter.sandbox;
 
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Json;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Files;

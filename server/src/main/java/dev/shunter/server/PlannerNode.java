@@ -1,5 +1,11 @@
 package dev.shunter.server;
 
+import dev.shunter.cluster.node.ReplicatedNode;
+
+
+import dev.shunter.access.reload.LiveConfiguration;
+import dev.shunter.pgcatalog.node.NodeServices;
+import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.ExplorationBudget;
@@ -10,38 +16,38 @@ import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Model;
 import dev.shunter.pgwire.PgServer;
 import dev.shunter.pgwire.PgServerOptions;
-import dev.shunter.server.account.AccountService;
-import dev.shunter.server.account.UserSource;
-import dev.shunter.server.activity.ClusterQueries;
-import dev.shunter.server.activity.NodeQueries;
-import dev.shunter.server.backend.BackendRegistry;
-import dev.shunter.server.backend.ClusterState;
-import dev.shunter.server.backend.LeaseExchange;
-import dev.shunter.server.catalog.ViewColumnCache;
-import dev.shunter.server.configuration.ConfigurationException;
-import dev.shunter.server.configuration.ConfigurationLoader;
-import dev.shunter.server.configuration.ServerConfiguration;
+import dev.shunter.access.account.AccountService;
+import dev.shunter.access.account.UserSource;
+import dev.shunter.engine.activity.ClusterQueries;
+import dev.shunter.engine.activity.NodeQueries;
+import dev.shunter.catalog.backend.BackendRegistry;
+import dev.shunter.catalog.backend.ClusterState;
+import dev.shunter.catalog.backend.LeaseExchange;
+import dev.shunter.catalog.ViewColumnCache;
+import dev.shunter.configuration.ConfigurationException;
+import dev.shunter.configuration.ConfigurationLoader;
+import dev.shunter.configuration.ServerConfiguration;
 import dev.shunter.server.console.ConsoleServer;
-import dev.shunter.server.distribution.ClusterDistributor;
+import dev.shunter.engine.distribution.ClusterDistributor;
 import dev.shunter.server.membership.MemberWarnings;
 import dev.shunter.server.monitoring.AuditLog;
 import dev.shunter.server.monitoring.NodeMetrics;
 import dev.shunter.server.monitoring.WarningLog;
-import dev.shunter.server.query.EngineOptions;
-import dev.shunter.server.query.ModelAdapter;
-import dev.shunter.server.query.QueryEngine;
-import dev.shunter.server.query.report.BackendMetrics;
-import dev.shunter.server.query.report.QueryIds;
-import dev.shunter.server.query.report.QueryLog;
-import dev.shunter.server.security.GrantCheck;
-import dev.shunter.server.security.TlsContexts;
+import dev.shunter.engine.EngineOptions;
+import dev.shunter.engine.ModelAdapter;
+import dev.shunter.engine.QueryEngine;
+import dev.shunter.engine.report.BackendMetrics;
+import dev.shunter.engine.report.QueryIds;
+import dev.shunter.engine.report.QueryLog;
+import dev.shunter.access.GrantCheck;
+import dev.shunter.access.TlsContexts;
 import dev.shunter.server.session.SessionManager;
 import dev.shunter.server.session.StatementOutcome;
-import dev.shunter.server.store.CatalogStore;
-import dev.shunter.server.system.SystemConnector;
-import dev.shunter.server.system.SystemFunctions;
-import dev.shunter.server.warmup.WarmUp;
-import dev.shunter.sql.StatementAnalyzer;
+import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.pgcatalog.SystemConnector;
+import dev.shunter.pgcatalog.SystemFunctions;
+import dev.shunter.engine.warmup.WarmUp;
+import dev.shunter.sql.analyzer.StatementAnalyzer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -81,6 +87,7 @@ public final class PlannerNode implements AutoCloseable {
     T bind() throws IOException;
   }
 
+  private final FunctionRegistry functions = SystemFunctions.createRegistry();
   private final Deque<AutoCloseable> resources;
   private final Duration shutdownTimeout;
   private final ConsoleServer console;
@@ -131,7 +138,7 @@ public final class PlannerNode implements AutoCloseable {
                 consoleAddress,
                 () -> new ConsoleServer(consoleAddress, tlsContext, services, metrics)));
     Duration warmUpTimeout = Duration.between(Instant.now(), warmUpDeadline);
-    own(new WarmUp(services.backends(), services.executor(), services.cluster(), warmUpTimeout))
+    own(new WarmUp(services.backends(), functions, services.executor(), services.cluster(), warmUpTimeout))
         .runQueries();
     services.cluster().waitUntilReady(READINESS_TIMEOUT);
     services.backends().loadInferredSchemas();
@@ -189,14 +196,14 @@ public final class PlannerNode implements AutoCloseable {
     ClusterOptions options = ConfigurationLoader.createClusterOptions(root);
     UserSource.recordStart(live);
     ClusterNode<Model> cluster =
-        own(ClusterNode.start(options.restrictToOwnUser(), new ModelAdapter()));
+        own(new ReplicatedNode<>(options.restrictToOwnUser(), new ModelAdapter()));
     CatalogStore catalogStore = new CatalogStore(cluster.getDefinitionStore());
     ClusterState clusterState =
         new ClusterState(
             cluster::isReady,
             backend -> cluster.getCurrentModel().model().schemaFacts().getFacts(backend));
     BackendRegistry backends =
-        own(new BackendRegistry(new SystemConnector(), clusterState, catalogStore));
+        own(new BackendRegistry(new SystemConnector(), functions, clusterState, catalogStore));
     QueryExecutor executor = new QueryExecutor(createExecutorOptions(root));
     own(new LeaseExchange(root.node().name(), cluster, backends, executor.getClientLoad()));
     backends.setDistributor(
@@ -222,7 +229,6 @@ public final class PlannerNode implements AutoCloseable {
                 cluster, executor, backends, engineOptions, log, new BackendMetrics(meters)));
     AccountService accounts =
         own(new AccountService(live, cluster, catalogStore, engine::readModelVersion));
-    FunctionRegistry functions = SystemFunctions.createRegistry();
     return new NodeServices(
         root.node().name(),
         Instant.now(),

@@ -1,6 +1,7 @@
 package dev.shunter.server;
 
-import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.access.reload.LiveConfiguration;
+import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.server.monitoring.Logging;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -12,7 +12,7 @@ import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.MaintenanceTask;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;

@@ -1,11 +1,13 @@
 package dev.shunter.server;
 
+import dev.shunter.cluster.node.ReplicatedNode;
+
 import com.google.common.reflect.Reflection;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.ModelMachine;
-import dev.shunter.server.query.ModelAdapter;
+import dev.shunter.engine.ModelAdapter;
 import dev.shunter.testing.ReservedPorts;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,7 +33,7 @@ public final class MixedCluster implements AutoCloseable {
             ModelMachine.class,
             (_, method, arguments) ->
                 method.getName().equals("getNewestFormat") ? 3 : method.invoke(adapter, arguments));
-    earlier = ClusterNode.start(options, earlierAdapter);
+    earlier = new ReplicatedNode<>(options, earlierAdapter);
     current =
         new TestNode(
             directory.resolve("current"), keys + TestNode.BASE_CONFIGURATION, new MemoryBackend());

@@ -11,7 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.shunter.server.configuration.ConfigurationLoader;
+import dev.shunter.configuration.ConfigurationLoader;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;

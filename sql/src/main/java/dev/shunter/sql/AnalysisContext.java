@@ -31,7 +31,7 @@ public record AnalysisContext(
     return new AnalysisContext(catalog, searchPath, timeZone, newTypes, hasHiddenRows);
   }
 
-  boolean needsViewBarriers(QueryTemplate template) {
+  public boolean needsViewBarriers(QueryTemplate template) {
     return hasHiddenRows.test(template);
   }
 }

@@ -23,7 +23,7 @@ public final class PreparedQuery {
   private final TemplateEnvironment environment;
   private final @Nullable Long rowLimit;
 
-  PreparedQuery(
+  public PreparedQuery(
       QueryTemplate template,
       StatementText text,
       List<LiteralSlot> slots,
@@ -110,11 +110,11 @@ public final class PreparedQuery {
                     each, node -> node instanceof Call(CollatedComparison _, _, _)));
   }
 
-  PreparedQuery withRowLimitOf(PreparedQuery other) {
+  public PreparedQuery withRowLimitOf(PreparedQuery other) {
     return new PreparedQuery(template, text, slots, environment, other.rowLimit);
   }
 
-  TemplateEnvironment getEnvironment() {
+  public TemplateEnvironment getEnvironment() {
     return environment;
   }
 }

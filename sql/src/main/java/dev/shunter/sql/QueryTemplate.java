@@ -24,7 +24,7 @@ public final class QueryTemplate {
   private static final int PARAMETER_BYTE_COUNT = 96;
 
   /** What a template has in common with its variant that has a row limit. */
-  record Description(
+  public record Description(
       String normalizedText,
       List<String> outputNames,
       ParameterProgram parameters,
@@ -44,7 +44,7 @@ public final class QueryTemplate {
   private final long byteCount;
   private @Nullable QueryTemplate limitedVariant;
 
-  QueryTemplate(
+  public QueryTemplate(
       Description description,
       PlanNode plan,
       @Nullable PlanNode perRowPlan,

@@ -5,14 +5,14 @@ import java.time.ZoneOffset;
 import java.util.List;
 
 /** The parts of an {@link AnalysisContext} that a template depends on. */
-record TemplateEnvironment(
+public record TemplateEnvironment(
     long catalogVersion,
     List<String> searchPath,
     boolean hasFixedOffset,
     boolean isUtc,
     List<Type> parameterTypes,
     boolean hasViewBarriers) {
-  static TemplateEnvironment extractFrom(AnalysisContext context, boolean hasViewBarriers) {
+  public static TemplateEnvironment extractFrom(AnalysisContext context, boolean hasViewBarriers) {
     return new TemplateEnvironment(
         context.catalog().getVersion(),
         List.copyOf(context.searchPath()),

@@ -1,5 +1,6 @@
 package dev.shunter.sql;
 
+import dev.shunter.sql.analyzer.StatementAnalyzer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.error.SqlException;

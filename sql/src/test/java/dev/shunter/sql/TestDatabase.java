@@ -1,5 +1,8 @@
 package dev.shunter.sql;
 
+import dev.shunter.sql.analyzer.StatementAnalyzer;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
+
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -62,7 +65,7 @@ final class TestDatabase implements Catalog {
               new TableColumn("id", Type.BIGINT, false),
               new TableColumn("name", Type.TEXT, true)));
 
-  final StatementAnalyzer analyzer = new StatementAnalyzer(FunctionRegistry.getBuiltIn());
+  final StatementAnalyzer analyzer = new StatementAnalyzer(BuiltInFunctions.getRegistry());
   final AnalysisContext context =
       new AnalysisContext(this, List.of("sales"), ZoneOffset.UTC, List.of());
   private final Map<String, View> views = new HashMap<>();

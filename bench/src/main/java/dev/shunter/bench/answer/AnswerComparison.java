@@ -1,5 +1,6 @@
 package dev.shunter.bench.answer;
 
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.workload.Query;
 import java.math.BigDecimal;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.shunter.bench.answer;
 
+import dev.shunter.bench.load.Answer;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.load.QueryRecord;

@@ -13,7 +13,7 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.MaintenanceTask;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;

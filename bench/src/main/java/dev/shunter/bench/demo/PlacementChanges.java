@@ -1,6 +1,6 @@
 package dev.shunter.bench.demo;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.Observation;
 import dev.shunter.bench.report.TextTable;

@@ -4,7 +4,7 @@ import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.workload.ParameterDomains;
 import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.bench.workload.Query;
-import dev.shunter.bench.workload.Suite;
+import dev.shunter.bench.workload.suite.Suite;
 import dev.shunter.bench.workload.Template;
 import dev.shunter.bench.workload.Tpch;
 import dev.shunter.bench.workload.generated.GeneratedSchema;

@@ -1,6 +1,6 @@
 package dev.shunter.bench.environment;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.process.Commands;

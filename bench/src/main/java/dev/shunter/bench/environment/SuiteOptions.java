@@ -1,9 +1,9 @@
 package dev.shunter.bench.environment;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.workload.Query;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.shunter.bench.faults;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.history.ExecutionHistory;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.sandbox.data.Sql;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.io.IOException;
 import java.net.InetAddress;

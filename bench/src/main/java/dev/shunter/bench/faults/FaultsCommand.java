@@ -11,7 +11,7 @@ import dev.shunter.bench.slowdown.SlowdownCheck;
 import dev.shunter.bench.slowdown.SlowdownReport;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.sandbox.SandboxSpecification;
 import dev.shunter.sandbox.data.BackendKind;

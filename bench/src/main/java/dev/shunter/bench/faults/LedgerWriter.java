@@ -3,7 +3,7 @@ package dev.shunter.bench.faults;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.BackendKind;
 import java.time.Duration;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package dev.shunter.bench.faults;
 
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.sandbox.support.Tasks;

@@ -1,6 +1,6 @@
 package dev.shunter.bench.faults;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import java.sql.Connection;
 import java.sql.SQLException;

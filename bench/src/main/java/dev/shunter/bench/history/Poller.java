@@ -1,6 +1,6 @@
 package dev.shunter.bench.history;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.time.Duration;
 import java.util.concurrent.Executors;

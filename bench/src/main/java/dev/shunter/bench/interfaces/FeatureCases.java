@@ -1,6 +1,6 @@
 package dev.shunter.bench.interfaces;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.workload.SqlScript;
 import java.util.Map;
 import java.util.stream.Stream;

@@ -1,6 +1,6 @@
 package dev.shunter.bench.interfaces;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.load.Endpoint;

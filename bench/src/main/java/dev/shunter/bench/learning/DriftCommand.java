@@ -1,6 +1,6 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
@@ -14,7 +14,7 @@ import dev.shunter.bench.load.Observation;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.placement.PolicyRunner;
 import dev.shunter.bench.report.CheckList;
-import dev.shunter.bench.report.ErrorReport;
+import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.report.TextTable;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.data.Dataset;

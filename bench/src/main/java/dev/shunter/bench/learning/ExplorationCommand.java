@@ -1,6 +1,6 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
@@ -26,7 +26,7 @@ import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.QueryClass;
 import dev.shunter.bench.workload.Template;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.SQLException;
 import java.time.Duration;

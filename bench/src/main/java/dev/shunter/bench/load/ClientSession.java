@@ -2,7 +2,6 @@ package dev.shunter.bench.load;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.workload.Query;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,7 +1,7 @@
 package dev.shunter.bench.load;
 
 import dev.shunter.bench.workload.Query;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;

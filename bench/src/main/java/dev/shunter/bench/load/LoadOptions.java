@@ -1,6 +1,6 @@
 package dev.shunter.bench.load;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import java.util.Arrays;
 import java.util.function.DoubleUnaryOperator;
 import picocli.CommandLine.Option;

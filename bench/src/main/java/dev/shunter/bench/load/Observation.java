@@ -1,6 +1,5 @@
 package dev.shunter.bench.load;
 
-import dev.shunter.bench.answer.Answer;
 import dev.shunter.sandbox.data.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,6 +1,5 @@
 package dev.shunter.bench.load;
 
-import dev.shunter.bench.answer.Answer;
 import dev.shunter.bench.workload.Query;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;

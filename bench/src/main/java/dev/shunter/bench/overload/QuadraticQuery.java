@@ -1,6 +1,6 @@
 package dev.shunter.bench.overload;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.workload.Query;
 import java.sql.Connection;

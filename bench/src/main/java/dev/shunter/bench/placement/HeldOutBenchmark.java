@@ -1,6 +1,6 @@
 package dev.shunter.bench.placement;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.load.Endpoint;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.report.TextTable;
 import dev.shunter.bench.workload.Query;
-import dev.shunter.bench.workload.Suite;
+import dev.shunter.bench.workload.suite.Suite;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

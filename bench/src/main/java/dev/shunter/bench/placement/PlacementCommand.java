@@ -1,18 +1,18 @@
 package dev.shunter.bench.placement;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.environment.SuiteOptions;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.QueryRecord;
-import dev.shunter.bench.report.ErrorReport;
+import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.bench.workload.Query;
-import dev.shunter.bench.workload.Suite;
+import dev.shunter.bench.workload.suite.Suite;
 import dev.shunter.sandbox.Engines;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.SQLException;
 import java.time.Duration;

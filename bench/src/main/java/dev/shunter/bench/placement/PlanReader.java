@@ -1,6 +1,6 @@
 package dev.shunter.bench.placement;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.support.Http;

@@ -2,7 +2,7 @@ package dev.shunter.bench.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.answer.AnswerComparison;
 import dev.shunter.bench.environment.BenchEnvironment;

@@ -1,15 +1,15 @@
 package dev.shunter.bench.scale;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.QueryRecord;
-import dev.shunter.bench.report.ErrorReport;
+import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.report.TextTable;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -2,7 +2,7 @@ package dev.shunter.bench.slowdown;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.placement.PolicyRunner;

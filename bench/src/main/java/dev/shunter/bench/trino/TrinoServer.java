@@ -1,11 +1,11 @@
 package dev.shunter.bench.trino;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.ReferenceDatabase;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;

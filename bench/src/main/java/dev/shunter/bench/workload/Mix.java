@@ -1,6 +1,6 @@
 package dev.shunter.bench.workload;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;

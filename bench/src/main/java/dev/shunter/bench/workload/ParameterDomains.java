@@ -1,6 +1,6 @@
 package dev.shunter.bench.workload;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.support.Tasks;

@@ -1,6 +1,6 @@
 package dev.shunter.bench.workload;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.ByteBuffer;

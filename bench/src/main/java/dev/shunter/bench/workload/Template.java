@@ -2,7 +2,7 @@ package dev.shunter.bench.workload;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Sql;
 import java.time.LocalDate;
 import java.time.LocalDateTime;

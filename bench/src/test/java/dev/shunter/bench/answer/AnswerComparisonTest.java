@@ -1,5 +1,6 @@
 package dev.shunter.bench.answer;
 
+import dev.shunter.bench.load.Answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.bench.workload.Query;

@@ -2,7 +2,7 @@ package dev.shunter.bench.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.workload.Query;
 import java.util.List;

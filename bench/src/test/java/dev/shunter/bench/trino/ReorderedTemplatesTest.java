@@ -2,13 +2,13 @@ package dev.shunter.bench.trino;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerComparison;
 import dev.shunter.bench.workload.ParameterDomains;
 import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.SqlScript;
-import dev.shunter.bench.workload.Suite;
+import dev.shunter.bench.workload.suite.Suite;
 import dev.shunter.bench.workload.Template;
 import dev.shunter.bench.workload.TemplateGenerator;
 import dev.shunter.bench.workload.Tpch;

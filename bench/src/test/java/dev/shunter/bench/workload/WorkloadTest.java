@@ -1,5 +1,6 @@
 package dev.shunter.bench.workload;
 
+import dev.shunter.bench.workload.suite.Suite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 

@@ -1,5 +1,6 @@
 package dev.shunter.core.connector;
 
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.vector.BatchSink;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.shunter.core.function;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.type.Type;
 import java.util.List;
 import java.util.Locale;
@@ -19,20 +18,12 @@ public final class FunctionRegistry {
    */
   private static final Set<String> AMBIGUOUS_UNTYPED_CALLS = Set.of("age/1", "trunc/1", "?|/2");
 
-  private static final FunctionRegistry BUILT_IN =
-      new FunctionRegistry().extend(BuiltInFunctions::defineAll);
   private static final Set<String> ORDERED_SET_AGGREGATES =
       Set.of("percentile_cont", "percentile_disc", "mode");
 
   final Overloads<ScalarFunction> scalars = new Overloads<>();
   final Overloads<AggregateFunction> aggregates = new Overloads<>();
   final Overloads<TableFunction> tables = new Overloads<>();
-
-  private FunctionRegistry() {}
-
-  public static FunctionRegistry getBuiltIn() {
-    return BUILT_IN;
-  }
 
   /** Returns a registry with the functions of this one and those that {@code definer} adds. */
   public FunctionRegistry extend(Consumer<FunctionDefinitions> definer) {

@@ -1,7 +1,6 @@
 package dev.shunter.core.plan;
 
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.connector.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.function.TableFunction;

@@ -30,6 +30,16 @@ public final class Texts {
 
   private Texts() {}
 
+  /** The JVM stores one byte per character if all are in Latin-1, and otherwise two. */
+  public static long estimateTextByteCount(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) > 0xff) {
+        return 2L * text.length();
+      }
+    }
+    return text.length();
+  }
+
   /**
    * Reserves memory to build a value of {@code length} and returns that, or raises 54000 or 53200.
    */

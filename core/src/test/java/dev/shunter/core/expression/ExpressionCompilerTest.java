@@ -1,5 +1,6 @@
 package dev.shunter.core.expression;
 
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import static dev.shunter.core.expression.ExpressionFixtures.CONTEXT;
 import static dev.shunter.core.expression.ExpressionFixtures.createCall;
 import static dev.shunter.core.expression.ExpressionFixtures.createLiteral;

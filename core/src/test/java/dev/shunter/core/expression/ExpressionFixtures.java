@@ -1,5 +1,7 @@
 package dev.shunter.core.expression;
 
+import dev.shunter.core.function.builtin.BuiltInFunctions;
+
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Cast;
@@ -27,7 +29,7 @@ final class ExpressionFixtures {
 
   static Expression createCall(String name, Expression... arguments) {
     Resolved<ScalarFunction> resolved =
-        FunctionRegistry.getBuiltIn()
+        BuiltInFunctions.getRegistry()
             .resolveScalar(name, Arrays.stream(arguments).map(Expression::type).toList());
     List<Expression> coerced = new ArrayList<>();
     for (Expression argument : arguments) {

@@ -1,5 +1,7 @@
 package dev.shunter.core.function;
 
+import dev.shunter.core.function.builtin.BuiltInFunctions;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.concurrent.CountingMeter;
@@ -37,7 +39,7 @@ final class FunctionCancellationTest {
   }
 
   private static @Nullable Object callFunction(String name, Type type, Object... arguments) {
-    return FunctionRegistry.getBuiltIn()
+    return BuiltInFunctions.getRegistry()
         .resolveScalar(name, Collections.nCopies(arguments.length, type))
         .function()
         .apply(arguments, new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null));

@@ -1,5 +1,7 @@
 package dev.shunter.core.function;
 
+import dev.shunter.core.function.builtin.BuiltInFunctions;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FunctionRegistryTest {
-  private static final FunctionRegistry BUILT_IN = FunctionRegistry.getBuiltIn();
+  private static final FunctionRegistry BUILT_IN = BuiltInFunctions.getRegistry();
 
   @Test
   void extensionAddsFunctionsAndSharesBuiltInInstances() {

@@ -3,7 +3,7 @@ package dev.shunter.executor.merge;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.connector.Connector;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;

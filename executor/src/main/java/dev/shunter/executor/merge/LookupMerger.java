@@ -1,7 +1,7 @@
 package dev.shunter.executor.merge;
 
 import dev.shunter.core.connector.Connector;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;

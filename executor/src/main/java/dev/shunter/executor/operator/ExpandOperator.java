@@ -3,7 +3,7 @@ package dev.shunter.executor.operator;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode.Expand;

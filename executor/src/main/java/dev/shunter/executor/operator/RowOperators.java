@@ -1,7 +1,7 @@
 package dev.shunter.executor.operator;
 
 import dev.shunter.core.expression.CompiledExpression;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Values;
 import dev.shunter.core.type.Type;

@@ -1,5 +1,7 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.core.function.builtin.BuiltInFunctions;
+
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ArrayComparison;
@@ -85,7 +87,7 @@ final class KeyConversion {
 
   private static Expression createMatch(Expression text, String pattern) {
     return new Call(
-        FunctionRegistry.getBuiltIn().resolveScalar("~", List.of(Type.TEXT, Type.TEXT)).function(),
+        BuiltInFunctions.getRegistry().resolveScalar("~", List.of(Type.TEXT, Type.TEXT)).function(),
         List.of(text, new Literal(pattern, Type.TEXT)),
         Type.BOOLEAN);
   }

@@ -1,5 +1,7 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.core.function.builtin.BuiltInFunctions;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -48,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  * group's rows, so sums of partial sums and counts stay exact.
  */
 public final class PartialAggregation {
-  private static final FunctionRegistry FUNCTIONS = FunctionRegistry.getBuiltIn();
+  private static final FunctionRegistry FUNCTIONS = BuiltInFunctions.getRegistry();
   private static final Set<String> IDEMPOTENT_FUNCTIONS =
       Set.of("min", "max", "bool_and", "bool_or", "every");
   private static final Set<TypeKind> SUMMABLE_KINDS =

@@ -1,5 +1,7 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.core.function.builtin.BuiltInFunctions;
+
 import dev.shunter.core.datetime.DateTimeUnit;
 import dev.shunter.core.datetime.DateTimes;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -136,7 +138,7 @@ final class TimeBuckets {
 
   static Expression createCall(String name, String text, Expression value) {
     var resolved =
-        FunctionRegistry.getBuiltIn().resolveScalar(name, List.of(Type.TEXT, value.type()));
+        BuiltInFunctions.getRegistry().resolveScalar(name, List.of(Type.TEXT, value.type()));
     return new Call(
         resolved.function(), List.of(new Literal(text, Type.TEXT), value), resolved.resultType());
   }

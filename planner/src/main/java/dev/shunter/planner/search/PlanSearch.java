@@ -4,7 +4,6 @@ import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.planner.Policy;
 import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.graph.Block;
 import java.util.LinkedHashMap;

@@ -1,6 +1,5 @@
 package dev.shunter.planner.search;
 
-import dev.shunter.planner.Policy;
 import dev.shunter.planner.search.Step.Reduction;
 import java.util.SplittableRandom;
 

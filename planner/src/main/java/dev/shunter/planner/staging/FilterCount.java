@@ -11,7 +11,7 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.model.RowSample;
 import dev.shunter.planner.PlanningSubject;
-import dev.shunter.planner.Policy;
+import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.RowEstimator;
 import dev.shunter.planner.graph.PartialAggregation;

@@ -4,7 +4,7 @@ import dev.shunter.model.Factor;
 import dev.shunter.model.RowSample;
 import dev.shunter.model.training.CardinalityTrainer;
 import dev.shunter.planner.PlanningSubject;
-import dev.shunter.planner.Policy;
+import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Placement;

@@ -7,7 +7,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode.Filter;

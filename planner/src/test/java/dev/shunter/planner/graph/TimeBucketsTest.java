@@ -4,7 +4,7 @@ import static dev.shunter.planner.graph.TimeBuckets.createCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import java.time.ZoneId;

@@ -11,7 +11,7 @@ import dev.shunter.model.WorkFeature;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.PlannerFixture;
-import dev.shunter.planner.Policy;
+import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.estimation.Work;
 import dev.shunter.planner.race.Run.Role;
 import dev.shunter.planner.race.Simulation.Traffic;

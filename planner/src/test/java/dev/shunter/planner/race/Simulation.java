@@ -15,7 +15,7 @@ import dev.shunter.model.training.Trainer;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.PlannerFixture;
-import dev.shunter.planner.Policy;
+import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.PhysicalPlan;
 import java.time.Duration;
 import java.util.ArrayList;

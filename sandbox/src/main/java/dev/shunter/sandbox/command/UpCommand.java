@@ -1,10 +1,10 @@
 package dev.shunter.sandbox.command;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import dev.shunter.sandbox.HostAssignment;
+import dev.shunter.sandbox.process.HostAssignment;
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.support.Tasks;

@@ -1,7 +1,7 @@
 package dev.shunter.sandbox.command;
 
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.write.Commit;
 import dev.shunter.sandbox.write.Writers;
 import java.time.Duration;

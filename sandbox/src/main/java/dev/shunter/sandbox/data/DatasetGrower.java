@@ -1,6 +1,6 @@
 package dev.shunter.sandbox.data;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;

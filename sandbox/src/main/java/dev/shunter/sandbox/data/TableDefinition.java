@@ -1,6 +1,6 @@
 package dev.shunter.sandbox.data;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,6 +1,6 @@
 package dev.shunter.sandbox.engine;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.sandbox.support.Tasks;

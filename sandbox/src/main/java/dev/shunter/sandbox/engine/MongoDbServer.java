@@ -10,7 +10,7 @@ import com.mongodb.client.model.IndexModel;
 import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Indexes;
 import com.mongodb.client.model.InsertManyOptions;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.ColumnDefinition;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;

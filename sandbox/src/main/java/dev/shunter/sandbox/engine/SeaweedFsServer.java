@@ -1,6 +1,6 @@
 package dev.shunter.sandbox.engine;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.process.Commands;

@@ -1,6 +1,6 @@
 package dev.shunter.sandbox.network;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 
 /**
  * The link between the planners and one backend.

@@ -1,7 +1,6 @@
 package dev.shunter.sandbox.process;
 
-import dev.shunter.sandbox.HostAssignment;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,6 +1,6 @@
 package dev.shunter.sandbox.profile;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import java.util.Arrays;
 import java.util.Locale;
 

@@ -1,6 +1,6 @@
 package dev.shunter.sandbox.profile;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.BackendKind;
 import java.util.EnumMap;
 import java.util.EnumSet;

@@ -1,6 +1,5 @@
 package dev.shunter.sandbox.support;
 
-import dev.shunter.sandbox.SandboxException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;

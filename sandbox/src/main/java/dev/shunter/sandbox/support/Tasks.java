@@ -1,6 +1,5 @@
 package dev.shunter.sandbox.support;
 
-import dev.shunter.sandbox.SandboxException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.shunter.sandbox.write;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.ColumnDefinition;
 import dev.shunter.sandbox.data.ColumnType;
 import dev.shunter.sandbox.data.Dataset;

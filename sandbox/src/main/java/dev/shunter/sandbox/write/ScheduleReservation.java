@@ -1,6 +1,6 @@
 package dev.shunter.sandbox.write;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;

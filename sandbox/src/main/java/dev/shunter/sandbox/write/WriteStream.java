@@ -1,6 +1,6 @@
 package dev.shunter.sandbox.write;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.DatasetSchema;
 import java.time.Duration;
 import java.util.List;

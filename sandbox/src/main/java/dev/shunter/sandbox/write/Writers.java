@@ -1,7 +1,7 @@
 package dev.shunter.sandbox.write;
 
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.engine.Change;
 import dev.shunter.sandbox.engine.WriteSession;

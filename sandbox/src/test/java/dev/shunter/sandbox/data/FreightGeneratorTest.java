@@ -3,7 +3,7 @@ package dev.shunter.sandbox.data;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.sandbox.SandboxException;
+import dev.shunter.sandbox.support.SandboxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -8,7 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.server.NodeServices;
+import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.server.monitoring.NodeMetrics;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,5 +1,6 @@
 package dev.shunter.server.membership;
 
+import dev.shunter.configuration.ConnectionOptions;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.MemberStatus;
@@ -7,8 +8,8 @@ import dev.shunter.cluster.MemberStatus.State;
 import dev.shunter.cluster.admin.Backups;
 import dev.shunter.cluster.admin.ClusterAdmin;
 import dev.shunter.cluster.storage.ModelHistory.SavedModel;
-import dev.shunter.server.configuration.ConfigurationLoader;
-import dev.shunter.server.query.ModelAdapter;
+import dev.shunter.configuration.ConfigurationLoader;
+import dev.shunter.engine.ModelAdapter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package dev.shunter.server.membership;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.MemberStatus;
 import dev.shunter.cluster.admin.ClusterAdmin;
-import dev.shunter.server.peer.Json;
+import dev.shunter.peers.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

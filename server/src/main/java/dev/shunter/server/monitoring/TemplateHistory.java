@@ -1,7 +1,7 @@
 package dev.shunter.server.monitoring;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import dev.shunter.server.query.report.QueryRecord;
+import dev.shunter.engine.report.QueryRecord;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

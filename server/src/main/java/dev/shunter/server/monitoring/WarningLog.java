@@ -1,6 +1,6 @@
 package dev.shunter.server.monitoring;
 
-import dev.shunter.server.PeriodicTask;
+import dev.shunter.core.concurrent.PeriodicTask;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;

@@ -2,10 +2,10 @@ package dev.shunter.server.session;
 
 import dev.shunter.pgwire.ClientConnection;
 import dev.shunter.pgwire.Session.TransactionStatus;
-import dev.shunter.server.configuration.Durations;
-import dev.shunter.server.settings.SessionSettings;
-import dev.shunter.server.settings.SettingDefinitions;
-import dev.shunter.server.system.SessionActivity;
+import dev.shunter.configuration.Durations;
+import dev.shunter.pgcatalog.settings.SessionSettings;
+import dev.shunter.pgcatalog.settings.SettingDefinitions;
+import dev.shunter.pgcatalog.SessionActivity;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -2,12 +2,12 @@ package dev.shunter.server.session;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.server.NodeServices;
-import dev.shunter.server.peer.Topic;
-import dev.shunter.server.security.User;
-import dev.shunter.server.system.ActivityDirectory;
-import dev.shunter.server.system.ActivityDirectory.Action;
-import dev.shunter.server.system.SessionActivity;
+import dev.shunter.pgcatalog.node.NodeServices;
+import dev.shunter.peers.Topic;
+import dev.shunter.access.User;
+import dev.shunter.pgcatalog.ActivityDirectory;
+import dev.shunter.pgcatalog.ActivityDirectory.Action;
+import dev.shunter.pgcatalog.SessionActivity;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -11,7 +11,6 @@ import dev.shunter.pgwire.ResultColumn;
 import dev.shunter.pgwire.StatementRegistry;
 import dev.shunter.pgwire.StatementResult;
 import dev.shunter.pgwire.StatementResult.Command;
-import dev.shunter.server.view.ViewCommands;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementText;

@@ -3,9 +3,9 @@ package dev.shunter.server.session;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.ClientConnection;
-import dev.shunter.server.account.AccountService;
-import dev.shunter.server.security.User;
-import dev.shunter.server.security.UserDirectory;
+import dev.shunter.access.account.AccountService;
+import dev.shunter.access.User;
+import dev.shunter.access.UserDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** The user of one session, which follows the changes of its account. Thread-safe. */

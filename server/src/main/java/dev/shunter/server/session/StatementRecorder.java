@@ -1,7 +1,7 @@
 package dev.shunter.server.session;
 
 import dev.shunter.core.error.SqlException;
-import dev.shunter.server.query.report.QueryProgress;
+import dev.shunter.engine.report.QueryProgress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

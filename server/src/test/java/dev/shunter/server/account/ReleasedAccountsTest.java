@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
-import dev.shunter.server.peer.Json;
+import dev.shunter.peers.Json;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

@@ -1,5 +1,6 @@
 package dev.shunter.server.account;
 
+import dev.shunter.access.account.StoredView;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.BASE_USERS;
 import static dev.shunter.server.TestNode.catchState;
@@ -11,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunter.server.MixedCluster;
 import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
-import dev.shunter.server.peer.Json;
+import dev.shunter.peers.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;

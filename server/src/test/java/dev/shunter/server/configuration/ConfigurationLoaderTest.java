@@ -1,5 +1,8 @@
 package dev.shunter.server.configuration;
 
+import dev.shunter.configuration.ConfigurationException;
+import dev.shunter.configuration.ConfigurationLoader;
+import dev.shunter.configuration.ServerConfiguration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 

@@ -1,5 +1,7 @@
 package dev.shunter.server.membership;
 
+import dev.shunter.cluster.node.ReplicatedNode;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.ClusterNode;
@@ -7,7 +9,7 @@ import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.admin.ClusterAdmin;
 import dev.shunter.model.Model;
-import dev.shunter.server.query.ModelAdapter;
+import dev.shunter.engine.ModelAdapter;
 import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,7 +60,7 @@ class RecoveredClusterDataTest {
   }
 
   private ClusterNode<Model> startNode(String name) throws IOException {
-    return ClusterNode.start(
+    return new ReplicatedNode<>(
         new ClusterOptions(name, directory.resolve(name), members, null), new ModelAdapter());
   }
 }

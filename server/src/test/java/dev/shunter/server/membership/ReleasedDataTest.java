@@ -1,12 +1,14 @@
 package dev.shunter.server.membership;
 
+import dev.shunter.cluster.node.ReplicatedNode;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.model.Model;
-import dev.shunter.server.query.ModelAdapter;
+import dev.shunter.engine.ModelAdapter;
 import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -61,7 +63,7 @@ class ReleasedDataTest {
     var machine = new ModelAdapter();
     for (Member member : members) {
       nodes.add(
-          ClusterNode.start(
+          new ReplicatedNode<>(
               new ClusterOptions(member.name(), directory.resolve(member.name()), members, null),
               machine));
     }

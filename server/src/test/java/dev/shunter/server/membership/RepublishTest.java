@@ -1,5 +1,7 @@
 package dev.shunter.server.membership;
 
+import dev.shunter.cluster.node.ReplicatedNode;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.ClusterNode;
@@ -10,7 +12,7 @@ import dev.shunter.model.Model;
 import dev.shunter.model.Observation;
 import dev.shunter.model.SchemaFacts;
 import dev.shunter.model.codec.ObservationCodec;
-import dev.shunter.server.query.ModelAdapter;
+import dev.shunter.engine.ModelAdapter;
 import dev.shunter.testing.ReservedPorts;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +30,7 @@ class RepublishTest {
   void keepsTheFactsOfInferredSchemas(@TempDir Path directory) throws Exception {
     List<Member> members = List.of(new Member("only", "127.0.0.1", ReservedPorts.reservePort()));
     var options = new ClusterOptions("only", directory, members, null);
-    try (ClusterNode<Model> node = ClusterNode.start(options, new ModelAdapter());
+    try (ClusterNode<Model> node = new ReplicatedNode<>(options, new ModelAdapter());
         var admin = new ClusterAdmin(members, null, TIMEOUT)) {
       assertThat(node.waitUntilReady(TIMEOUT)).isTrue();
       Observation observation =

@@ -2,7 +2,7 @@ package dev.shunter.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.server.query.report.QueryRecord;
+import dev.shunter.engine.report.QueryRecord;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 

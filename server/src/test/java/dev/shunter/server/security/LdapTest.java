@@ -1,5 +1,9 @@
 package dev.shunter.server.security;
 
+import dev.shunter.access.LdapAccount;
+import dev.shunter.access.LdapClient;
+import dev.shunter.access.LdapSettings;
+import dev.shunter.access.TlsContexts;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.PASSWORD;
 import static dev.shunter.server.TestNode.catchState;
@@ -19,8 +23,8 @@ import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestCommands;
 import dev.shunter.server.TestNode;
-import dev.shunter.server.configuration.LdapConfiguration;
-import dev.shunter.server.configuration.ServerConfiguration;
+import dev.shunter.configuration.LdapConfiguration;
+import dev.shunter.configuration.ServerConfiguration;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,5 +1,6 @@
 package dev.shunter.server.security;
 
+import dev.shunter.access.TlsContexts;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
-import dev.shunter.server.configuration.ServerConfiguration;
+import dev.shunter.configuration.ServerConfiguration;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;

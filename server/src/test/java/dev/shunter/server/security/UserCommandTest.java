@@ -1,5 +1,9 @@
 package dev.shunter.server.security;
 
+import dev.shunter.access.AccountSet;
+import dev.shunter.access.User;
+import dev.shunter.access.UserDirectory;
+import dev.shunter.access.UsersFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,5 +1,7 @@
 package dev.shunter.server.store;
 
+import dev.shunter.catalog.store.CatalogSection;
+import dev.shunter.catalog.store.CatalogStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,5 +1,6 @@
 package dev.shunter.server.warmup;
 
+import dev.shunter.engine.warmup.WarmUp;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.runSql;
 import static org.assertj.core.api.Assertions.assertThat;

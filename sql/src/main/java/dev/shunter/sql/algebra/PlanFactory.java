@@ -13,7 +13,6 @@ import dev.shunter.core.plan.WindowCall.Exclusion;
 import dev.shunter.core.plan.WindowCall.Frame;
 import dev.shunter.core.plan.WindowCall.Unit;
 import dev.shunter.core.type.Type;
-import dev.shunter.sql.Laziness;
 import dev.shunter.sql.lexer.SqlLimit;
 import dev.shunter.sql.parameter.ParameterTable;
 import java.util.ArrayList;

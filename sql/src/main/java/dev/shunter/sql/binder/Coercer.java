@@ -23,7 +23,7 @@ import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
-import dev.shunter.sql.Laziness;
+import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.parameter.Constants;

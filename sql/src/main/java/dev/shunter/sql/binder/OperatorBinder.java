@@ -14,7 +14,7 @@ import dev.shunter.core.type.CoercionContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
-import dev.shunter.sql.Laziness;
+import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.binder.BindingContext.Origin;
 import dev.shunter.sql.binder.NameResolver.NamedValue;

@@ -19,7 +19,7 @@ import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Mark;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.plan.SortKey;
-import dev.shunter.sql.Laziness;
+import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.ConditionSimplifier;
 import dev.shunter.sql.algebra.LazyEvaluation;
 import dev.shunter.sql.algebra.Nodes;

@@ -13,7 +13,7 @@ import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
-import dev.shunter.sql.Laziness;
+import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.LazyEvaluation;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.OrderedPlan;

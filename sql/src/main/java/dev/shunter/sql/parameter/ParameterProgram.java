@@ -7,7 +7,7 @@ import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.Constructor;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.function.EvaluationContext;

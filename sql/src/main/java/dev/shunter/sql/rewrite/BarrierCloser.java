@@ -18,7 +18,7 @@ import dev.shunter.core.plan.PlanNode.Values;
 import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.sql.Laziness;
+import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.Predicates;

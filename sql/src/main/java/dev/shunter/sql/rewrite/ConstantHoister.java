@@ -16,7 +16,7 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.Volatility;
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.sql.Laziness;
+import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.LazyEvaluation;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;

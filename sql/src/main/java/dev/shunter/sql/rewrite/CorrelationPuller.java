@@ -23,7 +23,7 @@ import dev.shunter.core.plan.Plans;
 import dev.shunter.core.plan.SortKey;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
-import dev.shunter.sql.Laziness;
+import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.OrderedPlan;
 import dev.shunter.sql.algebra.PlanExpressions;

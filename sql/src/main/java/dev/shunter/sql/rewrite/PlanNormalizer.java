@@ -3,7 +3,7 @@ package dev.shunter.sql.rewrite;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.sql.Laziness;
+import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.LazyEvaluation;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;

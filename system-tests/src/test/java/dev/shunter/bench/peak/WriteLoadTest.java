@@ -2,7 +2,7 @@ package dev.shunter.bench.peak;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;

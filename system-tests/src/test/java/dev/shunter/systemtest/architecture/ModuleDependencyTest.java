@@ -38,6 +38,12 @@ class ModuleDependencyTest {
       case "core", "cluster" -> false;
       case "planner" -> Set.of("core", "sql", "model", "scheduler").contains(dependency);
       case "executor" -> Set.of("core", "scheduler").contains(dependency);
+      case "configuration" -> Set.of("core", "pgwire", "cluster").contains(dependency);
+      case "peers" -> Set.of("core", "pgwire", "cluster", "executor").contains(dependency);
+      case "catalog" -> isSharedByServices(dependency);
+      case "access" -> isSharedByServices(dependency) || dependency.equals("catalog");
+      case "engine" -> isSharedByServices(dependency) || Set.of("model", "planner", "catalog").contains(dependency);
+      case "pg-catalog" -> isAllowed("engine", dependency) || Set.of("access", "engine").contains(dependency);
       case "connectors/postgresql", "connectors/clickhouse", "connectors/neo4j" ->
           Set.of("core", "connector-sql-common").contains(dependency);
       case "connectors/standin" ->
@@ -51,6 +57,10 @@ class ModuleDependencyTest {
       case "system-tests" -> true;
       default -> dependency.equals("core");
     };
+  }
+
+  private static boolean isSharedByServices(String module) {
+    return Set.of("core", "sql", "executor", "scheduler", "segments", "pgwire", "cluster", "configuration", "peers").contains(module);
   }
 
   private static List<String> selectTexts(Path moduleDirectory, String path) throws Exception {

@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.function.builtin.BuiltInFunctions;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.shunter.core.catalog.Catalog;
@@ -10,7 +12,7 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.conversion.TextCodec;
@@ -31,11 +33,11 @@ import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.executor.copy.TableCopies;
 import dev.shunter.sandbox.support.Json;
-import dev.shunter.server.configuration.RecordBinder;
+import dev.shunter.configuration.RecordBinder;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;
-import dev.shunter.sql.StatementAnalyzer;
+import dev.shunter.sql.analyzer.StatementAnalyzer;
 import dev.shunter.sql.StatementText;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.nio.file.Path;
@@ -100,7 +102,7 @@ public final class ConnectorHarness implements AutoCloseable {
   }
 
   private final Backend backend;
-  private final StatementAnalyzer analyzer = new StatementAnalyzer(FunctionRegistry.getBuiltIn());
+  private final StatementAnalyzer analyzer = new StatementAnalyzer(BuiltInFunctions.getRegistry());
   private final QueryExecutor executor =
       new QueryExecutor(ExecutorOptions.createDefault(SharedFixtures.createDirectory("spill")));
   private FixedCatalog catalog = new FixedCatalog(List.of(), 0);

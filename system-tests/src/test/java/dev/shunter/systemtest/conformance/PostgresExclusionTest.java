@@ -1,6 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
-import static dev.shunter.server.configuration.RelationPatterns.compilePatterns;
+import static dev.shunter.configuration.RelationPatterns.compilePatterns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.catalog.Table;

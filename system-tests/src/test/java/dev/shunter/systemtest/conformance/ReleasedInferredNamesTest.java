@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.cluster.node.ReplicatedNode;
+
 import static dev.shunter.systemtest.conformance.MongoDeployment.waitUntilServed;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +24,7 @@ import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.process.ManagedProcess;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.LocalFiles;
-import dev.shunter.server.query.ModelAdapter;
+import dev.shunter.engine.ModelAdapter;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
@@ -175,7 +177,7 @@ final class ReleasedInferredNamesTest {
     List<Member> members = List.of(new Member("planner1", "127.0.0.1", port));
     SortedSet<String> facts;
     try (ClusterNode<Model> node =
-        ClusterNode.start(
+        new ReplicatedNode<>(
             new ClusterOptions("planner1", extractArchive().resolve("cluster"), members, null),
             new ModelAdapter())) {
       waitUntil("the node is ready", MongoDeployment.TIMEOUT, node::isReady);

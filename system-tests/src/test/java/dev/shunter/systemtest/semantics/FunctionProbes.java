@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.semantics;
 
+import dev.shunter.core.function.builtin.BuiltInFunctions;
+
 import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.error.SqlException;
@@ -8,7 +10,7 @@ import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Literal;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.function.AggregateFunction;
 import dev.shunter.core.function.AggregateFunction.Accumulator;
 import dev.shunter.core.function.EvaluationContext;
@@ -40,7 +42,7 @@ import java.util.stream.Stream;
 
 /** Creates probes for the overloads in the built-in registry. */
 final class FunctionProbes {
-  private static final FunctionRegistry REGISTRY = FunctionRegistry.getBuiltIn();
+  private static final FunctionRegistry REGISTRY = BuiltInFunctions.getRegistry();
   private static final List<Type> ELEMENT_TYPES =
       List.of(Type.INTEGER, Type.TEXT, Type.NUMERIC, Type.BOOLEAN, Type.TIMESTAMPTZ, Type.DOUBLE);
   private static final int TABLE_ROW_LIMIT = 20;

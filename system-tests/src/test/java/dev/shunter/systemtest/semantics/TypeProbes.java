@@ -9,7 +9,7 @@ import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.Coalesce;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.ByteOutput;
 import dev.shunter.core.type.CoercionContext;

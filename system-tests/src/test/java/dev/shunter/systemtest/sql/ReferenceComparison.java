@@ -1,6 +1,6 @@
 package dev.shunter.systemtest.sql;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerComparison;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.ReferenceDatabase;

@@ -2,7 +2,7 @@ package dev.shunter.bench.workload.generated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.bench.answer.Answer;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.workload.Template;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;

@@ -3,7 +3,7 @@ package dev.shunter.connector.clickhouse;
 import dev.shunter.connector.clickhouse.snapshot.SessionSnapshot;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.vector.Batch;

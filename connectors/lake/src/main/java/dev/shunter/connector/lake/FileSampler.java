@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.table.DataFile;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.BatchSink;

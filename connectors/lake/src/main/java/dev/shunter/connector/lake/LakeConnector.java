@@ -25,7 +25,7 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.FactRecordingConnector;
 import dev.shunter.core.connector.FragmentDistributor;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SplittingConnector;

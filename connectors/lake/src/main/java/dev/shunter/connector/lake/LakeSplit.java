@@ -13,7 +13,7 @@ import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.connector.lake.table.TableFiles;
 import dev.shunter.connector.lake.table.TableHandle;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.io.IOException;

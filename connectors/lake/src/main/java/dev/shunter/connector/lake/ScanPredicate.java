@@ -6,7 +6,7 @@ import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Comparison;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;

@@ -12,7 +12,7 @@ import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.vector.Batch;

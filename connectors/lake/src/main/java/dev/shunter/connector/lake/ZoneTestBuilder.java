@@ -17,7 +17,7 @@ import dev.shunter.core.expression.Expression.IsNull;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Or;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;

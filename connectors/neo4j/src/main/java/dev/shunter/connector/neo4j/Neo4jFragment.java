@@ -1,6 +1,6 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.plan.PlanNode;
 
 /**

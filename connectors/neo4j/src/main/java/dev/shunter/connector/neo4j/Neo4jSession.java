@@ -12,7 +12,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;

@@ -12,7 +12,7 @@ import dev.shunter.connector.sql.StatementGenerator;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;

@@ -1,5 +1,6 @@
 package dev.shunter.core.function.builtin;
 
+
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 
 import dev.shunter.core.function.FunctionDefinitions;
@@ -108,14 +109,14 @@ final class CitextFunctions {
     definitions.defineTable(
         name + declaration,
         (values, context) ->
-            FunctionRegistry.getBuiltIn()
+            BuiltInFunctions.getRegistry()
                 .resolveTableFunction(name, Collections.nCopies(3, Type.TEXT))
                 .function()
                 .generateRows(addCaseFlag(values, 2), context));
   }
 
   private static ScalarFunction resolveTextFunction(String name, int arity) {
-    return FunctionRegistry.getBuiltIn()
+    return BuiltInFunctions.getRegistry()
         .resolveScalar(name, Collections.nCopies(arity, Type.TEXT))
         .function();
   }

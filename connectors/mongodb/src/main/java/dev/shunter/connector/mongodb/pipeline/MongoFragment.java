@@ -10,7 +10,7 @@ import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.IndexAssumption;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.Batch;

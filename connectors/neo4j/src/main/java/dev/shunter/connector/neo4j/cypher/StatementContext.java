@@ -12,7 +12,7 @@ import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.Volatility;

@@ -5,7 +5,7 @@ import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;

@@ -11,7 +11,7 @@ import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PinnedSnapshot;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.RangeCopies;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;

@@ -1,0 +1,21 @@
+package dev.shunter.access;
+
+import dev.shunter.catalog.AccountId;
+import dev.shunter.access.UsersFile.UserEntry;
+import java.time.Instant;
+
+/**
+ * A user with a password in Shunter.
+ *
+ * @param id see {@link AccountId}
+ */
+public record Account(String id, UserEntry entry) {
+  /** Returns the account of an entry of a users file, which has the same id on every planner. */
+  public static Account convertFileEntry(String name, UserEntry entry) {
+    return new Account(
+        entry.findCreationTime() instanceof Instant createdAt
+            ? AccountId.formatId(name, createdAt)
+            : AccountId.formatVerifierId(name, entry.password().format()),
+        entry.withGrants(entry.listEffectiveGrants()));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.shunter.access;
+
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.catalog.AccountId;
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.RelationName;
+import dev.shunter.sql.RelationUse;
+
+/** Decides whether a user may run a query. */
+public final class GrantCheck {
+  private GrantCheck() {}
+
+  /**
+   * Throws 42501 unless {@code user} may read what the query names, and each view's owner what that
+   * view names.
+   */
+  public static void requireGrants(
+      User user, QueryTemplate template, CatalogSnapshot catalog, UserDirectory users) {
+    for (RelationUse use : template.getRelationUses()) {
+      String ownerId = use.viewOwner();
+      if (ownerId == null || ownerId.equals(user.accountId())) {
+        requireGrant(user, use, catalog, "");
+      } else {
+        requireOwnerGrant(ownerId, use, catalog, users);
+      }
+    }
+  }
+
+  /** Throws 42501 unless each view's owner may read what that view names. */
+  public static void requireOwnerGrants(
+      QueryTemplate template, CatalogSnapshot catalog, UserDirectory users) {
+    for (RelationUse use : template.getRelationUses()) {
+      if (use.viewOwner() instanceof String ownerId) {
+        requireOwnerGrant(ownerId, use, catalog, users);
+      }
+    }
+  }
+
+  /** Tests whether {@code template} reads a table that {@code user} may not read as a whole. */
+  public static boolean readsUngrantedTable(User user, QueryTemplate template) {
+    return template.getTables().stream()
+        .anyMatch(table -> !user.canReadRelation(table.schema(), table.name()));
+  }
+
+  /**
+   * Tests whether an author of the expressions of {@code template}, which is {@code reader} or the
+   * owner of a view, lacks the grant on one of its tables.
+   */
+  public static boolean hasHiddenRows(User reader, QueryTemplate template, UserDirectory users) {
+    if (readsUngrantedTable(reader, template)) {
+      return true;
+    }
+    for (RelationUse use : template.getRelationUses()) {
+      if (use.viewOwner() instanceof String ownerId
+          && !(users.findAccount(ownerId) instanceof User owner
+              && !readsUngrantedTable(owner, template))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void requireOwnerGrant(
+      String ownerId, RelationUse use, CatalogSnapshot catalog, UserDirectory users) {
+    if (!(users.findViewOwner(ownerId) instanceof User owner)) {
+      String name = AccountId.getUserName(ownerId);
+      boolean isUnadopted = ownerId.equals(AccountId.formatUnadoptedId(name));
+      throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "view owner \""
+                  + name
+                  + (isUnadopted
+                      ? "\" may be an earlier account of that name"
+                      : "\" no longer exists"))
+          .withHint(
+              "An administrator can take the view over with CREATE OR REPLACE VIEW"
+                  + (isUnadopted
+                      ? ", or give it to the present account with \"shunter user adopt\"."
+                      : "."));
+    }
+    requireGrant(
+        owner.withOwnedViews(catalog), use, catalog, " to view owner \"" + owner.name() + "\"");
+  }
+
+  private static void requireGrant(
+      User user, RelationUse use, CatalogSnapshot catalog, String messageSuffix) {
+    RelationName relation = use.relation();
+    if (user.canReadRelation(relation.schema(), relation.name())) {
+      return;
+    }
+    if (!user.canReadAnyColumn(relation.schema(), relation.name())
+        || catalog.findView(relation.schema(), relation.name()) != null) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for table " + relation + messageSuffix);
+    }
+    for (String column : use.columnNames()) {
+      if (!user.canReadColumn(relation.schema(), relation.name(), column)) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "permission denied for column \"%s\" of table %s%s"
+                .formatted(column, relation, messageSuffix));
+      }
+    }
+  }
+}

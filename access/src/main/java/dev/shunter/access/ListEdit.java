@@ -1,0 +1,35 @@
+package dev.shunter.access;
+
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A change of the grants or the roles of a grantee. */
+public record ListEdit(List<String> additions, List<String> removals) {
+  public static final ListEdit NONE = new ListEdit(List.of(), List.of());
+
+  /** Throws 42704 unless {@code values} has every removal, which may have been mistyped. */
+  List<String> applyTo(List<String> values) {
+    for (String removal : removals) {
+      if (!values.contains(removal)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT, "cannot remove \"" + removal + "\": it is not in " + values);
+      }
+    }
+    return Stream.concat(values.stream(), additions.stream())
+        .distinct()
+        .filter(value -> !removals.contains(value))
+        .toList();
+  }
+
+  /** As {@link #applyTo}, and throws 22023 for a malformed addition. */
+  List<String> applyToGrants(List<String> grants) {
+    for (String grant : additions) {
+      if (GrantSyntax.findProblem(grant) instanceof String problem) {
+        throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, problem);
+      }
+    }
+    return applyTo(grants);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.shunter.access;
+
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.access.UsersFile.RoleEntry;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The limits of a user, which no setting raises. Zero means no limit.
+ *
+ * @param concurrentQueryCount applies on each planner
+ * @param queueShare the number of ordinary users that this user counts as in each queue
+ */
+public record QueryLimits(Duration statementTimeout, int concurrentQueryCount, int queueShare) {
+  static final int MAXIMUM_QUEUE_SHARE = 1000;
+
+  /** Takes, for each limit, the highest value that one of {@code roles} sets. */
+  static QueryLimits combineRoles(List<RoleEntry> roles) {
+    return new QueryLimits(
+        findHighest(roles, RoleEntry::statementTimeout).orElse(Duration.ZERO),
+        findHighest(roles, RoleEntry::concurrentQueries).orElse(0),
+        findHighest(roles, RoleEntry::queueShare).orElse(1));
+  }
+
+  private static <T extends Comparable<T>> Optional<T> findHighest(
+      List<RoleEntry> roles, Function<RoleEntry, @Nullable T> getLimit) {
+    return roles.stream().map(getLimit).filter(Objects::nonNull).max(Comparator.naturalOrder());
+  }
+
+  /** Fails with 53000 if {@code runningCount}, which includes a new query, exceeds the limit. */
+  public void checkQueryCount(String userName, int runningCount) {
+    if (concurrentQueryCount > 0 && runningCount > concurrentQueryCount) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "user \"%s\" has reached the limit of %d concurrent queries"
+              .formatted(userName, concurrentQueryCount));
+    }
+  }
+
+  /** Returns the timeout that applies under a session's {@code statement_timeout}. */
+  public Duration limitTimeout(Duration requested) {
+    boolean isAllowed =
+        statementTimeout.isZero()
+            || (!requested.isZero() && requested.compareTo(statementTimeout) < 0);
+    return isAllowed ? requested : statementTimeout;
+  }
+}

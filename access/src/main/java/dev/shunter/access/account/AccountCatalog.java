@@ -1,0 +1,113 @@
+package dev.shunter.access.account;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.shunter.catalog.AccountId;
+import dev.shunter.access.Account;
+import dev.shunter.access.AccountChange;
+import dev.shunter.access.AccountSet;
+import dev.shunter.access.Adoption;
+import dev.shunter.access.LdapAccount;
+import dev.shunter.access.UsersFile.RoleEntry;
+import dev.shunter.access.UsersFile.UserEntry;
+import dev.shunter.catalog.store.CatalogSection;
+import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.catalog.store.CatalogTransaction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accounts in one revision of the replicated catalog.
+ *
+ * @param ldapAccounts by {@link LdapAccount#formatKey}; the other maps are by name
+ * @param importedFile the users file of the latest import, or null before the first
+ */
+record AccountCatalog(
+    Map<String, Account> accounts,
+    Map<String, RoleEntry> roles,
+    Map<String, LdapAccount> ldapAccounts,
+    Map<String, Adoption> adoptions,
+    @Nullable EntryDigests importedFile) {
+
+  static final CatalogSection<Account> ACCOUNTS =
+      new CatalogSection<>("accounts", Account.class, 8 << 20);
+  static final CatalogSection<RoleEntry> ROLES =
+      new CatalogSection<>("roles", RoleEntry.class, 8 << 20);
+  static final CatalogSection<LdapAccount> LDAP_ACCOUNTS =
+      new CatalogSection<>("ldap_accounts", LdapAccount.class, 8 << 20);
+  static final CatalogSection<Adoption> ADOPTIONS =
+      new CatalogSection<>("adoptions", Adoption.class, 8 << 20);
+  static final CatalogSection<EntryDigests> IMPORTS =
+      new CatalogSection<>("imports", EntryDigests.class, 8 << 20);
+  static final String IMPORT_KEY = "users_file";
+
+  /** The names of removed accounts that a users file may still have, by account id. */
+  static final CatalogSection<String> REMOVED_ACCOUNTS =
+      new CatalogSection<>("removed_accounts", String.class, 8 << 20);
+
+  static AccountCatalog read(CatalogTransaction transaction) {
+    return new AccountCatalog(
+        transaction.getEntries(ACCOUNTS),
+        transaction.getEntries(ROLES),
+        transaction.getEntries(LDAP_ACCOUNTS),
+        transaction.getEntries(ADOPTIONS),
+        transaction.getEntries(IMPORTS).get(IMPORT_KEY));
+  }
+
+  /** Reads one revision, without I/O: a transaction that changes nothing contacts no peer. */
+  static AccountCatalog read(CatalogStore store) {
+    List<AccountCatalog> result = new ArrayList<>(1);
+    store.commitChanges(transaction -> result.add(read(transaction)));
+    return result.getFirst();
+  }
+
+  AccountSet createAccountSet() {
+    return new AccountSet(true, accounts, roles, ldapAccounts.values(), adoptions::get);
+  }
+
+  /** Adds the result of {@code change} to {@code transaction}, from which this was read. */
+  void writeChange(AccountChange change, CatalogTransaction transaction) {
+    Map<String, UserEntry> users = new HashMap<>(Maps.transformValues(accounts, Account::entry));
+    Map<String, RoleEntry> nextRoles = new HashMap<>(roles);
+    change.applyTo(users, nextRoles);
+    Map<String, Account> nextAccounts = new HashMap<>();
+    users.forEach(
+        (name, entry) -> {
+          String id =
+              accounts.get(name) instanceof Account existing
+                  ? existing.id()
+                  : AccountId.formatId(name, UUID.randomUUID());
+          nextAccounts.put(name, new Account(id, entry));
+        });
+    accounts.forEach(
+        (name, account) -> {
+          if (!nextAccounts.containsKey(name)
+              && importedFile != null
+              && importedFile.hasEntry(EntryDigests.formatUserLabel(name))) {
+            transaction.putEntry(REMOVED_ACCOUNTS, account.id(), name);
+          }
+        });
+    replaceEntries(transaction, ACCOUNTS, nextAccounts);
+    replaceEntries(transaction, ROLES, nextRoles);
+  }
+
+  /** Keeps an existing entry, which may be a later reading. */
+  void addLdapAccount(LdapAccount account, CatalogTransaction transaction) {
+    if (!ldapAccounts.containsKey(account.formatKey())) {
+      transaction.putEntry(LDAP_ACCOUNTS, account.formatKey(), account);
+    }
+  }
+
+  private static <V> void replaceEntries(
+      CatalogTransaction transaction, CatalogSection<V> section, Map<String, V> next) {
+    Map<String, V> previous = transaction.getEntries(section);
+    Sets.difference(previous.keySet(), next.keySet())
+        .forEach(key -> transaction.removeEntry(section, key));
+    Sets.difference(next.entrySet(), previous.entrySet())
+        .forEach(entry -> transaction.putEntry(section, entry.getKey(), entry.getValue()));
+  }
+}

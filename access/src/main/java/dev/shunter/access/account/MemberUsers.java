@@ -1,0 +1,16 @@
+package dev.shunter.access.account;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one member reports for an import.
+ *
+ * @param digests those of its loaded users file, or null if it has none
+ * @param ldapNames the LDAP users that it has served before the import
+ */
+record MemberUsers(
+    String memberName,
+    @Nullable EntryDigests digests,
+    EarlierNames names,
+    List<String> ldapNames) {}

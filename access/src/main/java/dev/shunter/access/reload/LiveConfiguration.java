@@ -1,0 +1,179 @@
+package dev.shunter.access.reload;
+
+import com.google.common.base.Joiner;
+import com.google.common.base.Strings;
+import dev.shunter.configuration.ConfigurationException;
+import dev.shunter.configuration.ConfigurationLoader;
+import dev.shunter.configuration.LdapConfiguration;
+import dev.shunter.configuration.RecordBinder;
+import dev.shunter.configuration.ServerConfiguration;
+import dev.shunter.access.LdapSettings;
+import dev.shunter.access.UsersFile;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The configuration and the users file of a node, which are read only at its start and by {@link
+ * #reload}. A file with a problem changes nothing. The users file is loaded first and
+ * independently, so that it takes effect whatever the configuration is waiting for.
+ */
+public final class LiveConfiguration {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LiveConfiguration.class);
+
+  private final ConfigurationLoader loader;
+  private final ServerConfiguration startConfiguration;
+  private final @Nullable UsersFile startUsersFile;
+  private final List<Consumer<ServerConfiguration>> configurationListeners =
+      new CopyOnWriteArrayList<>();
+  private final List<Consumer<UsersFile>> usersListeners = new CopyOnWriteArrayList<>();
+  private final List<Runnable> reloadListeners = new CopyOnWriteArrayList<>();
+  private final LoadedFiles configurationFiles = new LoadedFiles("configuration");
+  private final LoadedFiles usersFiles = new LoadedFiles("users");
+  private volatile ServerConfiguration configuration;
+  private volatile @Nullable LdapSettings ldapSettings;
+
+  /** Reads both files, or throws {@link ConfigurationException}. */
+  public LiveConfiguration(ConfigurationLoader loader) {
+    this.loader = loader;
+    startConfiguration = readConfiguration();
+    configuration = startConfiguration;
+    ServerConfiguration.Security security = startConfiguration.security();
+    ldapSettings =
+        security.ldap() instanceof LdapConfiguration ldap ? LdapSettings.load(ldap) : null;
+    startUsersFile = security.usersFile() instanceof Path file ? readUsers(file) : null;
+  }
+
+  public ServerConfiguration getConfiguration() {
+    return configuration;
+  }
+
+  /** Returns null without {@code security.users_file}. */
+  public @Nullable UsersFile getStartUsersFile() {
+    return startUsersFile;
+  }
+
+  /** Returns null without {@code security.ldap}. */
+  public @Nullable LdapSettings getLdapSettings() {
+    return ldapSettings;
+  }
+
+  /** Returns the problems that the last reload found, or null if there were none. */
+  public @Nullable String getReloadError() {
+    return joinProblems(usersFiles.getProblem(), configurationFiles.getProblem());
+  }
+
+  /** Describes each edit of a file that is not in effect. */
+  public List<String> listWarnings() {
+    List<String> warnings = new ArrayList<>();
+    for (Path file : configurationFiles.findChangedFiles()) {
+      warnings.add(file + " has changed, but is not loaded; send SIGHUP or call pg_reload_conf()");
+    }
+    for (Path file : usersFiles.findChangedFiles()) {
+      warnings.add(
+          file
+              + " has changed, but is not loaded; run \"shunter user import\" if the cluster holds the accounts, and send SIGHUP or call pg_reload_conf()");
+    }
+    Stream.of(usersFiles.getProblem(), configurationFiles.getProblem())
+        .filter(Objects::nonNull)
+        .forEach(warnings::add);
+    return warnings;
+  }
+
+  /** Calls {@code listener} now, and with every valid configuration that is loaded later. */
+  public void addConfigurationListener(Consumer<ServerConfiguration> listener) {
+    listener.accept(configuration);
+    configurationListeners.add(listener);
+  }
+
+  /** Calls {@code listener} with each reloaded users file; it reports a problem by throwing. */
+  public void addUsersListener(Consumer<UsersFile> listener) {
+    usersListeners.add(listener);
+  }
+
+  /** Calls {@code listener} at the end of each reload, whatever its outcome. */
+  public void addReloadListener(Runnable listener) {
+    reloadListeners.add(listener);
+  }
+
+  /**
+   * Reads both files again, and returns null, or their problems and which file took effect
+   * nonetheless.
+   */
+  public @Nullable String reload() {
+    boolean hasUsersEdit = !usersFiles.findChangedFiles().isEmpty();
+    String usersProblem =
+        startConfiguration.security().usersFile() instanceof Path file
+            ? usersFiles.reloadFiles(() -> reloadUsers(file))
+            : null;
+    String configurationProblem = configurationFiles.reloadFiles(this::reloadConfiguration);
+    reloadListeners.forEach(Runnable::run);
+    if (usersProblem != null && configurationProblem == null) {
+      return "the configuration was applied, but not the users file:\n" + usersProblem;
+    }
+    if (usersProblem == null && configurationProblem != null && hasUsersEdit) {
+      return "the users file was loaded, but not the configuration:\n" + configurationProblem;
+    }
+    return joinProblems(usersProblem, configurationProblem);
+  }
+
+  private static @Nullable String joinProblems(@Nullable String first, @Nullable String second) {
+    return Strings.emptyToNull(Joiner.on('\n').skipNulls().join(first, second));
+  }
+
+  private UsersFile readUsers(Path file) {
+    usersFiles.addFile(file);
+    return UsersFile.read(new RecordBinder(file, usersFiles::addFile));
+  }
+
+  private void reloadUsers(Path file) {
+    UsersFile users = readUsers(file);
+    usersListeners.forEach(listener -> listener.accept(users));
+  }
+
+  private ServerConfiguration readConfiguration() {
+    configurationFiles.addFile(loader.getFile());
+    return loader.loadConfiguration(configurationFiles::addFile);
+  }
+
+  private void reloadConfiguration() {
+    ServerConfiguration next = readConfiguration();
+    if (!getRestartOnlyValues(next).equals(getRestartOnlyValues(startConfiguration))) {
+      LOGGER.warn(
+          "Only backends, views, exploration (except row_cap), limits.statement_timeout and the keys within security.ldap are"
+              + " reloaded; the other changes take effect at the next start");
+    }
+    LdapSettings nextLdapSettings = ldapSettings;
+    if (ldapSettings instanceof LdapSettings current
+        && next.security().ldap() instanceof LdapConfiguration ldap) {
+      nextLdapSettings = LdapSettings.load(ldap);
+      current.verifyReplacement(nextLdapSettings);
+    }
+    configurationListeners.forEach(listener -> listener.accept(next));
+    configuration = next;
+    ldapSettings = nextLdapSettings;
+  }
+
+  private static List<@Nullable Object> getRestartOnlyValues(ServerConfiguration root) {
+    return Arrays.asList(
+        root.node(),
+        root.listen(),
+        root.console(),
+        root.cluster(),
+        root.security().usersFile(),
+        root.security().ldap() == null,
+        root.log(),
+        root.limits().resultSize(),
+        root.limits().spillSize(),
+        root.limits().queryMemory(),
+        root.exploration().rowCap());
+  }
+}

@@ -1,0 +1,197 @@
+package dev.shunter.access.view;
+
+import com.google.common.collect.Maps;
+import dev.shunter.core.catalog.View;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.sql.RelationName;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session's temporary views and uncommitted changes of the cluster's views. Only {@link
+ * #getCatalog} is thread-safe.
+ */
+public final class SessionViews {
+  private static final int ENTRY_BYTE_COUNT = 512;
+
+  /**
+   * What a transaction or savepoint restores. An empty value means that the view does not exist.
+   *
+   * @param expectedViews the cluster's views that {@code changes} replace or depend on, as the
+   *     session saw them
+   * @param droppedViews the cluster's views that were dropped, even if they were created again
+   */
+  public record State(
+      Map<RelationName, Optional<View>> changes,
+      Map<RelationName, Optional<View>> expectedViews,
+      Set<RelationName> droppedViews,
+      long definitionByteCount,
+      int visibleViewCount) {
+    /** Estimates the memory of the views and of the session's own catalog. */
+    public long estimateByteCount() {
+      return changes.isEmpty()
+          ? 0
+          : definitionByteCount + (long) ENTRY_BYTE_COUNT * (changes.size() + visibleViewCount);
+    }
+  }
+
+  private record CachedCatalog(CatalogSnapshot shared, State state, CatalogSnapshot catalog) {}
+
+  private final ViewStore store;
+  private final Runnable accountCheck;
+  private volatile State state = new State(Map.of(), Map.of(), Set.of(), 0, 0);
+  private volatile @Nullable CachedCatalog cache;
+
+  /** {@code accountCheck} throws if the session's account was removed. */
+  public SessionViews(ViewStore store, Runnable accountCheck) {
+    this.accountCheck = accountCheck;
+    this.store = store;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  public CatalogSnapshot getCatalog() {
+    ViewStore.Snapshot shared = store.getSnapshot();
+    State current = state;
+    if (current.changes().isEmpty()) {
+      return shared.catalog();
+    }
+    CachedCatalog cached = cache;
+    if (cached == null || cached.shared() != shared.catalog() || cached.state() != current) {
+      cached =
+          new CachedCatalog(
+              shared.catalog(),
+              current,
+              shared.base().withCreatedViews(applyChanges(shared.views()).values()));
+      cache = cached;
+    }
+    return cached.catalog();
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public void restoreState(State earlier) {
+    state = earlier;
+    cache = null;
+  }
+
+  /** Tests whether a commit would change the cluster's views. */
+  public boolean hasUncommittedChanges() {
+    return !state.expectedViews().isEmpty();
+  }
+
+  public void dropTemporaryViews() {
+    retainChanges(name -> !isTemporary(name), state.expectedViews());
+  }
+
+  /**
+   * Stores the changes of the cluster's views, or throws 40001 if they conflict with another
+   * session's.
+   */
+  public void commitChanges() {
+    if (hasUncommittedChanges()) {
+      store.commitChanges(
+          Maps.filterKeys(state.changes(), name -> !isTemporary(name)), this::checkConflicts);
+      retainChanges(SessionViews::isTemporary, Map.of());
+    }
+  }
+
+  /** Returns the created views that this session sees. */
+  public Map<RelationName, View> listViews() {
+    return applyChanges(store.getSnapshot().views());
+  }
+
+  /**
+   * Creates, replaces or, if {@code view} is null, drops a view, as decided on {@code seenViews}.
+   */
+  public void changeView(RelationName name, @Nullable View view, Map<RelationName, View> seenViews) {
+    Map<RelationName, Optional<View>> expectedViews = new HashMap<>(state.expectedViews());
+    if (!isTemporary(name)) {
+      store.requireWritable();
+      Stream.concat(
+              Stream.of(name), Stream.ofNullable(view).flatMap(SessionViews::streamDependencies))
+          .forEach(
+              seen -> expectedViews.putIfAbsent(seen, Optional.ofNullable(seenViews.get(seen))));
+    }
+    Map<RelationName, Optional<View>> changes = new HashMap<>(state.changes());
+    long byteCount =
+        state.definitionByteCount()
+            - countBytes(changes.getOrDefault(name, Optional.empty()))
+            + countBytes(Optional.ofNullable(view));
+    if (view == null && isTemporary(name)) {
+      changes.remove(name);
+    } else {
+      changes.put(name, Optional.ofNullable(view));
+    }
+    Set<RelationName> droppedViews = new HashSet<>(state.droppedViews());
+    if (view == null && !isTemporary(name)) {
+      droppedViews.add(name);
+    }
+    restoreState(new State(changes, expectedViews, droppedViews, byteCount, seenViews.size()));
+  }
+
+  public static boolean isTemporary(RelationName name) {
+    return name.schema().equals(View.TEMPORARY_SCHEMA);
+  }
+
+  public static Stream<RelationName> streamDependencies(View view) {
+    return Objects.requireNonNull(view.creation()).dependencies().stream()
+        .map(dependency -> new RelationName(dependency.schema(), dependency.name()));
+  }
+
+  private void checkConflicts(Map<RelationName, View> sharedViews) {
+    accountCheck.run();
+    Stream<RelationName> changedViews =
+        state.expectedViews().entrySet().stream()
+            .filter(
+                expected ->
+                    !expected
+                        .getValue()
+                        .equals(Optional.ofNullable(sharedViews.get(expected.getKey()))))
+            .map(Map.Entry::getKey);
+    Stream<RelationName> droppedDependencies =
+        Maps.filterKeys(sharedViews, name -> !state.changes().containsKey(name)).values().stream()
+            .flatMap(SessionViews::streamDependencies)
+            .filter(state.droppedViews()::contains);
+    if (Stream.concat(changedViews, droppedDependencies).findFirst().orElse(null)
+        instanceof RelationName name) {
+      throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "view \"" + name + "\" or a view that depends on it was changed concurrently")
+          .withHint("Retry the transaction.");
+    }
+  }
+
+  private Map<RelationName, View> applyChanges(Map<RelationName, View> sharedViews) {
+    Map<RelationName, View> views = new HashMap<>(sharedViews);
+    state.changes().forEach((name, view) -> views.compute(name, (_, _) -> view.orElse(null)));
+    return views;
+  }
+
+  private void retainChanges(
+      Predicate<RelationName> isRetained, Map<RelationName, Optional<View>> expectedViews) {
+    Map<RelationName, Optional<View>> changes =
+        Map.copyOf(Maps.filterKeys(state.changes(), isRetained::test));
+    restoreState(
+        new State(
+            changes,
+            expectedViews,
+            expectedViews.isEmpty() ? Set.of() : state.droppedViews(),
+            changes.values().stream().mapToLong(SessionViews::countBytes).sum(),
+            state.visibleViewCount()));
+  }
+
+  private static long countBytes(Optional<View> view) {
+    return view.map(present -> 2L * present.toString().length()).orElse(0L);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.shunter.access.view;
+
+import dev.shunter.core.catalog.View;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.text.Quoting;
+import dev.shunter.access.account.AccountService;
+import dev.shunter.access.account.StoredView;
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.access.UserDirectory;
+import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.sql.RelationName;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+
+/** The created views of the cluster, and the catalog that includes them. Thread-safe. */
+public final class ViewStore {
+  /** The resolved {@code entries}, and {@code catalog} as derived from them and {@code base}. */
+  record Snapshot(
+      Map<String, StoredView> entries,
+      UserDirectory users,
+      Map<RelationName, View> views,
+      CatalogSnapshot base,
+      CatalogSnapshot catalog) {}
+
+  private final CatalogStore store;
+  private final Supplier<CatalogSnapshot> baseCatalog;
+  private final AccountService accounts;
+  private final IntSupplier writeFormat;
+  private volatile Snapshot snapshot;
+
+  public ViewStore(
+      CatalogStore store,
+      Supplier<CatalogSnapshot> baseCatalog,
+      AccountService accounts,
+      IntSupplier writeFormat) {
+    this.writeFormat = writeFormat;
+    this.accounts = accounts;
+    this.store = store;
+    this.baseCatalog = baseCatalog;
+    CatalogSnapshot base = baseCatalog.get();
+    snapshot = new Snapshot(Map.of(), accounts.getUsers(), Map.of(), base, base);
+  }
+
+  /** Returns a number that changes with the views and the accounts. */
+  public long getRevision() {
+    return store.getRevision();
+  }
+
+  public Collection<View> listViews() {
+    return getSnapshot().views().values();
+  }
+
+  Snapshot getSnapshot() {
+    Snapshot current = snapshot;
+    return isCurrent(current) ? current : refreshSnapshot();
+  }
+
+  void requireWritable() {
+    if (!store.isWritable(StoredView.SECTION)) {
+      throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "cannot store views while a planner of the cluster runs release 0.1.0")
+          .withHint("Upgrade every planner, or create a temporary view.");
+    }
+  }
+
+  /**
+   * Commits {@code changes} atomically; an empty value drops its view. {@code check} validates the
+   * views that they are applied to.
+   */
+  void commitChanges(
+      Map<RelationName, Optional<View>> changes, Consumer<Map<RelationName, View>> check) {
+    store.commitChanges(
+        transaction -> {
+          UserDirectory users = accounts.getUsers();
+          check.accept(resolveViews(transaction.getEntries(StoredView.SECTION), users));
+          changes.forEach(
+              (name, view) -> {
+                String key =
+                    Quoting.quoteIdentifier(name.schema())
+                        + "."
+                        + Quoting.quoteIdentifier(name.name());
+                if (view.isPresent()) {
+                  transaction.putEntry(
+                      StoredView.SECTION,
+                      key,
+                      StoredView.convertView(view.get(), users, writeFormat.getAsInt()));
+                } else {
+                  transaction.removeEntry(StoredView.SECTION, key);
+                }
+              });
+        });
+  }
+
+  private static Map<RelationName, View> resolveViews(
+      Map<String, StoredView> entries, UserDirectory users) {
+    Map<RelationName, View> views = new HashMap<>();
+    for (StoredView stored : entries.values()) {
+      views.put(new RelationName(stored.schema(), stored.name()), stored.resolveView(users));
+    }
+    return views;
+  }
+
+  private boolean isCurrent(Snapshot candidate) {
+    return candidate.entries().equals(store.getEntries(StoredView.SECTION))
+        && candidate.users().equals(accounts.getUsers())
+        && candidate.base().equals(baseCatalog.get());
+  }
+
+  private synchronized Snapshot refreshSnapshot() {
+    if (!isCurrent(snapshot)) {
+      UserDirectory users = accounts.getUsers();
+      Map<String, StoredView> entries = store.getEntries(StoredView.SECTION);
+      Map<RelationName, View> views = resolveViews(entries, users);
+      CatalogSnapshot base = baseCatalog.get();
+      boolean isSameCatalog = views.equals(snapshot.views()) && base.equals(snapshot.base());
+      snapshot =
+          new Snapshot(
+              entries,
+              users,
+              views,
+              base,
+              isSameCatalog ? snapshot.catalog() : base.withCreatedViews(views.values()));
+    }
+    return snapshot;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.shunter.catalog;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The text that identifies an account in views, sessions and the query history: {@code NAME:UUID},
+ * or {@code NAME:CREATED_AT} for an entry of a users file. A record from before the import of the
+ * users can have only {@code NAME}.
+ */
+public final class AccountId {
+  private static final Pattern ID =
+      Pattern.compile(
+          "(.*):(?:[-+0-9]+T[0-9:.]+Z|(\\p{XDigit}{8}-[-\\p{XDigit}]{27}))", Pattern.DOTALL);
+
+  /** The UUID version for custom formats, which no random id and no LDAP account has. */
+  private static final int VERIFIER_UUID_VERSION = 8;
+
+  private AccountId() {}
+
+  public static String formatId(String userName, Instant createdAt) {
+    return userName + ":" + createdAt;
+  }
+
+  public static String formatId(String userName, UUID uuid) {
+    return userName + ":" + uuid;
+  }
+
+  /** Returns the id of a hand-written entry of a users file. */
+  public static String formatVerifierId(String userName, String verifier) {
+    UUID hash = UUID.nameUUIDFromBytes((verifier + userName).getBytes(StandardCharsets.UTF_8));
+    long highBits = (hash.getMostSignificantBits() & ~0xF000L) | (VERIFIER_UUID_VERSION << 12);
+    return formatId(userName, new UUID(highBits, hash.getLeastSignificantBits()));
+  }
+
+  /** Tests whether {@code accountId} is a result of {@link #formatVerifierId}. */
+  public static boolean isVerifierId(String accountId) {
+    String key = getKey(accountId);
+    return !key.equals(accountId) && UUID.fromString(key).version() == VERIFIER_UUID_VERSION;
+  }
+
+  /** Returns the owner of a record that has only {@code userName}, and that no account adopted. */
+  public static String formatUnadoptedId(String userName) {
+    return formatId(userName, new UUID(0, 0));
+  }
+
+  public static String getUserName(String accountId) {
+    Matcher matcher = ID.matcher(accountId);
+    return matcher.matches() ? matcher.group(1) : accountId;
+  }
+
+  public static boolean isPlainName(String accountId) {
+    return !ID.matcher(accountId).matches();
+  }
+
+  /** Returns the part of {@code accountId} that stays the same if its account is renamed. */
+  public static String getKey(String accountId) {
+    Matcher matcher = ID.matcher(accountId);
+    return matcher.matches() && matcher.group(2) != null ? matcher.group(2) : accountId;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.shunter.catalog;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.catalog.Catalog;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.catalog.View;
+import dev.shunter.core.concurrent.CacheLimit;
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.function.FunctionRegistry;
+import dev.shunter.catalog.RecordingCatalog.Lookup;
+import dev.shunter.sql.analyzer.StatementAnalyzer;
+import java.util.List;
+
+/** Keeps the columns of each view until a relation or type that it names changes. Thread-safe. */
+public final class ViewColumnCache {
+  private static final CacheLimit LIMIT = CacheLimit.createFromHeap(24, 100_000);
+  private static final int OBJECT_BYTE_COUNT = 100;
+
+  private record Entry(List<TableColumn> columns, List<Lookup> lookups) {
+    /** Includes the relations, which the entry retains after the catalog has replaced them. */
+    long estimateByteCount() {
+      long byteCount = (long) OBJECT_BYTE_COUNT * (columns.size() + lookups.size());
+      for (Lookup lookup : lookups) {
+        byteCount +=
+            switch (lookup.outcome()) {
+              case View view -> view.definition().length();
+              case Table table -> OBJECT_BYTE_COUNT * table.columns().size();
+              case null, default -> 0;
+            };
+      }
+      return byteCount;
+    }
+  }
+
+  private final FunctionRegistry functions;
+  private final Cache<View, Entry> entries =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(LIMIT.byteLimit())
+          .weigher((View _, Entry entry) -> LIMIT.computeWeight(entry.estimateByteCount()))
+          .build();
+
+  public ViewColumnCache(FunctionRegistry functions) {
+    this.functions = functions;
+  }
+
+  /**
+   * Returns no columns for an invalid view; throws a transient error of its analysis, or HV00N if
+   * its backend was never reachable.
+   */
+  public List<TableColumn> getColumns(Catalog catalog, View view) {
+    Entry entry = entries.getIfPresent(view);
+    if (entry == null || !entry.lookups().stream().allMatch(lookup -> lookup.holdsIn(catalog))) {
+      RecordingCatalog recording = new RecordingCatalog(catalog);
+      entry = new Entry(deriveColumns(recording, view), recording.listLookups());
+      entries.put(view, entry);
+    }
+    return entry.columns();
+  }
+
+  private List<TableColumn> deriveColumns(Catalog catalog, View view) {
+    try {
+      // A shared analyzer could return a cached template without any look-up.
+      return ViewColumns.deriveColumns(new StatementAnalyzer(functions), catalog, view);
+    } catch (SqlException error) {
+      if (error instanceof BackendUnavailableException || error.getState().isTransient()) {
+        throw error;
+      }
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package dev.shunter.catalog.backend;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.executor.Backend;
+import java.util.List;
+
+/** The backends that queries can read. */
+public interface BackendDirectory {
+  /** The in-process backend of the catalogs and system views, whose queries are not observed. */
+  String SYSTEM_BACKEND = "system";
+
+  Backend getBackend(String name);
+
+  /** Returns the discovered tables of all backends but {@link #SYSTEM_BACKEND}. */
+  List<Table> listTables();
+
+  /** Asks, without waiting, for a backend's tables to be discovered again. */
+  void requestDiscovery(String backend);
+}

@@ -1,0 +1,436 @@
+package dev.shunter.catalog.backend;
+
+import dev.shunter.core.function.FunctionRegistry;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.View;
+import dev.shunter.core.concurrent.WorkMeter;
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.FragmentDistributor;
+import dev.shunter.core.connector.PrimaryTrackingConnector;
+import dev.shunter.core.connector.SplittingConnector;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.executor.Backend;
+import dev.shunter.core.concurrent.PeriodicTask;
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.configuration.BackendConfiguration;
+import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.RelationName;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The configured backends, and the catalog of their tables. Thread-safe. */
+public final class BackendRegistry implements BackendDirectory, AutoCloseable {
+  private static final Duration FIRST_DISCOVERY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration SAMPLING_REFRESH_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration COLUMN_SEARCH_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration AVAILABILITY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RESUMPTION_DURATION = Duration.ofSeconds(1);
+  private static final int CANCELLATION_POLL_MILLIS = 20;
+  private static final int SYSTEM_CONNECTION_LIMIT = 4096;
+
+  private final ClusterState cluster;
+  private final FunctionRegistry functions;
+  private final CatalogStore catalogStore;
+  private final Backend systemBackend;
+  private final Discovery systemTables;
+  private final PeriodicTask scheduler = new PeriodicTask("backend-availability");
+  private final long creationNanos = System.nanoTime();
+  private final PauseDetector pauses = new PauseDetector(creationNanos);
+
+  /** Not in service. One outlives a rejected reload only to finish a slow first discovery. */
+  private final List<ManagedBackend> candidates = new CopyOnWriteArrayList<>();
+
+  private volatile Map<String, ManagedBackend> backends = Map.of();
+  private volatile CatalogSnapshot catalog;
+  private @Nullable FragmentDistributor distributor;
+  private List<View> views = List.of();
+  private volatile Supplier<Collection<View>> createdViews = List::of;
+  private volatile BiConsumer<QueryTemplate, CatalogSnapshot> ownerGrantCheck = (_, _) -> {};
+
+  public BackendRegistry(
+      Connector systemConnector, FunctionRegistry functions, ClusterState cluster, CatalogStore catalogStore) {
+    this.functions = functions;
+    this.catalogStore = catalogStore;
+    this.cluster = cluster;
+    systemBackend = new Backend(SYSTEM_BACKEND, systemConnector);
+    systemBackend.setConnectionLimit(SYSTEM_CONNECTION_LIMIT);
+    systemTables = new Discovery(systemConnector.discoverTables());
+    catalog = new CatalogSnapshot(0, List.of(), List.of(systemTables), views, Map.of());
+    scheduler.start(
+        AVAILABILITY_INTERVAL,
+        () -> {
+          pauses.findPauseEnd(System.nanoTime());
+          backends.values().forEach(managed -> managed.health.updateAvailability());
+        });
+  }
+
+  /**
+   * Tests whether a pause of this process may have caused a timeout in work that started at {@code
+   * timeNanos}. Work that starts just after a pause can share a check or a probe from before it, so
+   * a true result is returned only once those have failed too.
+   */
+  public boolean wasPausedSince(long timeNanos) {
+    long pauseEndNanos = pauses.findPauseEnd(System.nanoTime());
+    long resumptionEndNanos = pauseEndNanos + RESUMPTION_DURATION.toNanos();
+    if (pauseEndNanos == creationNanos || resumptionEndNanos - timeNanos <= 0) {
+      return false;
+    }
+    Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(resumptionEndNanos - System.nanoTime()));
+    return true;
+  }
+
+  /**
+   * Adds, replaces and removes backends and views. A new connector takes over after its first
+   * attempt at discovery, so queries see no gap. Must not be called concurrently.
+   *
+   * @throws ReloadRejectedException and changes nothing, if a working backend or view would fail
+   */
+  public void applyConfiguration(
+      Map<String, BackendConfiguration> configurations, List<View> newViews) {
+    Map<String, ManagedBackend> previous = backends;
+    Map<String, ManagedBackend> next = new LinkedHashMap<>();
+    configurations.forEach((name, keys) -> next.put(name, obtainBackend(name, keys)));
+    waitForRuns(
+        next.values().stream().map(managed -> managed.discovery.getFirstRun()),
+        FIRST_DISCOVERY_TIMEOUT);
+    try {
+      rejectRegressions(next, newViews);
+    } catch (RuntimeException exception) {
+      closeCandidates(
+          candidate ->
+              candidate.discovery.getFirstRun().isDone() || !next.containsValue(candidate));
+      throw exception;
+    }
+    candidates.removeIf(next::containsValue);
+    closeCandidates(_ -> true);
+    synchronized (this) {
+      boolean isChanged = !next.equals(previous) || !newViews.equals(views);
+      configurations.forEach(
+          (name, keys) -> Objects.requireNonNull(next.get(name)).adoptConfiguration(keys));
+      backends = next;
+      views = newViews;
+      if (isChanged) {
+        catalog = createCatalog(next, newViews);
+      }
+    }
+    previous.values().stream()
+        .filter(managed -> !next.containsValue(managed))
+        .forEach(ManagedBackend::retire);
+  }
+
+  /** Returns the cluster-wide {@code max_connections} of each backend. */
+  Map<Backend, Integer> getConnectionLimits() {
+    return backends.values().stream()
+        .collect(Collectors.toMap(managed -> managed.backend, ManagedBackend::getMaxConnections));
+  }
+
+  /** Must precede the first configuration. */
+  public void setDistributor(FragmentDistributor newDistributor) {
+    distributor = newDistributor;
+  }
+
+  /**
+   * Makes later configurations keep the views of {@code source} working.
+   *
+   * @param grantCheck throws unless the owners of a template's views may read their relations
+   */
+  public void setCreatedViews(
+      Supplier<Collection<View>> source, BiConsumer<QueryTemplate, CatalogSnapshot> grantCheck) {
+    ownerGrantCheck = grantCheck;
+    createdViews = source;
+  }
+
+  /** Waits for the first discovery of each of {@code names} that is reachable, or its outage. */
+  public void waitForFirstDiscoveries(List<String> names) {
+    names.stream()
+        .flatMap(this::findDiscovery)
+        .forEach(one -> waitInStatement(one.getFirstRunUntilOutage().exceptionally(_ -> null)));
+  }
+
+  public CatalogSnapshot getCatalog() {
+    return catalog;
+  }
+
+  public InferredNameCommands createNameCommands() {
+    return new InferredNameCommands(this, catalogStore);
+  }
+
+  public List<BackendStatus> listStatuses() {
+    return backends.values().stream().map(ManagedBackend::getStatus).toList();
+  }
+
+  /** Runs {@link PrimaryTrackingConnector#resetPrimary} for the backend {@code name}. */
+  public String resetPrimary(String name) {
+    if (backends.get(name) instanceof ManagedBackend managed
+        && managed.backend.getConnector() instanceof PrimaryTrackingConnector connector) {
+      var reset =
+          CompletableFuture.supplyAsync(connector::resetPrimary, Thread::startVirtualThread);
+      waitInStatement(reset);
+      return reset.resultNow();
+    }
+    throw new SqlException(
+        SqlState.UNDEFINED_OBJECT,
+        "\"%s\" is not a PostgreSQL backend with failover_hosts".formatted(name));
+  }
+
+  /** Reads the tables of the reachable ones among {@code names} again, and waits briefly. */
+  public void refreshTables(List<String> names) {
+    List<TableDiscovery> discoveries = names.stream().flatMap(this::findDiscovery).toList();
+    waitForRuns(
+        discoveries.stream()
+            .map(discovery -> discovery.requestRunUntilOutage().exceptionally(_ -> null)),
+        discoveries.stream().anyMatch(TableDiscovery::infersSchema)
+            ? SAMPLING_REFRESH_TIMEOUT
+            : REFRESH_TIMEOUT);
+  }
+
+  /**
+   * As {@link #refreshTables}, but waits for each backend that has a declared schema.
+   *
+   * @throws BackendUnavailableException if the tables of such a backend cannot be read
+   */
+  public void requireCurrentTables(List<String> names) {
+    for (String name : names) {
+      ManagedBackend managed = backends.get(name);
+      if (managed == null || managed.discovery.infersSchema()) {
+        refreshTables(List.of(name));
+      } else {
+        requireDiscovery(managed);
+      }
+    }
+  }
+
+  /** As {@link #refreshTables}, for the backends in which one of {@code tables} has changed. */
+  public void refreshChangedTables(List<Table> tables) {
+    var tablesByBackend = Multimaps.index(tables, Table::backend);
+    waitForRuns(
+        tablesByBackend.keySet().stream()
+            .flatMap(
+                name ->
+                    findDiscovery(name)
+                        .map(
+                            discovery ->
+                                discovery.startDefinitionCheck(tablesByBackend.get(name)))),
+        REFRESH_TIMEOUT);
+  }
+
+  private static void requireDiscovery(ManagedBackend managed) {
+    waitInStatement(managed.discovery.requestRunUntilOutage());
+    if (managed.discovery.getFailureReason() instanceof String failure) {
+      throw new BackendUnavailableException(managed.backend.getName(), failure, null);
+    }
+  }
+
+  /**
+   * Discovers those of {@code names}, which the catalog lacks, that a backend has gained.
+   *
+   * @throws BackendUnavailableException if a backend that may have one does not respond
+   */
+  public void discoverRelations(List<RelationName> names) {
+    Multimap<ManagedBackend, CompletableFuture<Boolean>> searches = ArrayListMultimap.create();
+    for (RelationName name : names) {
+      backends.forEach(
+          (backend, managed) -> {
+            if (mayOwnSchema(backend, name.schema())) {
+              searches.put(managed, managed.discovery.startRelationSearch(name));
+            }
+          });
+    }
+    if (searches.isEmpty()) {
+      return;
+    }
+    waitInStatement(
+        CompletableFuture.allOf(searches.values().toArray(CompletableFuture<?>[]::new)));
+    Multimaps.filterValues(searches, CompletableFuture::join)
+        .keySet()
+        .forEach(BackendRegistry::requireDiscovery);
+  }
+
+  /** A backend with several schemas exposes them as {@code BACKEND_SCHEMA}. */
+  private boolean mayOwnSchema(String backend, String schema) {
+    return schema.equals(backend)
+        || (schema.startsWith(backend + "_") && !backends.containsKey(schema));
+  }
+
+  /** Searches those of {@code tables} whose columns are inferred; a refresh shows the result. */
+  public void searchColumn(List<Table> tables, String columnName) {
+    long deadlineNanos = System.nanoTime() + COLUMN_SEARCH_TIMEOUT.toNanos();
+    for (Table table : tables) {
+      findDiscovery(table.backend())
+          .forEach(one -> waitInStatement(one.startColumnSearch(table, columnName, deadlineNanos)));
+    }
+  }
+
+  /** Waits briefly for the first discoveries that began only once the cluster was ready. */
+  public void loadInferredSchemas() {
+    if (cluster.readiness().getAsBoolean()) {
+      waitForRuns(
+          backends.values().stream()
+              .map(managed -> managed.discovery)
+              .filter(TableDiscovery::infersSchema)
+              .map(TableDiscovery::getFirstRun),
+          FIRST_DISCOVERY_TIMEOUT);
+    }
+  }
+
+  @Override
+  public Backend getBackend(String name) {
+    ManagedBackend managed = backends.get(name);
+    if (managed != null) {
+      return managed.backend;
+    }
+    if (name.equals(SYSTEM_BACKEND)) {
+      return systemBackend;
+    }
+    throw new BackendUnavailableException(name, "it was removed from the configuration", null);
+  }
+
+  @Override
+  public List<Table> listTables() {
+    return backends.values().stream()
+        .flatMap(managed -> managed.getRelations().tables().stream())
+        .toList();
+  }
+
+  @Override
+  public void requestDiscovery(String backend) {
+    ManagedBackend managed = backends.get(backend);
+    if (managed != null) {
+      managed.discovery.requestRun();
+    }
+  }
+
+  @Override
+  public void close() {
+    scheduler.close();
+    closeCandidates(_ -> true);
+    backends.values().forEach(ManagedBackend::close);
+  }
+
+  /** Returns nothing for a backend that is unknown or unreachable. */
+  private Stream<TableDiscovery> findDiscovery(String name) {
+    return Stream.ofNullable(backends.get(name))
+        .filter(managed -> managed.backend.isAvailable())
+        .map(managed -> managed.discovery);
+  }
+
+  private ManagedBackend obtainBackend(String name, BackendConfiguration configuration) {
+    for (ManagedBackend existing : Iterables.concat(backends.values(), candidates)) {
+      if (existing.backend.getName().equals(name) && existing.canAdopt(configuration)) {
+        return existing;
+      }
+    }
+    ManagedBackend candidate =
+        new ManagedBackend(name, configuration, cluster, catalogStore, this::publishTables);
+    if (distributor != null
+        && candidate.backend.getConnector() instanceof SplittingConnector connector) {
+      connector.setDistributor(distributor);
+    }
+    candidates.add(candidate);
+    return candidate;
+  }
+
+  private void closeCandidates(Predicate<ManagedBackend> isObsolete) {
+    List<ManagedBackend> obsolete = candidates.stream().filter(isObsolete).toList();
+    candidates.removeAll(obsolete);
+    obsolete.forEach(ManagedBackend::close);
+  }
+
+  private void rejectRegressions(Map<String, ManagedBackend> next, List<View> newViews) {
+    next.forEach(
+        (name, replacement) -> {
+          ManagedBackend current = backends.get(name);
+          if (current != null
+              && !current.equals(replacement)
+              && replacement.findQueryFailure() instanceof String failure
+              && current.findQueryFailure() == null) {
+            throw new ReloadRejectedException("backends." + name, failure);
+          }
+        });
+    Collection<View> created = createdViews.get();
+    new ViewRegressionCheck(functions,
+            catalog.withCreatedViews(created),
+            createCatalog(next, newViews).withCreatedViews(created),
+            name ->
+                backends.get(name) instanceof ManagedBackend current
+                    && current.findQueryFailure() != null,
+            ownerGrantCheck)
+        .rejectRegressions(created, newViews);
+  }
+
+  /** A candidate's discovery changes nothing, and a new catalog would discard all cached plans. */
+  private synchronized void publishTables(ManagedBackend source) {
+    if (backends.containsValue(source)) {
+      catalog = createCatalog(backends, views);
+    }
+  }
+
+  private CatalogSnapshot createCatalog(Map<String, ManagedBackend> sources, List<View> newViews) {
+    Map<String, Supplier<String>> undiscovered = new HashMap<>();
+    List<Discovery> discoveries = new ArrayList<>(List.of(systemTables));
+    sources.forEach(
+        (name, managed) -> {
+          if (managed.discovery.getResult() instanceof Discovery discovery) {
+            discoveries.add(discovery);
+          } else {
+            undiscovered.put(name, managed::describeUnavailability);
+          }
+        });
+    return new CatalogSnapshot(
+        catalog.getVersion() + 1,
+        List.copyOf(sources.keySet()),
+        discoveries,
+        newViews,
+        undiscovered);
+  }
+
+  private static void waitForRuns(Stream<CompletableFuture<?>> runs, Duration timeout) {
+    waitInStatement(
+        CompletableFuture.allOf(runs.toArray(CompletableFuture<?>[]::new))
+            .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  /** Throws if this thread's statement, if it has one, is cancelled or times out meanwhile. */
+  private static void waitInStatement(CompletableFuture<?> task) {
+    WorkMeter meter = WorkMeter.getCurrent();
+    meter.runBlocking(
+        () -> {
+          while (!task.isDone()) {
+            meter.checkLimits();
+            task.handle((_, _) -> true)
+                .completeOnTimeout(false, CANCELLATION_POLL_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
+          }
+        });
+    if (task.isCompletedExceptionally()) {
+      Throwables.throwIfUnchecked(task.exceptionNow());
+    }
+  }
+}

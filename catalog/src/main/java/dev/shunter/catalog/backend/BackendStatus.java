@@ -1,0 +1,24 @@
+package dev.shunter.catalog.backend;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A backend as this node sees it.
+ *
+ * @param error why the backend is unreachable, or why its tables cannot be read
+ * @param connectionLimit this node's share of {@code max_connections}
+ * @param savedStatementCount the statements that were not sent because queries shared one
+ * @param copyReadCount the runs that read table copies instead of the backend
+ */
+public record BackendStatus(
+    String name,
+    String type,
+    boolean isAvailable,
+    @Nullable String error,
+    int tableCount,
+    int connectionLimit,
+    int activeConnections,
+    int queuedRequests,
+    long savedStatementCount,
+    long copyReadCount,
+    long copyByteCount) {}

@@ -1,0 +1,14 @@
+package dev.shunter.catalog.backend;
+
+import java.util.SortedSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/**
+ * What a backend needs from the cluster, besides its catalog. Neither function blocks.
+ *
+ * @param readiness false while this planner may lack entries that the cluster has long had
+ * @param releasedFacts returns what releases up to 38670cd3 stored in the model about a backend
+ */
+public record ClusterState(
+    BooleanSupplier readiness, Function<String, SortedSet<String>> releasedFacts) {}

@@ -1,0 +1,58 @@
+package dev.shunter.catalog.backend;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.inference.InferredColumns;
+import dev.shunter.core.inference.InferredTable;
+import dev.shunter.core.inference.SchemaKey;
+import dev.shunter.catalog.store.CatalogStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** An administrator's changes of the committed names of inferred columns. */
+public record InferredNameCommands(BackendRegistry backends, CatalogStore store) {
+  /** Gives the column {@code name} of the table {@code schema.tableName} a dormant or new name. */
+  public void renameColumn(String schema, String tableName, String name, String newName) {
+    store.requireWritable(CatalogTableStore.SECTION);
+    // The schema of an inferred table is its backend's name. The table may have been replaced.
+    backends.refreshTables(List.of(schema));
+    if (!(backends.getCatalog().findTable(schema, tableName) instanceof Table table
+        && InferredSchema.findColumns(table) instanceof InferredColumns columns)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"%s.%s\" is not a table with inferred columns".formatted(schema, tableName));
+    }
+    SchemaKey key = columns.key();
+    new CatalogTableStore(store, table.backend())
+        .updateTables(
+            Map.of(key.table(), entry -> entry.renameColumn(key.identity(), name, newName)));
+    backends.refreshTables(List.of(table.backend()));
+  }
+
+  /**
+   * Removes the names without a column from the tables of {@code backendName}, or all its entries
+   * if it is no longer configured.
+   */
+  public void removeDormantNames(String backendName) {
+    store.requireWritable(CatalogTableStore.SECTION);
+    CatalogTableStore tables = new CatalogTableStore(store, backendName);
+    if (tables.getTables().isEmpty()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "backend \"%s\" has no inferred tables".formatted(backendName));
+    }
+    UnaryOperator<InferredTable> update =
+        backends.getCatalog().getBackendNames().contains(backendName)
+            ? InferredTable::removeDormantNames
+            : _ -> InferredTable.EMPTY;
+    backends.refreshTables(List.of(backendName));
+    Map<String, UnaryOperator<InferredTable>> updates = new HashMap<>();
+    tables.getTables().keySet().forEach(name -> updates.put(name, update));
+    tables.updateTables(updates);
+    backends.refreshTables(List.of(backendName));
+  }
+}

@@ -1,0 +1,147 @@
+package dev.shunter.catalog.backend;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.FactRecordingConnector;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.PrimaryTrackingConnector;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.executor.Backend;
+import dev.shunter.configuration.BackendConfiguration;
+import dev.shunter.catalog.store.CatalogStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A configured backend with its background tasks. */
+final class ManagedBackend implements AutoCloseable {
+  static final Duration RETIREMENT_POLL_INTERVAL = Duration.ofSeconds(5);
+
+  final Backend backend;
+  final TableDiscovery discovery;
+  final HealthMonitor health;
+  private volatile BackendConfiguration configuration;
+
+  ManagedBackend(
+      String name,
+      BackendConfiguration configuration,
+      ClusterState cluster,
+      CatalogStore catalogStore,
+      Consumer<ManagedBackend> onTablesChanged) {
+    this.configuration = configuration;
+    backend = new Backend(name, configuration.createConnector(name));
+    if (backend.getConnector() instanceof FactRecordingConnector connector) {
+      connector.setFacts(new BackendFacts(name, catalogStore, cluster));
+    }
+    if (backend.getConnector() instanceof PrimaryTrackingConnector connector) {
+      connector.setPrimaryStore(new CatalogPrimaryStore(catalogStore, name));
+    }
+    backend.enableMerging();
+    backend.getCopies().setByteLimit(configuration.commonKeys().tableCopyMemory().byteCount());
+    // Every member may use one connection before it has a lease.
+    backend.setConnectionLimit(1);
+    InferredTableWatcher watcher =
+        backend.getConnector().findInferredSchema() instanceof InferredSchema schema
+            ? new InferredTableWatcher(
+                schema.getCatalog(),
+                new CatalogTableStore(catalogStore, name, cluster.releasedFacts()),
+                cluster.readiness())
+            : null;
+    discovery =
+        new TableDiscovery(
+            backend,
+            configuration.commonKeys().createFilter(),
+            this::getRefreshInterval,
+            watcher,
+            () -> onTablesChanged.accept(this));
+    health = new HealthMonitor(backend, discovery::requestRun);
+  }
+
+  /** Returns the reason of a connector's failure, without a prefix that names the backend. */
+  static String describeFailure(Throwable failure) {
+    return failure instanceof SqlException
+        ? String.valueOf(failure.getMessage())
+            .replaceFirst("^backend \"\\w+\" is unreachable: ", "")
+        : failure.toString();
+  }
+
+  /** Tests whether the connector can stay if the configuration becomes {@code other}. */
+  boolean canAdopt(BackendConfiguration other) {
+    return configuration.connectorKeys().equals(other.connectorKeys())
+        && configuration.authorityTexts().equals(other.authorityTexts())
+        && configuration.commonKeys().include().equals(other.commonKeys().include())
+        && configuration.commonKeys().exclude().equals(other.commonKeys().exclude());
+  }
+
+  /** Runs a query, and returns why the backend answers none, or null if it does. */
+  @Nullable String findQueryFailure() {
+    if (!getStatus().isAvailable()) {
+      return describeUnavailability();
+    }
+    List<Table> tables = getRelations().tables();
+    return tables.isEmpty()
+        ? "it serves no table"
+        : TestQuery.findFailure(backend.getConnector(), tables);
+  }
+
+  String describeUnavailability() {
+    return Objects.requireNonNullElse(getStatus().error(), "its tables have not been read yet");
+  }
+
+  void adoptConfiguration(BackendConfiguration newConfiguration) {
+    configuration = newConfiguration;
+    backend.getCopies().setByteLimit(newConfiguration.commonKeys().tableCopyMemory().byteCount());
+  }
+
+  int getMaxConnections() {
+    return configuration.commonKeys().maxConnections();
+  }
+
+  Discovery getRelations() {
+    return Objects.requireNonNullElse(discovery.getResult(), new Discovery(List.of()));
+  }
+
+  BackendStatus getStatus() {
+    String outageReason = health.getOutageReason();
+    return new BackendStatus(
+        backend.getName(),
+        configuration.commonKeys().type(),
+        outageReason == null && discovery.getResult() != null,
+        outageReason != null ? outageReason : discovery.getFailureReason(),
+        getRelations().tables().size(),
+        backend.getConnectionLimit(),
+        backend.getActiveCount(),
+        backend.getQueuedCount(),
+        backend.getSavedStatementCount(),
+        backend.getCopies().getReadCount(),
+        backend.getCopies().getByteCount());
+  }
+
+  /** Closes the backend in the background, after the queries that still use it. */
+  void retire() {
+    discovery.close();
+    Thread.startVirtualThread(
+        () -> {
+          try (this) {
+            do {
+              Thread.sleep(RETIREMENT_POLL_INTERVAL);
+            } while (backend.isInUse());
+          } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+          }
+        });
+  }
+
+  private Duration getRefreshInterval() {
+    return configuration.commonKeys().refreshInterval();
+  }
+
+  @Override
+  public void close() {
+    health.close();
+    discovery.close();
+    backend.getConnector().close();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.shunter.configuration;
+
+import dev.shunter.core.connector.ByteSize;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.ConnectorFactory;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.error.SqlException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * One entry of {@code backends}. Two configurations are equal if they describe the same backend.
+ *
+ * @param connectorKeys an instance of the factory's configuration class
+ * @param authorityTexts the content of the files that its {@code authority_file} keys name
+ */
+public record BackendConfiguration(
+    CommonKeys commonKeys,
+    ConnectorFactory<?> factory,
+    Object connectorKeys,
+    List<String> authorityTexts) {
+  /** The keys that every type of backend has. */
+  public record CommonKeys(
+      String type,
+      @Default("64") @Range(minimum = 1, maximum = 100_000) int maxConnections,
+      @Default("30s") Duration refreshInterval,
+      @Default("32MB") ByteSize tableCopyMemory,
+      List<String> include,
+      List<String> exclude) {
+    public CommonKeys {
+      if (refreshInterval.toSeconds() < 1) {
+        throw new IllegalArgumentException("refresh_interval must be at least 1s");
+      }
+    }
+
+    /** Selects what {@code include} matches, or everything if it is empty, less {@code exclude}. */
+    public RelationFilter createFilter() {
+      RelationFilter included =
+          include.isEmpty() ? RelationFilter.ALL : RelationPatterns.compilePatterns(include);
+      return RelationFilter.createDifference(included, RelationPatterns.compilePatterns(exclude));
+    }
+  }
+
+  /**
+   * Creates the connector, or throws {@link ConfigurationException} if a file that it needs is
+   * unusable.
+   */
+  public Connector createConnector(String backendName) {
+    try {
+      return createConnector(factory, backendName);
+    } catch (IllegalArgumentException | UncheckedIOException | SqlException exception) {
+      throw new ConfigurationException("backends." + backendName + ": " + exception.getMessage());
+    }
+  }
+
+  private <C> Connector createConnector(ConnectorFactory<C> typedFactory, String backendName) {
+    return typedFactory.createConnector(
+        backendName, typedFactory.getConfigurationClass().cast(connectorKeys));
+  }
+
+  /** Omits the connector's keys, which hold secrets. */
+  @Override
+  public String toString() {
+    return commonKeys.toString();
+  }
+}

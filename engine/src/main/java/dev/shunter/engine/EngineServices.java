@@ -1,0 +1,34 @@
+package dev.shunter.engine;
+
+import dev.shunter.cluster.ClusterNode;
+import dev.shunter.model.Model;
+import dev.shunter.planner.Decision;
+import dev.shunter.planner.Planner;
+import dev.shunter.planner.estimation.ValueHasher;
+import dev.shunter.engine.execution.PlanRunner;
+import dev.shunter.engine.execution.QueryRequest;
+import dev.shunter.engine.probe.ProbeScheduler;
+import dev.shunter.engine.race.RaceRunner;
+import dev.shunter.engine.report.QueryLog;
+import java.util.function.Supplier;
+
+/** The long-lived parts that every query of a node shares. */
+record EngineServices(
+    ClusterNode<Model> cluster,
+    Supplier<ValueHasher> hasher,
+    Planner planner,
+    PlanRunner runner,
+    RaceRunner races,
+    ProbeScheduler probes,
+    QueryLog log) {
+
+  Decision choosePlan(QueryRequest request, Model model) {
+    return planner.choosePlan(
+        request.template(),
+        request.context().parameters(),
+        request.session().selectModel(request.policy(), model),
+        hasher.get(),
+        request.policy(),
+        System.nanoTime());
+  }
+}

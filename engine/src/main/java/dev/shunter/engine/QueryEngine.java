@@ -1,0 +1,218 @@
+package dev.shunter.engine;
+
+import dev.shunter.catalog.backend.BackendDirectory;
+import com.google.common.base.Suppliers;
+import dev.shunter.cluster.ClusterNode;
+import dev.shunter.cluster.NoQuorumException;
+import dev.shunter.cluster.VersionedModel;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.executor.QueryExecutor;
+import dev.shunter.model.Hashes;
+import dev.shunter.model.Model;
+import dev.shunter.planner.Decision;
+import dev.shunter.planner.Planner;
+import dev.shunter.planner.estimation.ValueHasher;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.engine.execution.PlanRunner;
+import dev.shunter.engine.execution.RunTrace;
+import dev.shunter.engine.probe.ProbeScheduler;
+import dev.shunter.engine.race.RaceRunner;
+import dev.shunter.engine.report.AdviceRow;
+import dev.shunter.engine.report.BackendMetrics;
+import dev.shunter.engine.report.BackendUsage;
+import dev.shunter.engine.report.CostRow;
+import dev.shunter.engine.report.DriftEvent;
+import dev.shunter.engine.report.ExplainJson;
+import dev.shunter.engine.report.ExplainText;
+import dev.shunter.engine.report.ModelViews;
+import dev.shunter.engine.report.PlanDescriber;
+import dev.shunter.engine.report.PlanDescription;
+import dev.shunter.engine.report.PlanRow;
+import dev.shunter.engine.report.QueryLog;
+import dev.shunter.engine.report.TableRow;
+import dev.shunter.engine.report.TextRows;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers queries and reports on them. Thread-safe. Without a majority, methods throw 57P03. */
+public final class QueryEngine implements AutoCloseable {
+  private static final int SEARCH_QUEUE_LENGTH = 64;
+
+  private final ClusterNode<Model> cluster;
+  private final EngineServices services;
+  private final MaintenanceScheduler maintenance;
+  private final ThreadPoolExecutor backgroundSearch =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(SEARCH_QUEUE_LENGTH),
+          Thread.ofPlatform().name("plan-search").daemon().factory());
+
+  public QueryEngine(
+      ClusterNode<Model> cluster,
+      QueryExecutor executor,
+      BackendDirectory backends,
+      EngineOptions options,
+      QueryLog log,
+      BackendMetrics metrics) {
+    this.cluster = cluster;
+    PlanRunner runner = new PlanRunner(executor, backends, options.resultByteLimit());
+
+    services =
+        new EngineServices(
+            cluster,
+            Suppliers.memoize(() -> new ValueHasher(cluster.getHashKey())),
+            new Planner(name -> backends.getBackend(name).getConnector(), backgroundSearch),
+            runner,
+            new RaceRunner(cluster, runner, log, metrics, options.experimentRowCap()),
+            new ProbeScheduler(cluster, runner),
+            log);
+    maintenance = new MaintenanceScheduler(cluster, runner.getBackends());
+  }
+
+  public QueryResult execute(RequestSource requests) {
+    return requireQuorum(() -> new QueryLifecycle(services, requests).runQuery().result());
+  }
+
+  /**
+   * Returns the plan as lines of text or one JSON value; with {@code analyze}, after running it.
+   */
+  public QueryResult explain(RequestSource requests, boolean analyze, boolean isJson) {
+    return requireQuorum(
+        () -> {
+          if (!analyze) {
+            VersionedModel<Model> model = cluster.beginStatement().finish();
+            Decision decision = services.choosePlan(requests.createRequest(), model.model());
+            return createExplanation(
+                decision, new RunTrace(decision.plan()), model.version(), null, isJson);
+          }
+          QueryLifecycle.Answer answer = new QueryLifecycle(services, requests).runQuery();
+          QueryResult result = answer.result();
+          result.rows().close();
+          return createExplanation(
+              answer.decision(),
+              answer.trace(),
+              result.modelVersion(),
+              result.observationId(),
+              isJson);
+        });
+  }
+
+  /** Returns a version that is at least that of every statement that has returned on any node. */
+  public long readModelVersion() {
+    return requireQuorum(() -> cluster.beginStatement().finish().version());
+  }
+
+  /** Returns a model version that includes an observation, or empty while there is none. */
+  public OptionalLong findObservationVersion(String observationId) {
+    try {
+      return cluster.findRecordVersion(observationId);
+    } catch (IllegalArgumentException malformed) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "\"" + observationId + "\" is not an observation id",
+          malformed);
+    }
+  }
+
+  public QueryLog getLog() {
+    return services.log();
+  }
+
+  public List<PlanRow> listPlans() {
+    Map<Long, String> placements = new HashMap<>();
+    for (QueryLog.Entry entry : services.log().listEntriesAfter(0)) {
+      PhysicalPlan plan = entry.run().plan();
+      placements.computeIfAbsent(
+          Hashes.combine(entry.templateId(), plan.getPlanId()),
+          _ -> PlanDescriber.summarizePlacement(plan));
+    }
+    return ModelViews.listPlans(getModel(), placements);
+  }
+
+  public List<AdviceRow> listAdvice() {
+    return AdviceRow.listAdvice(services.log(), getModel());
+  }
+
+  public List<CostRow> listCosts() {
+    return ModelViews.listCosts(getModel());
+  }
+
+  public List<BackendUsage> listBackendUsage() {
+    return ModelViews.listUsage(getModel(), services.log().getTotals());
+  }
+
+  public List<TableRow> listTableStatistics() {
+    return ModelViews.listTables(getModel());
+  }
+
+  public List<DriftEvent> listDriftEvents() {
+    return ModelViews.listDriftEvents(getModel(), Model.EMPTY);
+  }
+
+  public PlanDescription describePlan(QueryLog.Entry entry) {
+    List<PhysicalPlan> candidates =
+        services.log().listEntriesAfter(0).stream()
+            .filter(other -> other.classKey() == entry.classKey())
+            .map(other -> other.run().plan())
+            .distinct()
+            .toList();
+    return new PlanDescriber(entry.run())
+        .describePlan(
+            entry.completion().reason(), candidates, getModel().histories().find(entry.classKey()));
+  }
+
+  @Override
+  public void close() {
+    maintenance.close();
+    services.probes().close();
+    services.races().close();
+    backgroundSearch.shutdownNow();
+  }
+
+  private QueryResult createExplanation(
+      Decision decision,
+      RunTrace trace,
+      long modelVersion,
+      @Nullable String observationId,
+      boolean isJson) {
+    PlanDescription description =
+        new PlanDescriber(trace.getLastRun())
+            .describePlan(
+                decision.reason().getDescription(),
+                decision.subject().listAlternatives(),
+                getModel().histories().find(decision.subject().classKey()));
+    int replanCount = Math.max(0, trace.getRunCount() - 1);
+    return new QueryResult(
+        new TextRows(
+            isJson
+                ? List.of(ExplainJson.formatPlan(description, modelVersion, replanCount))
+                : new ExplainText(description, modelVersion, replanCount).getLines()),
+        modelVersion,
+        observationId);
+  }
+
+  private Model getModel() {
+    return cluster.getCurrentModel().model();
+  }
+
+  private static <T> T requireQuorum(Supplier<T> operation) {
+    try {
+      return operation.get();
+    } catch (NoQuorumException failure) {
+      throw new SqlException(
+              SqlState.CANNOT_CONNECT_NOW, String.valueOf(failure.getMessage()), failure)
+          .withHint("Retry the query, or connect to another planner.");
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package dev.shunter.engine;
+
+import dev.shunter.catalog.backend.BackendDirectory;
+import dev.shunter.cluster.CommitResult;
+import dev.shunter.cluster.NoQuorumException;
+import dev.shunter.cluster.StatementTicket;
+import dev.shunter.cluster.VersionedModel;
+import dev.shunter.core.connector.RepeatTimeBudget;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.vector.BatchSource;
+import dev.shunter.model.Model;
+import dev.shunter.model.Observation;
+import dev.shunter.model.PlanHistory;
+import dev.shunter.model.codec.ObservationCodec;
+import dev.shunter.planner.Decision;
+import dev.shunter.planner.Decision.Reason;
+import dev.shunter.planner.race.Run.Role;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.engine.execution.Attempt;
+import dev.shunter.engine.execution.QueryRequest;
+import dev.shunter.engine.execution.RunTrace;
+import dev.shunter.engine.probe.ResultSizeCheck;
+import dev.shunter.engine.race.RaceOutcome;
+import dev.shunter.engine.report.QueryLog;
+import dev.shunter.engine.report.QueryProgress;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one query from planning to a result that may be sent: complete, with its observation on a
+ * majority, and with a model version under which its plan is valid. Used once.
+ */
+final class QueryLifecycle {
+  /** A result with the decision and the measurements behind it. */
+  record Answer(QueryResult result, Decision decision, RunTrace trace) {}
+
+  private final EngineServices services;
+  private final RequestSource requests;
+  private final StatementTicket<Model> ticket;
+  private final long startNanos = System.nanoTime();
+  private final RepeatTimeBudget repeatBudget = new RepeatTimeBudget();
+  private final Set<String> admittedBackends = ConcurrentHashMap.newKeySet();
+  private VersionedModel<Model> model;
+  private long planningNanos;
+
+  QueryLifecycle(EngineServices services, RequestSource requests) {
+    this.services = services;
+    this.requests = requests;
+    ticket = services.cluster().beginStatement();
+    model = services.cluster().getCurrentModel();
+  }
+
+  /** The only loop that runs a query again: after an error, or under a newer model. */
+  Answer runQuery() {
+    while (true) {
+      try {
+        if (runRequest(requests.createRequest()) instanceof Answer answer) {
+          return answer;
+        }
+      } catch (SqlException error) {
+        requests.prepareRetry(error);
+      }
+    }
+  }
+
+  /** Returns null if a model that was published meanwhile forbids the plan that answered. */
+  private @Nullable Answer runRequest(QueryRequest request) {
+    requests.getProgress().setPhase(QueryProgress.Phase.PLANNING);
+    long planningStartNanos = System.nanoTime();
+    Decision decision = services.choosePlan(request, model.model());
+    planningNanos += System.nanoTime() - planningStartNanos;
+    if (!readsBackend(decision.plan())) {
+      return runUnobserved(request, decision);
+    }
+    services.probes().markUsed(decision.subject().query().tables());
+    ResultSizeCheck.refuseIfKnownTooLarge(
+        decision.subject(), services.runner().getResultByteLimit());
+    RaceOutcome outcome =
+        services
+            .races()
+            .runRace(
+                request,
+                decision,
+                repeatBudget,
+                admittedBackends,
+                attempt -> {
+                  attempt.setPinnedSnapshots(request.pinnedSnapshots());
+                  requests.getProgress().startAttempt(attempt);
+                });
+    if (outcome.failure() instanceof SqlException error) {
+      logQuery(request, decision, outcome, null, 0, error.getState());
+    }
+    return commitResult(request, decision, outcome);
+  }
+
+  private @Nullable Answer commitResult(
+      QueryRequest request, Decision decision, RaceOutcome outcome) {
+    BatchSource rows = outcome.getRowsOrThrow();
+    long commitStartNanos = System.nanoTime();
+    Observation observation =
+        outcome.trace().createObservation(decision.reason() == Reason.FORCED, outcome.samples());
+    byte[] record =
+        ObservationCodec.encodeObservation(observation, services.cluster().getWriteFormat());
+    CommitResult<Model> commit = awaitQuorum(rows, () -> ticket.commit(record));
+    PhysicalPlan plan = outcome.run().getPlan();
+    boolean wasValid = isValidPlan(decision, plan);
+    model = commit.model();
+    if (wasValid && !isValidPlan(decision, plan)) {
+      rows.close();
+      return null;
+    }
+    logQuery(
+        request, decision, outcome, commit.recordId(), System.nanoTime() - commitStartNanos, null);
+    return new Answer(
+        new QueryResult(rows, model.version(), commit.recordId(), outcome.trace().getSnapshotIds()),
+        decision,
+        outcome.trace());
+  }
+
+  /** Tests whether the model permits a plan, which decides whether its version may be reported. */
+  private boolean isValidPlan(Decision decision, PhysicalPlan plan) {
+    PlanHistory history = model.model().histories().find(decision.subject().classKey());
+    return decision.reason() == Reason.FORCED
+        || history == null
+        || history.isValidPlan(plan.getPlanId());
+  }
+
+  private static boolean readsBackend(PhysicalPlan plan) {
+    int systemCount = plan.getBackends().contains(BackendDirectory.SYSTEM_BACKEND) ? 1 : 0;
+    return plan.getBackends().size() > systemCount;
+  }
+
+  private Answer runUnobserved(QueryRequest request, Decision decision) {
+    Attempt attempt =
+        new Attempt(
+            services.runner(),
+            decision.subject(),
+            decision.plan(),
+            request.context(),
+            request.policy(),
+            new Attempt.Limits(
+                request.deadlineNanos(),
+                request.cancellation(),
+                0,
+                Attempt.Kind.QUERY,
+                request.user(),
+                repeatBudget,
+                admittedBackends));
+    requests.getProgress().startAttempt(attempt);
+    BatchSource rows = attempt.run();
+    long version = awaitQuorum(rows, ticket::finish).version();
+    return new Answer(new QueryResult(rows, version, null), decision, attempt.getTrace());
+  }
+
+  /** Closes {@code rows} if {@code operation} finds no majority. */
+  private <T> T awaitQuorum(BatchSource rows, Supplier<T> operation) {
+    requests.getProgress().setPhase(QueryProgress.Phase.REPLICATING);
+    try {
+      return operation.get();
+    } catch (NoQuorumException failure) {
+      rows.close();
+      throw failure;
+    }
+  }
+
+  private void logQuery(
+      QueryRequest request,
+      Decision decision,
+      RaceOutcome outcome,
+      @Nullable String observationId,
+      long durabilityNanos,
+      @Nullable SqlState error) {
+    Role role = outcome.run().getRole();
+    QueryLog.Completion completion =
+        new QueryLog.Completion(
+            (role == Role.INCUMBENT ? decision.reason() : role).name().toLowerCase(Locale.ROOT),
+            model.version(),
+            observationId,
+            System.nanoTime() - startNanos,
+            planningNanos,
+            durabilityNanos,
+            outcome.rows() == null ? 0 : outcome.rows().getRowCount(),
+            error);
+    requests
+        .getProgress()
+        .setLogEntry(services.log().addQuery(request, decision, outcome.trace(), completion));
+  }
+}

@@ -1,0 +1,15 @@
+package dev.shunter.engine;
+
+import dev.shunter.core.error.SqlException;
+import dev.shunter.engine.execution.QueryRequest;
+import dev.shunter.engine.report.QueryProgress;
+
+/** Supplies the request for each try of one statement. All its requests have the same deadline. */
+public interface RequestSource {
+  QueryRequest createRequest();
+
+  QueryProgress getProgress();
+
+  /** Changes the next request so that it may avoid {@code error}, or throws the client's error. */
+  void prepareRetry(SqlException error);
+}

@@ -1,0 +1,407 @@
+package dev.shunter.engine.execution;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.PinnedSnapshot;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.RangeCopies;
+import dev.shunter.core.connector.RepeatTimeBudget;
+import dev.shunter.core.connector.RetainedSnapshot;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.vector.BatchSource;
+import dev.shunter.executor.CapExceededException;
+import dev.shunter.executor.Execution;
+import dev.shunter.executor.ExecutionStatistics;
+import dev.shunter.executor.FragmentControl;
+import dev.shunter.executor.FragmentStatistics;
+import dev.shunter.model.RowSample;
+import dev.shunter.planner.PlanningSubject;
+import dev.shunter.planner.search.Policy;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.PlanAnnotation.RowBound;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.planner.search.PushdownLevel;
+import dev.shunter.planner.search.Restrictions;
+import dev.shunter.planner.search.StallSet;
+import dev.shunter.planner.staging.MeasuredRows;
+import dev.shunter.engine.execution.StagedExecution.Start;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one plan to a complete result, changing the plan if it meets far more or fewer rows than
+ * expected, loses its snapshot, or is rejected by a backend. Used once, by one thread.
+ */
+public final class Attempt {
+  private static final int MAXIMUM_ADAPTATION_COUNT = 6;
+  private static final int MAXIMUM_SNAPSHOT_RETRY_COUNT = 8;
+  private static final long SNAPSHOT_BACKOFF_NANOS = 2_000_000;
+
+  /** On whose behalf an attempt runs. */
+  public enum Kind {
+    QUERY,
+    /** Never changes its plan. It queues and shares statements as the incumbent does. */
+    EXPERIMENT
+  }
+
+  /**
+   * The limits of an attempt.
+   *
+   * @param rowCap the most rows that one statement of an experiment may move
+   * @param user whose share of the queues it takes; challengers share the empty name
+   * @param admittedBackends the backends that have admitted the query, shared by all its attempts
+   */
+  public record Limits(
+      long deadlineNanos,
+      CancellationToken cancellation,
+      long rowCap,
+      Kind kind,
+      String user,
+      RepeatTimeBudget repeatBudget,
+      Set<String> admittedBackends) {}
+
+  public record RunningPlan(PhysicalPlan plan, Execution execution) {}
+
+  /** A run that {@code backend} ended, with the cause {@code snapshot} or {@code rejection}. */
+  public record Retry(String backend, String cause) {}
+
+  private final PlanRunner runner;
+  private final PlanningSubject subject;
+  private final EvaluationContext context;
+  private final Policy policy;
+  private final Limits limits;
+  private final RunTrace trace;
+  private final List<Retry> retries = new ArrayList<>();
+  private final Map<String, RetainedSnapshot> retainedSnapshots = new HashMap<>();
+  private final Map<String, RetainedSnapshot> pinnedSnapshots = new HashMap<>();
+  private final long creationNanos = System.nanoTime();
+  private PhysicalPlan plan;
+  private MeasuredRows measured;
+  private volatile @Nullable RunningPlan running;
+  private Restrictions restrictions = Restrictions.NONE;
+  private int adaptationCount;
+  private int snapshotRetryCount;
+
+  public Attempt(
+      PlanRunner runner,
+      PlanningSubject subject,
+      PhysicalPlan plan,
+      EvaluationContext context,
+      Policy policy,
+      Limits limits) {
+    this.runner = runner;
+    this.subject = subject;
+    this.plan = plan;
+    this.context = context;
+    this.policy = policy;
+    this.limits = limits;
+    trace = new RunTrace(plan);
+    measured = new MeasuredRows(subject, 0);
+  }
+
+  public RunTrace getTrace() {
+    return trace;
+  }
+
+  public List<Retry> getRetries() {
+    return retries;
+  }
+
+  /** Returns the plan that runs or last ran, or null before the first. Callable from any thread. */
+  public @Nullable RunningPlan getRunningPlan() {
+    return running;
+  }
+
+  /** Keeps the plans that replace the first one from using {@code stalls}. */
+  public void avoidStalls(StallSet stalls) {
+    restrictions = restrictions.withStalls(stalls);
+  }
+
+  /** Makes the attempt read {@code snapshots}, by backend name, each until it is lost. */
+  public void setPinnedSnapshots(Map<String, PinnedSnapshot> snapshots) {
+    snapshots.forEach(
+        (backend, snapshot) -> pinnedSnapshots.put(backend, snapshot.sessionFactory()));
+  }
+
+  /** Lists the statements that the attempt is waiting for. Callable from any thread. */
+  public List<Statement> listPendingStatements() {
+    return listStatements(FragmentStatistics::isPending);
+  }
+
+  /**
+   * Lists the backends in which a statement has returned no row and may be waiting for a worker.
+   * Callable from any thread.
+   */
+  public List<String> listBlockingBackends() {
+    return listStatements(fragment -> fragment.isPending() && fragment.rowCount() == 0).stream()
+        .map(statement -> statement.remote().backend())
+        .filter(name -> runner.mayBeBlocked(name, creationNanos))
+        .toList();
+  }
+
+  private List<Statement> listStatements(Predicate<FragmentStatistics> filter) {
+    RunningPlan current = running;
+    if (current == null) {
+      return List.of();
+    }
+    ExecutionStatistics statistics = current.execution().getStatistics();
+    List<Statement> pending = new ArrayList<>();
+    for (Statement statement : current.plan().getStatements()) {
+      FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
+      if (fragment != null && filter.test(fragment)) {
+        pending.add(statement);
+      }
+    }
+    return pending;
+  }
+
+  public BatchSource run() {
+    if (isStaged()) {
+      admitPlan();
+      Start start = createStages().countInputs(new Start(plan, measured), restrictions);
+      plan = start.plan();
+      measured = start.measured();
+    }
+    while (true) {
+      try {
+        BatchSource rows = runWithSnapshots();
+        if (rows != null) {
+          return rows;
+        }
+      } catch (SnapshotChangedException change) {
+        prepareSnapshotRetry(change);
+        retries.add(new Retry(change.getBackend(), "snapshot"));
+      } catch (PushdownRejectedException rejection) {
+        if (isPlanFixed()
+            || restrictions.getPushdownLevel(rejection.getBackend()) == PushdownLevel.SCANS) {
+          throw rejection;
+        }
+        retries.add(new Retry(rejection.getBackend(), "rejection"));
+        lowerPushdownLevel(rejection.getBackend());
+        replan();
+      } catch (SqlException error) {
+        // A partial aggregate can overflow on rows that a later join would have removed.
+        boolean isDataError = error.getState().getCode().startsWith("22");
+        if (isPlanFixed() || !isDataError || !plan.hasPartialAggregation()) {
+          throw error;
+        }
+        restrictions = restrictions.withoutReductions();
+        replan();
+      }
+    }
+  }
+
+  private void lowerPushdownLevel(String backend) {
+    PushdownLevel level =
+        restrictions.withRejection(backend, plan, context.timeZone()).getPushdownLevel(backend);
+    if (level != PushdownLevel.SCANS && subject.query().filteringBackends().contains(backend)) {
+      level = PushdownLevel.VIEW_FILTERS;
+    }
+    if (level == PushdownLevel.VIEW_FILTERS && subject.query().viewFilters().isEmpty()) {
+      level = PushdownLevel.SCANS;
+    }
+    restrictions = restrictions.withPushdownLevel(backend, level);
+  }
+
+  /** A refusal must precede the counts of the inputs, and depend on the plan's own statements. */
+  private void admitPlan() {
+    PlanRunner.CompiledPlan compiled = runner.compilePlan(plan);
+    try (Execution execution = runner.createExecution(context, limits, Map.of(), _ -> false)) {
+      execution.admitPlan(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
+    }
+  }
+
+  /** Returns null if the plan was changed to one that needs a new execution. */
+  private @Nullable BatchSource runWithSnapshots() {
+    RowBound bound = plan.getRowBound();
+    long fetchCount = bound == null ? 0 : getFetchCount(bound);
+    EvaluationContext extended =
+        bound == null ? context : addParameter(bound.parameterIndex(), fetchCount);
+    Map<String, RetainedSnapshot> snapshots = new HashMap<>(pinnedSnapshots);
+    snapshots.putAll(retainedSnapshots);
+    try (Execution execution =
+        runner.createExecution(extended, limits, Map.copyOf(snapshots), this::allowsCopy)) {
+      while (true) {
+        BatchSource rows = runPlan(execution);
+        if (rows == null) {
+          if (bound != null || plan.getRowBound() != null) {
+            return null;
+          }
+        } else if (bound == null || hasEnoughRows(bound, fetchCount, rows, execution)) {
+          trace.setSnapshotIds(execution.getSnapshotIds());
+          return rows;
+        } else {
+          rows.close();
+          restrictions = restrictions.withoutReductions();
+          replan();
+          return null;
+        }
+      }
+    }
+  }
+
+  /** Returns null if a fragment exceeded its cap, after planning again with what was measured. */
+  private @Nullable BatchSource runPlan(Execution execution) {
+    PlanRunner.CompiledPlan compiled = runner.compilePlan(plan);
+    running = new RunningPlan(plan, execution);
+    long startNanos = System.nanoTime();
+    BatchSource rows = null;
+    List<RowSample> samples;
+    String changedBackend = null;
+    CountDownLatch monitorEnd =
+        isStaged()
+            ? createStages().monitorRun(new Start(plan, measured), restrictions, execution)
+            : null;
+    try {
+      rows = execution.run(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
+    } catch (CapExceededException exceeded) {
+      if (isPlanFixed()) {
+        throw exceeded;
+      }
+    } catch (SnapshotChangedException change) {
+      changedBackend = change.getBackend();
+      throw change;
+    } finally {
+      if (monitorEnd != null) {
+        monitorEnd.countDown();
+      }
+      ExecutionStatistics statistics = execution.getStatistics();
+      samples =
+          trace.addRun(
+              plan,
+              statistics,
+              subject.estimation(),
+              System.nanoTime() - startNanos,
+              rows != null,
+              changedBackend);
+    }
+    if (rows == null) {
+      adaptationCount++;
+      measured = measured.addSamples(samples);
+      replan();
+    }
+    return rows;
+  }
+
+  /** A copy has no ordered index, which a lateral join needs. */
+  private boolean allowsCopy(Table table) {
+    return policy.kind().readsCopies()
+        && !plan.hasLateralJoin()
+        && (table.handle() instanceof RangeCopies.Handle
+            || subject.estimation().isSmallEnoughToCopy(table));
+  }
+
+  private FragmentControl getControl(PlanRunner.CompiledPlan compiled, int fragmentId) {
+    FragmentControl control = compiled.controls().getOrDefault(fragmentId, FragmentControl.DEFAULT);
+    if (isPlanFixed()) {
+      return FragmentControls.replaceCaps(control, limits.rowCap());
+    }
+    if (!isAdaptive()) {
+      return FragmentControls.replaceCaps(control, FragmentControl.NO_CAP);
+    }
+    boolean isFirstRun = subject.estimation().model().histories().find(subject.classKey()) == null;
+    return isFirstRun
+        ? FragmentControls.tightenInputCap(control, plan.getStatement(fragmentId))
+        : control;
+  }
+
+  private void prepareSnapshotRetry(SnapshotChangedException change) {
+    pinnedSnapshots.remove(change.getBackend());
+    if (change.isPreemption()) {
+      return;
+    }
+    if (!change.isRetryable() || ++snapshotRetryCount > getSnapshotRetryLimit()) {
+      throw change;
+    }
+    if (change.getRetainedSnapshot() instanceof RetainedSnapshot snapshot) {
+      retainedSnapshots.put(change.getBackend(), snapshot);
+      return;
+    }
+    runner.getBackends().requestDiscovery(change.getBackend());
+    if (isPlanFixed() || restrictions.unstableBackends().contains(change.getBackend())) {
+      long delayNanos =
+          ThreadLocalRandom.current().nextLong(snapshotRetryCount * SNAPSHOT_BACKOFF_NANOS);
+      LockSupport.parkNanos(delayNanos);
+      trace.addDelay(delayNanos);
+    } else {
+      restrictions = restrictions.withUnstableBackend(change.getBackend());
+      replan();
+    }
+  }
+
+  /**
+   * Each second of work halves the limit, down to two retries, of which one can change the plan.
+   */
+  private int getSnapshotRetryLimit() {
+    return Math.max(
+        2,
+        (int) Math.ceil(MAXIMUM_SNAPSHOT_RETRY_COUNT / Math.pow(2, trace.getElapsedNanos() / 1e9)));
+  }
+
+  private void replan() {
+    retainedSnapshots.clear();
+    plan = measured.subject().replan(policy, restrictions);
+  }
+
+  /** The cut input decides the result only if it was not really cut, or the result is full. */
+  private boolean hasEnoughRows(
+      RowBound bound, long fetchCount, BatchSource rows, Execution execution) {
+    FragmentStatistics input = execution.getStatistics().findFragment(bound.fragmentId());
+    return !bound.isSpeculative()
+        || rows.getRowCount() == evaluateCount(bound.count(), Long.MAX_VALUE)
+        || (input != null && input.isComplete() && input.rowCount() < fetchCount);
+  }
+
+  private long getFetchCount(RowBound bound) {
+    long limit = Long.MAX_VALUE / 2;
+    long count = Math.min(limit, evaluateCount(bound.count(), limit));
+    return bound.getFetchCount(count + Math.clamp(evaluateCount(bound.offset(), 0), 0, limit));
+  }
+
+  private long evaluateCount(Expression expression, long valueForNull) {
+    return ExpressionCompiler.evaluateConstant(expression, context) instanceof Long count
+        ? count
+        : valueForNull;
+  }
+
+  private EvaluationContext addParameter(int index, long value) {
+    List<@Nullable Object> parameters = new ArrayList<>(context.parameters());
+    while (parameters.size() <= index) {
+      parameters.add(null);
+    }
+    parameters.set(index, value);
+    return context.withParameters(parameters);
+  }
+
+  private boolean isAdaptive() {
+    return !isPlanFixed()
+        && (policy.kind() == Policy.Kind.LEARNED || policy.kind() == Policy.Kind.PRIOR)
+        && adaptationCount < MAXIMUM_ADAPTATION_COUNT;
+  }
+
+  private boolean isStaged() {
+    return StagedExecution.isWorthStaging(plan)
+        && isAdaptive()
+        && !runner.compilePlan(plan).isVolatile();
+  }
+
+  private StagedExecution createStages() {
+    return new StagedExecution(runner, context, limits, trace);
+  }
+
+  private boolean isPlanFixed() {
+    return limits.kind() != Kind.QUERY;
+  }
+}

@@ -1,0 +1,116 @@
+package dev.shunter.engine.execution;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.CacheLimit;
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.RetainedSnapshot;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.executor.ExecutablePlan;
+import dev.shunter.executor.Execution;
+import dev.shunter.executor.ExecutionRequest;
+import dev.shunter.executor.FragmentControl;
+import dev.shunter.executor.QueryExecutor;
+import dev.shunter.executor.compiler.PlanProperties;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.staging.TableSamples;
+import dev.shunter.catalog.backend.BackendDirectory;
+import dev.shunter.sql.algebra.PlanSizes;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Connects physical plans to the executor, and compiles each plan once. Thread-safe. */
+public final class PlanRunner {
+  public record CompiledPlan(
+      ExecutablePlan executable, Map<Integer, FragmentControl> controls, boolean isVolatile) {}
+
+  /** An entry retains its plan's nodes, and operators of about the same size. */
+  private static final CacheLimit COMPILED_LIMIT = CacheLimit.createFromHeap(32, 8_000);
+
+  private final QueryExecutor executor;
+  private final BackendDirectory backends;
+  private final long resultByteLimit;
+  private final TableSamples tableSamples = new TableSamples();
+  private final Cache<PhysicalPlan, CompiledPlan> compiledPlans =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .maximumWeight(COMPILED_LIMIT.byteLimit())
+          .weigher(
+              (PhysicalPlan plan, CompiledPlan _) ->
+                  COMPILED_LIMIT.computeWeight(2 * PlanSizes.estimateByteCount(plan.getRoot())))
+          .build();
+
+  public PlanRunner(QueryExecutor executor, BackendDirectory backends, long resultByteLimit) {
+    this.executor = executor;
+    this.backends = backends;
+    this.resultByteLimit = resultByteLimit;
+  }
+
+  public TableSamples getTableSamples() {
+    return tableSamples;
+  }
+
+  public BackendDirectory getBackends() {
+    return backends;
+  }
+
+  public QueryExecutor getExecutor() {
+    return executor;
+  }
+
+  public long getResultByteLimit() {
+    return resultByteLimit;
+  }
+
+  public CompiledPlan compilePlan(PhysicalPlan plan) {
+    return compiledPlans.get(
+        plan,
+        _ ->
+            new CompiledPlan(
+                executor.compile(plan.getRoot()),
+                FragmentControls.createControls(plan),
+                PlanProperties.isVolatile(plan.getRoot())));
+  }
+
+  Execution createExecution(
+      EvaluationContext context,
+      Attempt.Limits limits,
+      Map<String, RetainedSnapshot> retainedSnapshots,
+      Predicate<Table> copyFilter) {
+    return executor.createExecution(
+        new ExecutionRequest(
+            context,
+            backends::getBackend,
+            limits.deadlineNanos(),
+            limits.cancellation(),
+            resultByteLimit,
+            false,
+            retainedSnapshots,
+            limits.user(),
+            copyFilter,
+            limits.repeatBudget(),
+            limits.admittedBackends()));
+  }
+
+  /** Tests whether a statement that started at {@code startNanos} may be waiting for a worker. */
+  boolean mayBeBlocked(String backend, long startNanos) {
+    try {
+      return backends.getBackend(backend).getQueue().mayBeBlocked(startNanos);
+    } catch (BackendUnavailableException _) {
+      return false;
+    }
+  }
+
+  /** Tests whether a backend of a plan is unavailable, or has statements that wait for a slot. */
+  public boolean isOverloaded(PhysicalPlan plan) {
+    try {
+      return plan.getBackends().stream()
+          .map(backends::getBackend)
+          .anyMatch(backend -> !backend.isAvailable() || backend.getQueuedCount() > 0);
+    } catch (BackendUnavailableException _) {
+      return true;
+    }
+  }
+}

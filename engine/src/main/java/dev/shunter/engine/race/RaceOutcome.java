@@ -1,0 +1,32 @@
+package dev.shunter.engine.race;
+
+import com.google.common.base.Throwables;
+import dev.shunter.core.vector.BatchSource;
+import dev.shunter.model.PlanSample;
+import dev.shunter.planner.race.Run;
+import dev.shunter.engine.execution.RunTrace;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The run that ended a query, with either its rows or its failure.
+ *
+ * @param samples those that belong in the query's own observation
+ */
+public record RaceOutcome(
+    Run run,
+    RunTrace trace,
+    List<PlanSample> samples,
+    @Nullable BatchSource rows,
+    @Nullable Throwable failure) {
+
+  /** Returns the rows, or throws the failure. */
+  public BatchSource getRowsOrThrow() {
+    if (rows == null) {
+      Throwables.throwIfUnchecked(Objects.requireNonNull(failure));
+      throw new IllegalStateException(failure);
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,221 @@
+package dev.shunter.engine.report;
+
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.text.Texts;
+import dev.shunter.planner.Decision;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.engine.execution.QueryRequest;
+import dev.shunter.engine.execution.RunTrace;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** This node's most recent executions, and its totals per backend. Thread-safe. */
+public final class QueryLog {
+  private static final int CAPACITY = 1 << 14;
+  private static final long BYTE_LIMIT = Runtime.getRuntime().maxMemory() / 20;
+  private static final int ENTRY_BYTE_COUNT = 400;
+  private static final int FRAGMENT_BYTE_COUNT = 150;
+  private static final int MAXIMUM_TEXT_LENGTH = 2048;
+  private static final double NANOS_PER_MILLI = 1e6;
+
+  /** How a query ended. */
+  public record Completion(
+      String reason,
+      long modelVersion,
+      @Nullable String observationId,
+      long elapsedNanos,
+      long planningNanos,
+      long durabilityNanos,
+      long rowCount,
+      @Nullable SqlState error) {}
+
+  /** Holds no results, so its size is bounded by the text and the plan. */
+  public record Entry(
+      long queryId,
+      long finishTime,
+      String user,
+      String accountId,
+      boolean isPlanVisible,
+      String text,
+      String policy,
+      long templateId,
+      long classKey,
+      double bestKnownNanos,
+      RunTrace.Run run,
+      int runCount,
+      long executionNanos,
+      RunTrace.Usage usage,
+      Completion completion,
+      ParameterValues parameters,
+      long byteCount) {}
+
+  private final String nodeName;
+  private final QueryIds ids;
+  private final Deque<Entry> entries = new ArrayDeque<>();
+  private final Map<String, RunTrace.Usage> totals = new ConcurrentHashMap<>();
+
+  private final RetainedPlans plans = new RetainedPlans();
+  private long entryByteCount;
+
+  public QueryLog(String nodeName, QueryIds ids) {
+    this.nodeName = nodeName;
+    this.ids = ids;
+  }
+
+  public QueryIds getIds() {
+    return ids;
+  }
+
+  public static String truncateText(String text) {
+    return text.length() > MAXIMUM_TEXT_LENGTH ? Texts.getPrefix(text, MAXIMUM_TEXT_LENGTH) : text;
+  }
+
+  public static String formatId(long id) {
+    return HexFormat.of().toHexDigits(id);
+  }
+
+  public Entry addQuery(
+      QueryRequest request, Decision decision, RunTrace trace, Completion completion) {
+    RunTrace.Usage usage = new RunTrace.Usage(0, 0, 0);
+    for (RunTrace.Usage each : trace.getUsages().values()) {
+      usage = usage.add(each);
+    }
+    ParameterValues parameters =
+        new ParameterValues(request.template().getPlan(), request.context().parameters());
+    String policy = request.policy().toString();
+    String text = truncateText(request.text());
+    RunTrace.Run run = trace.getLastRun();
+    long byteCount =
+        ENTRY_BYTE_COUNT
+            + Texts.estimateTextByteCount(text)
+            + parameters.estimateByteCount()
+            + (long) FRAGMENT_BYTE_COUNT * run.fragments().size()
+            + (long) Long.BYTES * run.counts().length;
+    plans.addReference(run.plan().getRoot());
+    plans.addReference(parameters.getPlan());
+    synchronized (entries) {
+      Entry entry =
+          new Entry(
+              ids.createId(),
+              System.currentTimeMillis(),
+              request.user(),
+              request.session().getAccountId(),
+              request.isPlanVisible(),
+              text,
+              policy,
+              decision.subject().templateId(),
+              decision.subject().classKey(),
+              decision.bestKnownNanos(),
+              run,
+              trace.getRunCount(),
+              trace.getElapsedNanos(),
+              usage,
+              completion,
+              parameters,
+              byteCount);
+      entries.addLast(entry);
+      entryByteCount += byteCount;
+      while (entries.size() > CAPACITY
+          || (entries.size() > 1 && entryByteCount + plans.getByteCount() > BYTE_LIMIT)) {
+        Entry oldest = entries.removeFirst();
+        entryByteCount -= oldest.byteCount();
+        plans.removeReference(oldest.run().plan().getRoot());
+        plans.removeReference(oldest.parameters().getPlan());
+      }
+      return entry;
+    }
+  }
+
+  public void addExperiment(
+      QueryRequest request, Decision decision, RunTrace trace, long version, boolean isComplete) {
+    addUsage(trace);
+    SqlState error = isComplete ? null : SqlState.QUERY_CANCELED;
+    addQuery(
+        request,
+        decision,
+        trace,
+        new Completion("experiment", version, null, trace.getElapsedNanos(), 0, 0, 0, error));
+  }
+
+  public void addUsage(RunTrace trace) {
+    trace
+        .getUsages()
+        .forEach((backend, usage) -> totals.merge(backend, usage, RunTrace.Usage::add));
+  }
+
+  public Map<String, RunTrace.Usage> getTotals() {
+    return totals;
+  }
+
+  public Optional<Entry> findEntry(long queryId) {
+    return listEntriesAfter(queryId - 1).stream()
+        .findFirst()
+        .filter(entry -> entry.queryId() == queryId);
+  }
+
+  /** Returns the entries, oldest first. */
+  public List<Entry> listEntriesAfter(long lastSeenId) {
+    List<Entry> copy;
+    synchronized (entries) {
+      copy = new ArrayList<>(entries);
+    }
+    copy.removeIf(entry -> entry.queryId() <= lastSeenId);
+    return copy;
+  }
+
+  /** Returns a view that creates each record when it is read. Only one thread may use it. */
+  public List<QueryRecord> createRecords(List<Entry> selectedEntries) {
+    Map<PhysicalPlan, String> placements = new IdentityHashMap<>();
+    return Lists.transform(
+        selectedEntries,
+        entry ->
+            createRecord(
+                entry,
+                placements.computeIfAbsent(entry.run().plan(), PlanDescriber::summarizePlacement)));
+  }
+
+  private QueryRecord createRecord(Entry entry, String placement) {
+    Completion completion = entry.completion();
+    PhysicalPlan plan = entry.run().plan();
+    return new QueryRecord(
+        entry.queryId(),
+        Instant.ofEpochMilli(entry.finishTime()),
+        entry.user(),
+        entry.text(),
+        completion.observationId(),
+        formatId(entry.templateId()),
+        formatId(entry.classKey()),
+        formatId(plan.getPlanId()),
+        placement,
+        entry.policy(),
+        completion.reason(),
+        completion.modelVersion(),
+        completion.reason().equals("experiment"),
+        completion.elapsedNanos() / NANOS_PER_MILLI,
+        completion.planningNanos() / NANOS_PER_MILLI,
+        entry.executionNanos() / NANOS_PER_MILLI,
+        completion.durabilityNanos() / NANOS_PER_MILLI,
+        plan.getLatencyNanos() / NANOS_PER_MILLI,
+        Double.isNaN(entry.bestKnownNanos()) ? null : entry.bestKnownNanos() / NANOS_PER_MILLI,
+        completion.rowCount(),
+        entry.usage().statementCount(),
+        entry.usage().transferredRows(),
+        Math.max(0, entry.runCount() - 1),
+        completion.error() == null ? null : completion.error().getCode(),
+        nodeName,
+        entry.isPlanVisible(),
+        entry.accountId());
+  }
+}

@@ -1,0 +1,79 @@
+package dev.shunter.engine.report;
+
+import dev.shunter.executor.FragmentStatistics;
+import dev.shunter.engine.execution.Attempt;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How far one statement has come. Its session's thread writes, and any thread reads. */
+public final class QueryProgress {
+  /** What a statement is doing. */
+  public enum Phase {
+    PLANNING,
+    EXECUTING,
+    /** Waits until a majority has stored the observation. */
+    REPLICATING
+  }
+
+  /**
+   * The state of the plan that runs for the client.
+   *
+   * @param awaitedBackends those at which a statement is queued or running
+   */
+  public record Snapshot(
+      Phase phase,
+      List<String> awaitedBackends,
+      int completedStatementCount,
+      int statementCount,
+      long receivedRows) {}
+
+  private volatile Phase phase = Phase.PLANNING;
+  private volatile boolean isPlanVisible = true;
+  private volatile @Nullable Attempt attempt;
+  private volatile QueryLog.@Nullable Entry logEntry;
+
+  /** Records that the statement's user may not learn about its plan. */
+  public void hidePlan() {
+    isPlanVisible = false;
+  }
+
+  public boolean isPlanVisible() {
+    return isPlanVisible;
+  }
+
+  public void setPhase(Phase newPhase) {
+    phase = newPhase;
+  }
+
+  public void startAttempt(Attempt newAttempt) {
+    attempt = newAttempt;
+    phase = Phase.EXECUTING;
+  }
+
+  public void setLogEntry(QueryLog.Entry entry) {
+    logEntry = entry;
+  }
+
+  /** Returns the entry of the statement's last execution, or null if it has read no backend. */
+  public QueryLog.@Nullable Entry getLogEntry() {
+    return logEntry;
+  }
+
+  public Snapshot takeSnapshot() {
+    Attempt current = attempt;
+    Attempt.RunningPlan running = current == null ? null : current.getRunningPlan();
+    if (current == null || running == null) {
+      return new Snapshot(phase, List.of(), 0, 0, 0);
+    }
+    List<FragmentStatistics> fragments = running.execution().getStatistics().fragments();
+    return new Snapshot(
+        phase,
+        current.listPendingStatements().stream()
+            .map(statement -> statement.remote().backend())
+            .distinct()
+            .toList(),
+        (int) fragments.stream().filter(FragmentStatistics::isComplete).count(),
+        running.plan().getStatements().size(),
+        fragments.stream().mapToLong(FragmentStatistics::rowCount).sum());
+  }
+}

@@ -1,0 +1,45 @@
+package dev.shunter.engine.report;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of {@code shunter.queries}: one recent execution or experiment of a node.
+ *
+ * @param reason why the plan ran: predicted, best_known, hedge, experiment or forced
+ * @param elapsedMs the time in the engine, from planning to the durable observation
+ * @param executionMs the part of it spent running plans, without waits for connections
+ * @param bestKnownMs the expected execution time of the class's best-known plan, if there was one
+ * @param replanCount how often the plan was changed while the query ran
+ * @param isPlanVisible whether the query's user may learn about its plan; false in the record of a
+ *     peer that does not send it
+ */
+public record QueryRecord(
+    @JsonFormat(shape = JsonFormat.Shape.STRING) long queryId,
+    Instant finishedAt,
+    String userName,
+    String text,
+    @Nullable String observationId,
+    String templateId,
+    String classId,
+    String planId,
+    String placement,
+    String policy,
+    String reason,
+    long modelVersion,
+    boolean isExploration,
+    double elapsedMs,
+    double planningMs,
+    double executionMs,
+    double durabilityMs,
+    double predictedMs,
+    @Nullable Double bestKnownMs,
+    long rowCount,
+    long statementCount,
+    long transferredRows,
+    int replanCount,
+    @Nullable String errorCode,
+    String node,
+    @NoColumn boolean isPlanVisible,
+    @NoColumn @Nullable String accountId) {}

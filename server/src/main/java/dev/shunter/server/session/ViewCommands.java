@@ -1,0 +1,271 @@
+package dev.shunter.server.session;
+
+import dev.shunter.access.view.SessionViews;
+import dev.shunter.core.catalog.LongColumnNames;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.catalog.View;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.type.Type;
+import dev.shunter.catalog.Relation;
+import dev.shunter.catalog.ViewColumns;
+import dev.shunter.access.GrantCheck;
+import dev.shunter.access.User;
+import dev.shunter.access.UserDirectory;
+import dev.shunter.pgcatalog.SessionContext;
+import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.RelationName;
+import dev.shunter.sql.RelationUse;
+import dev.shunter.sql.Statement;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one CREATE VIEW, ALTER VIEW or DROP VIEW. After an error, the caller restores the state of
+ * the session's views.
+ */
+public final class ViewCommands {
+  private final SessionContext session;
+  private final SessionViews views;
+  private final Map<RelationName, View> seenViews;
+
+  public ViewCommands(SessionContext session, SessionViews views) {
+    this.session = session;
+    this.views = views;
+    seenViews = views.listViews();
+  }
+
+  /** Creates the view of {@code command}, whose analyzed query is {@code template}. */
+  public void createView(
+      Statement.CreateView command, QueryTemplate template, EvaluationContext context) {
+    List<RelationName> dependencies =
+        template.getRelationUses().stream()
+            .filter(use -> use.viewOwner() == null)
+            .map(RelationUse::relation)
+            .distinct()
+            .toList();
+    RelationName name =
+        new RelationName(chooseSchema(command, dependencies), command.name().name());
+    requireCreatePrivilege(name.schema());
+    UserDirectory users = session.readUsers();
+    GrantCheck.requireGrants(session.getUser(), template, session.getCatalog(), users);
+    String owner = session.getUser().accountId();
+    List<String> previousNames = List.of();
+    List<TableColumn> previousColumns = List.of();
+    if (session.getCatalog().findRelation(name.schema(), name.name())
+        instanceof Relation previous) {
+      if (!command.isReplacing()) {
+        throw new SqlException(
+            SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+      }
+      String previousOwner = requireOwnership(name, previous.view());
+      owner = users.findViewOwner(previousOwner) == null ? owner : previousOwner;
+      previousNames =
+          Objects.requireNonNull(Objects.requireNonNull(previous.view()).creation()).columnNames();
+      previousColumns = session.requireColumns(previous);
+    }
+    View view =
+        new View(
+            name.schema(),
+            name.name(),
+            command.query().getText(),
+            new View.Creation(
+                owner,
+                nameColumns(command.columnNames(), template.getOutputNames()),
+                session.getSearchPath(),
+                dependencies.stream().map(this::createDependency).toList(),
+                context.timeZone().getId(),
+                context.transactionTimestamp()),
+            command.isSecurityBarrier());
+    views.changeView(name, view, seenViews);
+    requireSameColumns(
+        previousNames,
+        previousColumns,
+        ViewColumns.deriveColumns(session.getServices().analyzer(), session.getCatalog(), view));
+  }
+
+  public void alterView(Statement.AlterView command) {
+    if (findOwnedView(command.name(), command.isMissingAllowed()) instanceof View view) {
+      views.changeView(
+          new RelationName(view.schema(), view.name()),
+          view.withSecurityBarrier(command.isSecurityBarrier()),
+          seenViews);
+    }
+  }
+
+  public void dropViews(Statement.DropView command) {
+    Set<RelationName> dropped = new HashSet<>();
+    for (Statement.ViewName written : command.names()) {
+      if (findOwnedView(written, command.isMissingAllowed()) instanceof View view) {
+        dropped.add(new RelationName(view.schema(), view.name()));
+      }
+    }
+    for (List<RelationName> dependents = findDependents(dropped);
+        !dependents.isEmpty();
+        dependents = findDependents(dropped)) {
+      if (!command.isCascading()) {
+        throw new SqlException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop a view that view \"" + dependents.getFirst() + "\" depends on")
+            .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
+      }
+      dependents.forEach(name -> session.addWarning("drop cascades to view " + name));
+      dropped.addAll(dependents);
+    }
+    dropped.forEach(name -> views.changeView(name, null, seenViews));
+  }
+
+  /** Returns null if {@code written} does not exist and {@code isMissingAllowed}. */
+  private @Nullable View findOwnedView(Statement.ViewName written, boolean isMissingAllowed) {
+    if (session.findRelation(written.schema(), written.name()) instanceof Relation relation) {
+      RelationName name = new RelationName(relation.schema(), relation.name());
+      // A created view can be hidden by a table or a configured view that came later.
+      View view = seenViews.getOrDefault(name, relation.view());
+      requireOwnership(name, view);
+      return view;
+    }
+    if (!isMissingAllowed) {
+      throw new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + written + "\" does not exist");
+    }
+    return null;
+  }
+
+  private List<RelationName> findDependents(Set<RelationName> names) {
+    return seenViews.entrySet().stream()
+        .filter(
+            entry ->
+                !names.contains(entry.getKey())
+                    && SessionViews.streamDependencies(entry.getValue()).anyMatch(names::contains))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private String chooseSchema(Statement.CreateView command, List<RelationName> dependencies) {
+    String schema = command.name().schema();
+    if (command.isTemporary() || dependencies.stream().anyMatch(SessionViews::isTemporary)) {
+      if (schema != null && !schema.equals(View.TEMPORARY_SCHEMA)) {
+        throw new SqlException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "cannot create temporary relation in non-temporary schema");
+      }
+      return View.TEMPORARY_SCHEMA;
+    }
+    // A schema exists once it has a view, but that of "$user" is never created implicitly.
+    return schema != null
+        ? schema
+        : session.getSearchPath().stream()
+            .filter(
+                listed ->
+                    session.getCatalog().hasSchema(listed)
+                        || !listed.equals(session.getUser().name()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
+  }
+
+  private void requireCreatePrivilege(String schema) {
+    if (session.getCatalog().isReadOnlySchema(schema)) {
+      throw new SqlException(
+              SqlState.READ_ONLY_SQL_TRANSACTION,
+              "cannot create a view in schema \""
+                  + schema
+                  + "\", which belongs to a backend or to the system")
+          .withHint("Qualify the view's name with another schema, or create a temporary view.");
+    }
+    if (!session.getUser().canCreateIn(schema)) {
+      throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schema)
+          .withHint(
+              "It needs the grant \""
+                  + schema
+                  + User.CREATE_GRANT_SUFFIX
+                  + "\". Everyone may create a temporary view.");
+    }
+  }
+
+  /** Returns the owner of {@code view}, which is null if {@code name} is a table. */
+  private String requireOwnership(RelationName name, @Nullable View view) {
+    if (view == null) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view of Shunter");
+    }
+    if (view.creation() == null) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "view \"" + name + "\" is defined in the configuration file");
+    }
+    String owner = view.creation().owner();
+    User user = session.getUser();
+    if (!user.isAdministrator()
+        && !(session.readUsers().findAccount(owner) instanceof User found
+            && found.accountId().equals(user.accountId()))) {
+      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "must be owner of view " + name);
+    }
+    return owner;
+  }
+
+  private View.Dependency createDependency(RelationName name) {
+    Relation relation = session.findRelation(name.schema(), name.name());
+    return new View.Dependency(
+        name.schema(),
+        name.name(),
+        relation == null
+            ? List.of()
+            : session.listColumns(relation).stream().map(TableColumn::name).toList());
+  }
+
+  private static List<String> nameColumns(List<String> givenNames, List<String> outputNames) {
+    if (givenNames.size() > outputNames.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
+    }
+    Set<String> names = new LinkedHashSet<>();
+    for (int index = 0; index < outputNames.size(); index++) {
+      String name = (index < givenNames.size() ? givenNames : outputNames).get(index);
+      if (!names.add(name)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+    }
+    return List.copyOf(names);
+  }
+
+  /** {@code previousColumns} is empty for a view that has become invalid. */
+  private static void requireSameColumns(
+      List<String> previousNames, List<TableColumn> previousColumns, List<TableColumn> columns) {
+    Map<String, String> currentNames =
+        LongColumnNames.findCurrentNames(
+            previousNames,
+            columns.stream().limit(previousNames.size()).map(TableColumn::name).toList());
+    for (int index = 0; index < previousNames.size(); index++) {
+      String name = previousNames.get(index);
+      if (index >= columns.size()
+          || !currentNames.getOrDefault(name, name).equals(columns.get(index).name())
+          || (index < previousColumns.size()
+              && !isSameType(previousColumns.get(index).type(), columns.get(index).type()))) {
+        throw new SqlException(
+                SqlState.INVALID_TABLE_DEFINITION,
+                "cannot drop, rename or change the type of view column \"" + name + "\"")
+            .withHint("Drop the view and create it again.");
+      }
+    }
+  }
+
+  /** A composite column of a recursive query has mixed field names, and no modifiers. */
+  private static boolean isSameType(Type previous, Type current) {
+    return (previous.containsMixedFieldNames() || current.containsMixedFieldNames())
+        ? previous
+            .withoutMixedFieldNames()
+            .withoutModifiers()
+            .equals(current.withoutMixedFieldNames().withoutModifiers())
+        : previous.equals(current);
+  }
+}

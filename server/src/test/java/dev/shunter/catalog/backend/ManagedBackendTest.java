@@ -1,0 +1,65 @@
+package dev.shunter.catalog.backend;
+
+import static dev.shunter.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import dev.shunter.configuration.ConfigurationLoader;
+import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.server.store.InMemoryDefinitionStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The background tasks of one backend. */
+class ManagedBackendTest {
+  private final MemoryBackend engine = new MemoryBackend();
+  @TempDir Path directory;
+
+  /** ADM6. */
+  @Test
+  void staysOpenForAnExecutionWithoutASlot() throws Exception {
+    ManagedBackend managed = createBackend();
+    CompletableFuture<Boolean> execution = new CompletableFuture<>();
+    managed.backend.failOnOutage(execution);
+    managed.retire();
+    Thread.sleep(ManagedBackend.RETIREMENT_POLL_INTERVAL.plusSeconds(2));
+    assertThat(engine.closeCount).hasValue(0);
+    execution.complete(true);
+    waitUntil(() -> assertThat(engine.closeCount).hasValue(1));
+  }
+
+  @Test
+  void keepsDiscoveringAndCheckingAfterAnError() throws Exception {
+    engine.healthError = new StackOverflowError();
+    try (ManagedBackend managed = createBackend()) {
+      waitUntil(
+          () -> {
+            managed.health.updateAvailability();
+            assertThat(managed.health.getOutageReason()).contains("StackOverflowError");
+            assertThat(managed.discovery.getFailureReason()).contains("StackOverflowError");
+          });
+      engine.healthError = null;
+      waitUntil(
+          () -> {
+            managed.health.updateAvailability();
+            assertThat(managed.getStatus().isAvailable()).isTrue();
+          });
+    }
+  }
+
+  private ManagedBackend createBackend() throws Exception {
+    Path file = Files.writeString(directory.resolve("shunter.yaml"), TestNode.BASE_CONFIGURATION);
+    return new ManagedBackend(
+        "sales",
+        new ConfigurationLoader(file, List.of(engine)).loadConfiguration().backends().get("sales"),
+        new ClusterState(() -> true, _ -> Collections.emptySortedSet()),
+        new CatalogStore(new InMemoryDefinitionStore()),
+        _ -> {});
+  }
+}

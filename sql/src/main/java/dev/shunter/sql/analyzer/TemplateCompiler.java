@@ -1,0 +1,103 @@
+package dev.shunter.sql.analyzer;
+
+import dev.shunter.sql.TemplateEnvironment;
+import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.AnalysisContext;
+import dev.shunter.sql.algebra.Laziness;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.function.FunctionRegistry;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.PlanFactory;
+import dev.shunter.sql.algebra.ViewBarriers;
+import dev.shunter.sql.binder.BindingContext;
+import dev.shunter.sql.binder.BoundQuery;
+import dev.shunter.sql.binder.CollationResolver;
+import dev.shunter.sql.binder.QueryBinder;
+import dev.shunter.sql.binder.SettingChanges;
+import dev.shunter.sql.lexer.Fingerprint;
+import dev.shunter.sql.parameter.LiteralDependencies;
+import dev.shunter.sql.parameter.ParameterProgram;
+import dev.shunter.sql.parameter.ParameterTable;
+import dev.shunter.sql.rewrite.DivisionOperands;
+import dev.shunter.sql.rewrite.PlanNormalizer;
+import dev.shunter.sql.syntax.Query;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** Binds and normalizes a parsed query to a template. */
+final class TemplateCompiler {
+  /** A template, with what it assumes about the literals of its text. */
+  record Compiled(QueryTemplate template, LiteralDependencies dependencies) {}
+
+  private TemplateCompiler() {}
+
+  static Compiled compileTemplate(
+      Query query,
+      Fingerprint fingerprint,
+      AnalysisContext context,
+      TemplateEnvironment environment,
+      FunctionRegistry functions,
+      Laziness laziness) {
+    ParameterTable parameters = new ParameterTable(fingerprint, context.parameterTypes());
+    PlanFactory factory = new PlanFactory(functions, parameters, laziness);
+    BindingContext binding = new BindingContext(context, factory, environment.hasViewBarriers());
+    BoundQuery bound = new QueryBinder(binding).bindQuery(query);
+    PlanNode boundPlan =
+        CollationResolver.resolveCollations(
+            SettingChanges.applyToPlan(
+                binding.defineStatementRelations(bound.projectOutputs(binding)), binding));
+    if (binding.getTables().stream()
+        .anyMatch(table -> table.handle() instanceof Table.DerivedTypes)) {
+      boundPlan = DivisionOperands.addTypeVerification(boundPlan, factory);
+    }
+    PlanNormalizer.NormalForms forms =
+        PlanNormalizer.normalizePlan(
+            boundPlan, factory, environment.hasFixedOffset(), environment.isUtc());
+    PlanNode plan = forms.plan();
+    List<Expression> expressions = PlanExpressions.getAll(plan);
+    if (forms.perRowPlan() != null) {
+      expressions.addAll(PlanExpressions.getAll(forms.perRowPlan()));
+    }
+    ParameterProgram program = parameters.createProgram(expressions);
+    LiteralDependencies dependencies = parameters.getDependencies();
+    List<?> tableDefinitions =
+        binding.getTables().stream().map(table -> List.of(table, table.columns())).toList();
+    QueryTemplate.Description description =
+        new QueryTemplate.Description(
+            fingerprint.text(),
+            List.copyOf(bound.names()),
+            program,
+            factory.getColumnCount(),
+            binding.getTables(),
+            binding.getRelationUses(),
+            binding.getTables().stream().anyMatch(InferredSchema::isInferred)
+                ? DivisionOperands.findColumnIndexes(boundPlan, factory)
+                : Map.of(),
+            List.of(tableDefinitions, binding.getViews()).toString().hashCode(),
+            forms.barrierVerdicts());
+    // The catalog version is local to a node, so the tables' definitions take its place.
+    List<Object> identity =
+        List.of(
+            fingerprint.text(),
+            dependencies.observeSlots(fingerprint.slots()),
+            environment.hasFixedOffset(),
+            program.getClientTypes(),
+            tableDefinitions,
+            binding.getViews());
+    UUID digest = UUID.nameUUIDFromBytes(identity.toString().getBytes(UTF_8));
+    long hash =
+        digest.getMostSignificantBits()
+            ^ digest.getLeastSignificantBits()
+            ^ laziness.ordinal()
+            ^ (ViewBarriers.containsBarrier(plan) ? Long.MIN_VALUE : 0);
+    return new Compiled(
+        new QueryTemplate(description, plan, forms.perRowPlan(), hash, program.getParameterCount()),
+        dependencies);
+  }
+}

@@ -1,7 +1,7 @@
 package dev.shunter.access;
 
-import dev.shunter.catalog.AccountId;
 import dev.shunter.access.UsersFile.UserEntry;
+import dev.shunter.catalog.AccountId;
 import java.time.Instant;
 
 /**

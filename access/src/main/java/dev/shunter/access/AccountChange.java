@@ -1,11 +1,11 @@
 package dev.shunter.access;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.shunter.access.UsersFile.RoleEntry;
+import dev.shunter.access.UsersFile.UserEntry;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.ScramVerifier;
-import dev.shunter.access.UsersFile.RoleEntry;
-import dev.shunter.access.UsersFile.UserEntry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package dev.shunter.access;
 
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;

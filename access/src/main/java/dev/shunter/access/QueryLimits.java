@@ -1,8 +1,8 @@
 package dev.shunter.access;
 
+import dev.shunter.access.UsersFile.RoleEntry;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.access.UsersFile.RoleEntry;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

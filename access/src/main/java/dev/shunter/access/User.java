@@ -1,8 +1,8 @@
 package dev.shunter.access;
 
+import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.core.catalog.View;
 import dev.shunter.pgwire.ScramVerifier;
-import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.sql.RelationName;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package dev.shunter.access;
 
 import com.google.common.collect.Maps;
-import dev.shunter.catalog.AccountId;
-import dev.shunter.configuration.LdapConfiguration;
 import dev.shunter.access.UsersFile.RoleEntry;
 import dev.shunter.access.UsersFile.UserEntry;
+import dev.shunter.catalog.AccountId;
+import dev.shunter.configuration.LdapConfiguration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,10 +1,10 @@
 package dev.shunter.access;
 
-import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.configuration.ConfigurationException;
 import dev.shunter.configuration.Durations;
 import dev.shunter.configuration.Range;
 import dev.shunter.configuration.RecordBinder;
+import dev.shunter.pgwire.ScramVerifier;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

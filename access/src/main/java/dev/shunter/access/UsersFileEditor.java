@@ -1,8 +1,8 @@
 package dev.shunter.access;
 
-import dev.shunter.configuration.RecordBinder;
 import dev.shunter.access.UsersFile.RoleEntry;
 import dev.shunter.access.UsersFile.UserEntry;
+import dev.shunter.configuration.RecordBinder;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;

@@ -2,6 +2,7 @@ package dev.shunter.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.catalog.RecordingCatalog.Lookup;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -10,7 +11,6 @@ import dev.shunter.core.concurrent.CacheLimit;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.FunctionRegistry;
-import dev.shunter.catalog.RecordingCatalog.Lookup;
 import dev.shunter.sql.analyzer.StatementAnalyzer;
 import java.util.List;
 

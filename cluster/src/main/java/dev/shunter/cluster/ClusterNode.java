@@ -1,6 +1,5 @@
 package dev.shunter.cluster;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

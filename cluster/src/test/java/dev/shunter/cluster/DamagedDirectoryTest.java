@@ -1,7 +1,5 @@
 package dev.shunter.cluster;
 
-import dev.shunter.cluster.node.ReplicatedNode;
-
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.findFiles;
 import static dev.shunter.cluster.LocalCluster.readDefinitionKeys;
@@ -10,6 +8,7 @@ import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.cluster.node.ReplicatedNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

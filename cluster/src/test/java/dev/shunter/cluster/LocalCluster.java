@@ -1,11 +1,10 @@
 package dev.shunter.cluster;
 
-import dev.shunter.cluster.node.ReplicatedNode;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.admin.Backups;
 import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.cluster.node.ReplicatedNode;
 import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.Files;

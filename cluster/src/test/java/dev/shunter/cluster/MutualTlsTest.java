@@ -1,12 +1,11 @@
 package dev.shunter.cluster;
 
-import dev.shunter.cluster.node.ReplicatedNode;
-
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.cluster.node.ReplicatedNode;
 import dev.shunter.cluster.protocol.Message;
 import dev.shunter.cluster.transport.Client;
 import dev.shunter.cluster.transport.Transport;

@@ -1,13 +1,12 @@
 package dev.shunter.cluster;
 
-import dev.shunter.cluster.node.ReplicatedNode;
-
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.security.auth.module.UnixSystem;
 import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.cluster.node.ReplicatedNode;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;

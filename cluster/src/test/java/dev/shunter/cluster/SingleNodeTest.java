@@ -1,12 +1,11 @@
 package dev.shunter.cluster;
 
-import dev.shunter.cluster.node.ReplicatedNode;
-
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.cluster.node.ReplicatedNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,5 @@
 package dev.shunter.cluster;
 
-import dev.shunter.cluster.node.ReplicatedNode;
-
 import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.cluster.node.ReplicatedNode;
 import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.Path;

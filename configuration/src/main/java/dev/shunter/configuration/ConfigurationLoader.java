@@ -2,9 +2,9 @@ package dev.shunter.configuration;
 
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
-import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.configuration.BackendConfiguration.CommonKeys;
 import dev.shunter.configuration.ServerConfiguration.ViewDefinition;
+import dev.shunter.core.connector.ConnectorFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;

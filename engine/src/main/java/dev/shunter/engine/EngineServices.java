@@ -1,15 +1,15 @@
 package dev.shunter.engine;
 
 import dev.shunter.cluster.ClusterNode;
-import dev.shunter.model.Model;
-import dev.shunter.planner.Decision;
-import dev.shunter.planner.Planner;
-import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.engine.execution.PlanRunner;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.probe.ProbeScheduler;
 import dev.shunter.engine.race.RaceRunner;
 import dev.shunter.engine.report.QueryLog;
+import dev.shunter.model.Model;
+import dev.shunter.planner.Decision;
+import dev.shunter.planner.Planner;
+import dev.shunter.planner.estimation.ValueHasher;
 import java.util.function.Supplier;
 
 /** The long-lived parts that every query of a node shares. */

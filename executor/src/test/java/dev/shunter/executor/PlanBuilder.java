@@ -1,7 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.Column;
@@ -12,9 +10,9 @@ import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.function.AggregateFunction;
-import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.Resolved;
 import dev.shunter.core.function.ScalarFunction;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;

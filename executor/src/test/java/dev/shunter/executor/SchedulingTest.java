@@ -1,7 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import static dev.shunter.executor.PlanBuilder.ECHO_KEYS;
 import static dev.shunter.executor.PlanBuilder.createJoin;
 import static dev.shunter.executor.PlanBuilder.createLimit;
@@ -14,8 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression.Parameter;
-import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.TableFunction;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;

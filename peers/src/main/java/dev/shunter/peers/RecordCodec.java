@@ -1,7 +1,5 @@
 package dev.shunter.peers;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +15,7 @@ import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.function.AggregateFunction;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.ScalarFunction;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;

@@ -1,14 +1,14 @@
 package dev.shunter.pgcatalog;
 
+import dev.shunter.access.User;
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.catalog.Relation;
+import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
-import dev.shunter.catalog.CatalogSnapshot;
-import dev.shunter.catalog.Relation;
-import dev.shunter.configuration.ConfigurationLoader;
-import dev.shunter.access.User;
 import dev.shunter.sql.QueryTemplate;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,12 +4,12 @@ import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 import static dev.shunter.pgcatalog.SystemFunctions.define;
 import static dev.shunter.pgcatalog.SystemFunctions.defineConstants;
 
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.catalog.Relation;
 import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.catalog.CatalogSnapshot;
-import dev.shunter.catalog.Relation;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;

@@ -1,11 +1,11 @@
 package dev.shunter.pgcatalog;
 
-import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
-import dev.shunter.pgwire.CatalogVectors;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.Relation;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.pgcatalog.SystemTable.RowSource;
+import dev.shunter.pgwire.CatalogVectors;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

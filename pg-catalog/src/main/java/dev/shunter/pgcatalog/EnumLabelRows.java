@@ -1,9 +1,9 @@
 package dev.shunter.pgcatalog;
 
-import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.Relation;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;

@@ -4,10 +4,10 @@ import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 import static dev.shunter.pgcatalog.SystemFunctions.beginAdministration;
 import static dev.shunter.pgcatalog.SystemFunctions.define;
 
+import dev.shunter.catalog.Relation;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.FunctionDefinitions;
-import dev.shunter.catalog.Relation;
 
 /** The SQL functions that run {@link InferredNameCommands}. */
 final class InferredNameFunctions {

@@ -1,6 +1,7 @@
 package dev.shunter.pgcatalog;
 
 import com.google.common.base.Suppliers;
+import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.TableConstraint;
 import dev.shunter.core.catalog.TableConstraint.ForeignKey;
 import dev.shunter.core.catalog.TableConstraint.PrimaryKey;
@@ -8,7 +9,6 @@ import dev.shunter.core.catalog.TableConstraint.UniqueKey;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.catalog.Relation;
 import dev.shunter.pgcatalog.SystemTable.RowSource;
 import java.util.Map;
 import java.util.Objects;

@@ -1,6 +1,7 @@
 package dev.shunter.pgcatalog;
 
 import com.google.common.collect.Lists;
+import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -8,7 +9,6 @@ import dev.shunter.core.catalog.TableDetails.ColumnDetails;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
-import dev.shunter.catalog.Relation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

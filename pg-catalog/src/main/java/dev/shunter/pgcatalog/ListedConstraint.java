@@ -1,13 +1,13 @@
 package dev.shunter.pgcatalog;
 
+import dev.shunter.catalog.Relation;
+import dev.shunter.catalog.Relation.Constraint;
 import dev.shunter.core.catalog.TableConstraint;
 import dev.shunter.core.catalog.TableConstraint.ForeignKey;
 import dev.shunter.core.catalog.TableConstraint.PrimaryKey;
 import dev.shunter.core.catalog.TableConstraint.UniqueKey;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.catalog.Relation;
-import dev.shunter.catalog.Relation.Constraint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,7 @@
 package dev.shunter.pgcatalog;
 
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -8,8 +10,6 @@ import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
-import dev.shunter.catalog.CatalogSnapshot;
-import dev.shunter.catalog.Relation;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -2,11 +2,11 @@ package dev.shunter.pgcatalog;
 
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 
+import dev.shunter.access.User;
+import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.catalog.Relation;
-import dev.shunter.access.User;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;

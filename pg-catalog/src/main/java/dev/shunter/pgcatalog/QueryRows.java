@@ -1,9 +1,9 @@
 package dev.shunter.pgcatalog;
 
-import dev.shunter.engine.activity.RunningQuery;
-import dev.shunter.engine.report.QueryRecord;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
+import dev.shunter.engine.activity.RunningQuery;
+import dev.shunter.engine.report.QueryRecord;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

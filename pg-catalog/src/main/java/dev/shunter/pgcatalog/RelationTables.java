@@ -1,7 +1,7 @@
 package dev.shunter.pgcatalog;
 
-import dev.shunter.core.catalog.View;
 import dev.shunter.catalog.Relation;
+import dev.shunter.core.catalog.View;
 import dev.shunter.pgcatalog.SystemTable.RowSource;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.shunter.pgcatalog;
 
 import com.google.common.collect.Lists;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
-import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;

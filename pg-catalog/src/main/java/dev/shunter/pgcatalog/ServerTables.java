@@ -1,11 +1,11 @@
 package dev.shunter.pgcatalog;
 
+import dev.shunter.configuration.Durations;
 import dev.shunter.core.datetime.DateTimes;
 import dev.shunter.core.datetime.TimeZones;
 import dev.shunter.core.type.Interval;
-import dev.shunter.configuration.Durations;
-import dev.shunter.pgcatalog.settings.SettingDefinitions;
 import dev.shunter.pgcatalog.SystemTable.RowSource;
+import dev.shunter.pgcatalog.settings.SettingDefinitions;
 import java.time.ZoneId;
 import java.util.Collection;
 import java.util.Map;

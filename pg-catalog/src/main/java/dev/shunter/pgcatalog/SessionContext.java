@@ -1,7 +1,9 @@
 package dev.shunter.pgcatalog;
 
-import dev.shunter.engine.execution.UserSession;
-
+import dev.shunter.access.User;
+import dev.shunter.access.UserDirectory;
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.CancellationToken;
@@ -9,13 +11,10 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.ObjectNameResolver;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.pgwire.StatementRegistry;
+import dev.shunter.engine.execution.UserSession;
 import dev.shunter.pgcatalog.node.NodeServices;
-import dev.shunter.catalog.CatalogSnapshot;
-import dev.shunter.catalog.Relation;
-import dev.shunter.access.User;
-import dev.shunter.access.UserDirectory;
 import dev.shunter.pgcatalog.settings.SessionSettings;
+import dev.shunter.pgwire.StatementRegistry;
 import dev.shunter.sql.QueryTemplate;
 import java.time.Duration;
 import java.util.List;

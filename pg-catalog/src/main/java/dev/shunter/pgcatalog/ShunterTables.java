@@ -1,21 +1,21 @@
 package dev.shunter.pgcatalog;
 
-import dev.shunter.pgcatalog.node.NodeServices;
+import dev.shunter.access.User;
 import dev.shunter.engine.activity.ClusterQueries;
 import dev.shunter.engine.activity.FinishedQuery;
 import dev.shunter.engine.activity.QueryFilter;
 import dev.shunter.engine.activity.RunningQuery;
-import dev.shunter.pgcatalog.node.NodeViews;
-import dev.shunter.pgcatalog.node.NodeViews.BackendRow;
-import dev.shunter.pgcatalog.node.NodeViews.BudgetRow;
-import dev.shunter.pgcatalog.node.NodeViews.NodeRow;
 import dev.shunter.engine.report.AdviceRow;
 import dev.shunter.engine.report.CostRow;
 import dev.shunter.engine.report.DriftEvent;
 import dev.shunter.engine.report.PlanRow;
 import dev.shunter.engine.report.QueryRecord;
 import dev.shunter.engine.report.TableRow;
-import dev.shunter.access.User;
+import dev.shunter.pgcatalog.node.NodeServices;
+import dev.shunter.pgcatalog.node.NodeViews;
+import dev.shunter.pgcatalog.node.NodeViews.BackendRow;
+import dev.shunter.pgcatalog.node.NodeViews.BudgetRow;
+import dev.shunter.pgcatalog.node.NodeViews.NodeRow;
 import java.util.List;
 import java.util.function.Function;
 

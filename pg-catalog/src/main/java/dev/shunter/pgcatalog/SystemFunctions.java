@@ -1,9 +1,8 @@
 package dev.shunter.pgcatalog;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 
+import dev.shunter.configuration.ProductVersion;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
@@ -12,9 +11,9 @@ import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.Volatility;
-import dev.shunter.configuration.ProductVersion;
-import dev.shunter.pgcatalog.settings.SettingDefinitions;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.pgcatalog.ActivityDirectory.Action;
+import dev.shunter.pgcatalog.settings.SettingDefinitions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.OptionalLong;

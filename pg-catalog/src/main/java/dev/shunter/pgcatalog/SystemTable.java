@@ -1,6 +1,9 @@
 package dev.shunter.pgcatalog;
 
 import com.google.common.collect.Maps;
+import dev.shunter.catalog.FixedOid;
+import dev.shunter.catalog.backend.BackendDirectory;
+import dev.shunter.configuration.RecordBinder;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.type.Interval;
@@ -9,9 +12,6 @@ import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.ZeroBasedList;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchWriter;
-import dev.shunter.catalog.FixedOid;
-import dev.shunter.configuration.RecordBinder;
-import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.engine.report.NoColumn;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;

@@ -1,14 +1,14 @@
 package dev.shunter.pgcatalog;
 
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
-import dev.shunter.pgwire.CatalogVectors;
-import dev.shunter.catalog.CatalogSnapshot;
-import dev.shunter.catalog.Relation;
 import dev.shunter.pgcatalog.SystemTable.RowSource;
+import dev.shunter.pgwire.CatalogVectors;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

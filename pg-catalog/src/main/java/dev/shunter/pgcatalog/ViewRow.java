@@ -1,9 +1,9 @@
 package dev.shunter.pgcatalog;
 
-import dev.shunter.core.catalog.View;
-import dev.shunter.core.error.SqlException;
 import dev.shunter.catalog.Relation;
 import dev.shunter.catalog.ViewColumns;
+import dev.shunter.core.catalog.View;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.sql.rewrite.ClosedViewException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.shunter.planner;
 
-import dev.shunter.planner.search.Policy;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Placement;
 import dev.shunter.planner.search.PlanSearch;
+import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.Preference;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.search.StallSet;

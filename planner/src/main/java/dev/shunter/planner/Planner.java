@@ -1,6 +1,5 @@
 package dev.shunter.planner;
 
-import dev.shunter.planner.search.Policy;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.CacheLimit;
@@ -15,6 +14,7 @@ import dev.shunter.planner.Decision.Reason;
 import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.algebra.PlanSizes;

@@ -1,6 +1,5 @@
 package dev.shunter.planner;
 
-import dev.shunter.planner.search.Policy;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.model.Hashes;
@@ -12,6 +11,7 @@ import dev.shunter.planner.search.LogicalQuery;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Placement;
 import dev.shunter.planner.search.PlanSearch;
+import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.Preference;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.search.SavingBound;

@@ -1,6 +1,5 @@
 package dev.shunter.planner;
 
-import dev.shunter.planner.search.Policy;
 import dev.shunter.core.concurrent.SingleFlight;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.model.Hashes;
@@ -10,6 +9,7 @@ import dev.shunter.model.PlanRecord;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.planner.Decision.Reason;
 import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.search.StallSet;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.shunter.planner;
 
-import dev.shunter.planner.search.Policy;
 import static dev.shunter.planner.PlannerFixture.summarizePlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import dev.shunter.core.expression.ExpressionFormatter;
 import dev.shunter.model.WorkFeature;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Placement;
+import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.search.StallSet;
 import dev.shunter.planner.search.Step;

@@ -1,7 +1,5 @@
 package dev.shunter.sandbox;
 
-import dev.shunter.sandbox.process.HostAssignment;
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.Sql;
@@ -9,8 +7,10 @@ import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.sandbox.engine.ServerAddress;
 import dev.shunter.sandbox.engine.VersionedEngine;
 import dev.shunter.sandbox.engine.WriteSession;
+import dev.shunter.sandbox.process.HostAssignment;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Files;
 import java.nio.file.Path;

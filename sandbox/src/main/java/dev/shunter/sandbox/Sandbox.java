@@ -1,6 +1,5 @@
 package dev.shunter.sandbox;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetGrower;
 import dev.shunter.sandbox.data.DatasetSchema;
@@ -15,6 +14,7 @@ import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.profile.Operator;
 import dev.shunter.sandbox.support.Json;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Files;
 import java.nio.file.Path;

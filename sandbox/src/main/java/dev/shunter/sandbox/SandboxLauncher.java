@@ -1,6 +1,5 @@
 package dev.shunter.sandbox;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetValidator;
 import dev.shunter.sandbox.data.FreightGenerator;
@@ -10,6 +9,7 @@ import dev.shunter.sandbox.network.NetworkConditions;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.Json;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.io.File;
 import java.nio.file.Files;

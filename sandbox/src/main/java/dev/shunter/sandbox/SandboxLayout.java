@@ -1,6 +1,5 @@
 package dev.shunter.sandbox;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
@@ -15,6 +14,7 @@ import dev.shunter.sandbox.engine.S3StandinServer;
 import dev.shunter.sandbox.engine.SeaweedFsServer;
 import dev.shunter.sandbox.engine.ServerAddress;
 import dev.shunter.sandbox.network.ProxyServer;
+import dev.shunter.sandbox.support.SandboxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

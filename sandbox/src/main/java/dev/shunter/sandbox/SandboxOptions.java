@@ -1,10 +1,10 @@
 package dev.shunter.sandbox;
 
-import dev.shunter.sandbox.process.HostAssignment;
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.FreightGenerator;
 import dev.shunter.sandbox.network.NetworkConditions;
+import dev.shunter.sandbox.process.HostAssignment;
+import dev.shunter.sandbox.support.SandboxException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.shunter.sandbox;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.io.IOException;
 import java.math.BigInteger;

@@ -1,8 +1,8 @@
 package dev.shunter.sandbox;
 
-import dev.shunter.sandbox.process.HostAssignment;
 import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.network.NetworkConditions;
+import dev.shunter.sandbox.process.HostAssignment;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

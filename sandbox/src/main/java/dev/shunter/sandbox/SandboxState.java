@@ -1,7 +1,7 @@
 package dev.shunter.sandbox;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Json;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Files;
 import java.nio.file.Path;

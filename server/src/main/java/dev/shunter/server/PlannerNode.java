@@ -1,52 +1,50 @@
 package dev.shunter.server;
 
-import dev.shunter.cluster.node.ReplicatedNode;
-
-
+import dev.shunter.access.GrantCheck;
+import dev.shunter.access.TlsContexts;
+import dev.shunter.access.account.AccountService;
+import dev.shunter.access.account.UserSource;
 import dev.shunter.access.reload.LiveConfiguration;
-import dev.shunter.pgcatalog.node.NodeServices;
-import dev.shunter.core.concurrent.PeriodicTask;
+import dev.shunter.catalog.ViewColumnCache;
+import dev.shunter.catalog.backend.BackendRegistry;
+import dev.shunter.catalog.backend.ClusterState;
+import dev.shunter.catalog.backend.LeaseExchange;
+import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.ExplorationBudget;
 import dev.shunter.cluster.TlsFiles;
-import dev.shunter.core.function.FunctionRegistry;
-import dev.shunter.executor.ExecutorOptions;
-import dev.shunter.executor.QueryExecutor;
-import dev.shunter.model.Model;
-import dev.shunter.pgwire.PgServer;
-import dev.shunter.pgwire.PgServerOptions;
-import dev.shunter.access.account.AccountService;
-import dev.shunter.access.account.UserSource;
-import dev.shunter.engine.activity.ClusterQueries;
-import dev.shunter.engine.activity.NodeQueries;
-import dev.shunter.catalog.backend.BackendRegistry;
-import dev.shunter.catalog.backend.ClusterState;
-import dev.shunter.catalog.backend.LeaseExchange;
-import dev.shunter.catalog.ViewColumnCache;
+import dev.shunter.cluster.node.ReplicatedNode;
 import dev.shunter.configuration.ConfigurationException;
 import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.configuration.ServerConfiguration;
-import dev.shunter.server.console.ConsoleServer;
+import dev.shunter.core.concurrent.PeriodicTask;
+import dev.shunter.core.function.FunctionRegistry;
+import dev.shunter.engine.EngineOptions;
+import dev.shunter.engine.ModelAdapter;
+import dev.shunter.engine.QueryEngine;
+import dev.shunter.engine.activity.ClusterQueries;
+import dev.shunter.engine.activity.NodeQueries;
 import dev.shunter.engine.distribution.ClusterDistributor;
+import dev.shunter.engine.report.BackendMetrics;
+import dev.shunter.engine.report.QueryIds;
+import dev.shunter.engine.report.QueryLog;
+import dev.shunter.engine.warmup.WarmUp;
+import dev.shunter.executor.ExecutorOptions;
+import dev.shunter.executor.QueryExecutor;
+import dev.shunter.model.Model;
+import dev.shunter.pgcatalog.SystemConnector;
+import dev.shunter.pgcatalog.SystemFunctions;
+import dev.shunter.pgcatalog.node.NodeServices;
+import dev.shunter.pgwire.PgServer;
+import dev.shunter.pgwire.PgServerOptions;
+import dev.shunter.server.console.ConsoleServer;
 import dev.shunter.server.membership.MemberWarnings;
 import dev.shunter.server.monitoring.AuditLog;
 import dev.shunter.server.monitoring.NodeMetrics;
 import dev.shunter.server.monitoring.WarningLog;
-import dev.shunter.engine.EngineOptions;
-import dev.shunter.engine.ModelAdapter;
-import dev.shunter.engine.QueryEngine;
-import dev.shunter.engine.report.BackendMetrics;
-import dev.shunter.engine.report.QueryIds;
-import dev.shunter.engine.report.QueryLog;
-import dev.shunter.access.GrantCheck;
-import dev.shunter.access.TlsContexts;
 import dev.shunter.server.session.SessionManager;
 import dev.shunter.server.session.StatementOutcome;
-import dev.shunter.catalog.store.CatalogStore;
-import dev.shunter.pgcatalog.SystemConnector;
-import dev.shunter.pgcatalog.SystemFunctions;
-import dev.shunter.engine.warmup.WarmUp;
 import dev.shunter.sql.analyzer.StatementAnalyzer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -138,7 +136,8 @@ public final class PlannerNode implements AutoCloseable {
                 consoleAddress,
                 () -> new ConsoleServer(consoleAddress, tlsContext, services, metrics)));
     Duration warmUpTimeout = Duration.between(Instant.now(), warmUpDeadline);
-    own(new WarmUp(services.backends(), functions, services.executor(), services.cluster(), warmUpTimeout))
+    own(new WarmUp(
+            services.backends(), functions, services.executor(), services.cluster(), warmUpTimeout))
         .runQueries();
     services.cluster().waitUntilReady(READINESS_TIMEOUT);
     services.backends().loadInferredSchemas();

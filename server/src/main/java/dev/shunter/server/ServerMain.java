@@ -1,10 +1,10 @@
 package dev.shunter.server;
 
-import dev.shunter.configuration.ProductVersion;
 import dev.shunter.access.account.RoleCommand;
 import dev.shunter.access.account.UserCommand;
 import dev.shunter.configuration.ConfigurationException;
 import dev.shunter.configuration.FileErrors;
+import dev.shunter.configuration.ProductVersion;
 import dev.shunter.server.membership.ClusterCommand;
 import java.io.IOException;
 import org.slf4j.LoggerFactory;

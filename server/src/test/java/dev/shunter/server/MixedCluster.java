@@ -1,12 +1,11 @@
 package dev.shunter.server;
 
-import dev.shunter.cluster.node.ReplicatedNode;
-
 import com.google.common.reflect.Reflection;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.ModelMachine;
+import dev.shunter.cluster.node.ReplicatedNode;
 import dev.shunter.engine.ModelAdapter;
 import dev.shunter.testing.ReservedPorts;
 import java.nio.file.Path;

@@ -1,14 +1,14 @@
 package dev.shunter.server;
 
-import dev.shunter.access.reload.LiveConfiguration;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.BASE_USERS;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
-import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.access.UsersFile;
+import dev.shunter.access.reload.LiveConfiguration;
+import dev.shunter.configuration.ConfigurationLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

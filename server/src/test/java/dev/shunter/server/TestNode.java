@@ -1,12 +1,12 @@
 package dev.shunter.server;
 
-import dev.shunter.access.reload.LiveConfiguration;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.collect.Lists;
+import dev.shunter.access.reload.LiveConfiguration;
+import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.pgwire.ScramVerifier;
-import dev.shunter.configuration.ConfigurationLoader;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;

@@ -1,6 +1,5 @@
 package dev.shunter.sql;
 
-import dev.shunter.sql.analyzer.StatementAnalyzer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.error.SqlException;
@@ -10,6 +9,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.sql.algebra.ColumnMapper;
 import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.analyzer.StatementAnalyzer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

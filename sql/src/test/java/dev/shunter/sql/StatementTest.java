@@ -1,6 +1,5 @@
 package dev.shunter.sql;
 
-import dev.shunter.sql.analyzer.StatementAnalyzer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.Statement.FetchDirection;
 import dev.shunter.sql.Statement.TransactionModes;
+import dev.shunter.sql.analyzer.StatementAnalyzer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;

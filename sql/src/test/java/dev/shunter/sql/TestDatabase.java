@@ -1,8 +1,5 @@
 package dev.shunter.sql;
 
-import dev.shunter.sql.analyzer.StatementAnalyzer;
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -12,8 +9,9 @@ import dev.shunter.core.connector.ReadGuarantees.FailingRows;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.function.FunctionRegistry;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.type.Type;
+import dev.shunter.sql.analyzer.StatementAnalyzer;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -2,7 +2,6 @@ package dev.shunter.access.account;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import dev.shunter.catalog.AccountId;
 import dev.shunter.access.Account;
 import dev.shunter.access.AccountChange;
 import dev.shunter.access.AccountSet;
@@ -10,6 +9,7 @@ import dev.shunter.access.Adoption;
 import dev.shunter.access.LdapAccount;
 import dev.shunter.access.UsersFile.RoleEntry;
 import dev.shunter.access.UsersFile.UserEntry;
+import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.store.CatalogSection;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.catalog.store.CatalogTransaction;

@@ -1,17 +1,17 @@
 package dev.shunter.access.account;
 
 import com.google.common.collect.Sets;
-import dev.shunter.cluster.ClusterNode;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
-import dev.shunter.peers.ClusterCall;
-import dev.shunter.catalog.AccountId;
 import dev.shunter.access.Account;
 import dev.shunter.access.Adoption;
 import dev.shunter.access.LdapAccount;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.access.UsersFile;
+import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.cluster.ClusterNode;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.peers.ClusterCall;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,15 +1,15 @@
 package dev.shunter.access.account;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.shunter.access.AccountChange;
+import dev.shunter.access.UsersFile;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.admin.ClusterAdmin;
-import dev.shunter.core.error.SqlException;
 import dev.shunter.configuration.ConfigurationException;
 import dev.shunter.configuration.ConnectionOptions;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.peers.Json;
-import dev.shunter.access.AccountChange;
-import dev.shunter.access.UsersFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;

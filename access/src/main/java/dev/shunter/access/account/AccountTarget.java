@@ -1,11 +1,11 @@
 package dev.shunter.access.account;
 
-import dev.shunter.core.error.SqlException;
-import dev.shunter.configuration.ConfigurationException;
-import dev.shunter.configuration.ConnectionOptions;
 import dev.shunter.access.AccountChange;
 import dev.shunter.access.UsersFile;
 import dev.shunter.access.UsersFileEditor;
+import dev.shunter.configuration.ConfigurationException;
+import dev.shunter.configuration.ConnectionOptions;
+import dev.shunter.core.error.SqlException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

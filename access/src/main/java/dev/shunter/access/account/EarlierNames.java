@@ -1,14 +1,14 @@
 package dev.shunter.access.account;
 
 import com.google.common.collect.Comparators;
-import dev.shunter.cluster.storage.DurableFiles;
-import dev.shunter.catalog.AccountId;
-import dev.shunter.configuration.ConfigurationException;
-import dev.shunter.peers.Json;
 import dev.shunter.access.Account;
 import dev.shunter.access.Adoption;
 import dev.shunter.access.UsersFile;
 import dev.shunter.access.UsersFile.UserEntry;
+import dev.shunter.catalog.AccountId;
+import dev.shunter.cluster.storage.DurableFiles;
+import dev.shunter.configuration.ConfigurationException;
+import dev.shunter.peers.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -2,10 +2,10 @@ package dev.shunter.access.account;
 
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
-import dev.shunter.peers.Json;
 import dev.shunter.access.Account;
 import dev.shunter.access.UsersFile.RoleEntry;
 import dev.shunter.access.UsersFile.UserEntry;
+import dev.shunter.peers.Json;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;

@@ -1,12 +1,12 @@
 package dev.shunter.access.account;
 
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import dev.shunter.access.LdapAccount;
 import dev.shunter.access.LdapClient;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;

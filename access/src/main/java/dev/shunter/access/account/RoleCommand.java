@@ -1,8 +1,8 @@
 package dev.shunter.access.account;
 
+import dev.shunter.access.AccountChange;
 import dev.shunter.configuration.ConfigurationException;
 import dev.shunter.configuration.Durations;
-import dev.shunter.access.AccountChange;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.shunter.access.account;
 
-import dev.shunter.core.catalog.View;
-import dev.shunter.catalog.AccountId;
 import dev.shunter.access.UserDirectory;
+import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.store.CatalogSection;
+import dev.shunter.core.catalog.View;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;

@@ -1,11 +1,11 @@
 package dev.shunter.access.account;
 
-import dev.shunter.pgwire.ScramVerifier;
-import dev.shunter.configuration.ConfigurationException;
-import dev.shunter.configuration.ConnectionOptions;
 import dev.shunter.access.AccountChange;
 import dev.shunter.access.ListEdit;
 import dev.shunter.access.UsersFile;
+import dev.shunter.configuration.ConfigurationException;
+import dev.shunter.configuration.ConnectionOptions;
+import dev.shunter.pgwire.ScramVerifier;
 import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;

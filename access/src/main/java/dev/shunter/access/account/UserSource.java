@@ -1,8 +1,6 @@
 package dev.shunter.access.account;
 
 import com.google.common.collect.Sets;
-import dev.shunter.access.reload.LiveConfiguration;
-import dev.shunter.configuration.LdapConfiguration;
 import dev.shunter.access.AccountSet;
 import dev.shunter.access.LdapAccount;
 import dev.shunter.access.LdapClient;
@@ -10,7 +8,9 @@ import dev.shunter.access.LdapSettings;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.access.UsersFile;
+import dev.shunter.access.reload.LiveConfiguration;
 import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.configuration.LdapConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;

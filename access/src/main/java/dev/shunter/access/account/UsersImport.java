@@ -2,15 +2,15 @@ package dev.shunter.access.account;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
-import dev.shunter.catalog.AccountId;
 import dev.shunter.access.Account;
 import dev.shunter.access.Adoption;
 import dev.shunter.access.LdapAccount;
 import dev.shunter.access.UsersFile;
 import dev.shunter.access.UsersFile.UserEntry;
+import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.store.CatalogTransaction;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.shunter.access.account;
 
 import com.google.common.collect.Sets;
-import dev.shunter.catalog.AccountId;
 import dev.shunter.access.Account;
 import dev.shunter.access.UsersFile;
+import dev.shunter.catalog.AccountId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

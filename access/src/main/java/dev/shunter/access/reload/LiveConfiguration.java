@@ -2,13 +2,13 @@ package dev.shunter.access.reload;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Strings;
+import dev.shunter.access.LdapSettings;
+import dev.shunter.access.UsersFile;
 import dev.shunter.configuration.ConfigurationException;
 import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.configuration.LdapConfiguration;
 import dev.shunter.configuration.RecordBinder;
 import dev.shunter.configuration.ServerConfiguration;
-import dev.shunter.access.LdapSettings;
-import dev.shunter.access.UsersFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

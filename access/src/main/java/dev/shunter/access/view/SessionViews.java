@@ -1,10 +1,10 @@
 package dev.shunter.access.view;
 
 import com.google.common.collect.Maps;
+import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.sql.RelationName;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -114,7 +114,8 @@ public final class SessionViews {
   /**
    * Creates, replaces or, if {@code view} is null, drops a view, as decided on {@code seenViews}.
    */
-  public void changeView(RelationName name, @Nullable View view, Map<RelationName, View> seenViews) {
+  public void changeView(
+      RelationName name, @Nullable View view, Map<RelationName, View> seenViews) {
     Map<RelationName, Optional<View>> expectedViews = new HashMap<>(state.expectedViews());
     if (!isTemporary(name)) {
       store.requireWritable();

@@ -1,14 +1,14 @@
 package dev.shunter.access.view;
 
+import dev.shunter.access.UserDirectory;
+import dev.shunter.access.account.AccountService;
+import dev.shunter.access.account.StoredView;
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Quoting;
-import dev.shunter.access.account.AccountService;
-import dev.shunter.access.account.StoredView;
-import dev.shunter.catalog.CatalogSnapshot;
-import dev.shunter.access.UserDirectory;
-import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.sql.RelationName;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package dev.shunter.bench.answer;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.ExpectedAnswers.Mismatch;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.support.Tasks;

@@ -1,8 +1,8 @@
 package dev.shunter.bench.answer;
 
-import dev.shunter.bench.load.Answer;
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.data.Sql;

@@ -1,7 +1,7 @@
 package dev.shunter.bench.environment;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.support.SandboxException;
 import java.sql.Connection;

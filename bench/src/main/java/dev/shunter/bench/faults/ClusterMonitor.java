@@ -1,7 +1,7 @@
 package dev.shunter.bench.faults;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.history.ExecutionHistory;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.support.Tasks;

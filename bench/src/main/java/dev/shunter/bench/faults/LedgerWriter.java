@@ -3,8 +3,8 @@ package dev.shunter.bench.faults;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.support.SandboxException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.shunter.bench.interfaces;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.report.TextTable;

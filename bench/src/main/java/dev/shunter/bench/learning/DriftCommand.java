@@ -1,12 +1,13 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.learning.DriftReport.Measurement;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
+import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.LoadOptions;
@@ -14,7 +15,6 @@ import dev.shunter.bench.load.Observation;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.placement.PolicyRunner;
 import dev.shunter.bench.report.CheckList;
-import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.report.TextTable;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.data.Dataset;

@@ -1,12 +1,12 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.history.Execution;
 import dev.shunter.bench.history.ExecutionHistory;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.LoadDriver;

@@ -1,7 +1,7 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.ClusterControl;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.placement.PolicyRunner;
 import dev.shunter.bench.report.CheckList;

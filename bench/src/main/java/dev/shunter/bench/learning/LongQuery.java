@@ -1,7 +1,7 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.Sandbox;
 import java.sql.Connection;

@@ -1,7 +1,7 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.history.Poller;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.LoadDriver;

@@ -1,7 +1,7 @@
 package dev.shunter.bench.peak;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.CpuMeter;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LoadDriver;
 import java.sql.Connection;

@@ -1,8 +1,8 @@
 package dev.shunter.bench.peak;
 
 import dev.shunter.bench.load.ClosedLoop;
-import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.load.ErrorReport;
+import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.workload.PeakWorkload;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -1,18 +1,18 @@
 package dev.shunter.bench.placement;
 
-import dev.shunter.bench.trino.ReorderedTemplates;
-import dev.shunter.bench.trino.TrinoServer;
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerComparison;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.environment.SuiteOptions;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.report.TextTable;
+import dev.shunter.bench.trino.ReorderedTemplates;
+import dev.shunter.bench.trino.TrinoServer;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.suite.Suite;
 import dev.shunter.sandbox.Engines;

@@ -1,21 +1,21 @@
 package dev.shunter.bench.placement;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
+import dev.shunter.bench.load.Answer;
+import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.LoadOptions;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.peak.ResourceUsage;
 import dev.shunter.bench.peak.Target;
-import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.report.TextTable;
 import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.write.Writers;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,8 +1,8 @@
 package dev.shunter.bench.placement;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.generated.GeneratedSchema;

@@ -1,13 +1,13 @@
 package dev.shunter.bench.placement;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.environment.SuiteOptions;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
+import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.QueryRecord;
-import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.suite.Suite;

@@ -2,10 +2,10 @@ package dev.shunter.bench.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.answer.AnswerComparison;
 import dev.shunter.bench.environment.BenchEnvironment;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.QueryRecord;

@@ -2,13 +2,13 @@ package dev.shunter.bench.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerComparison;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.Observation;
 import dev.shunter.bench.workload.Query;
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.support.SandboxException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.shunter.bench.scale;
 
 import dev.shunter.bench.load.Answer;
+import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.QueryRecord;
-import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.report.TextTable;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.PlannerDescription;

@@ -2,9 +2,9 @@ package dev.shunter.bench.slowdown;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.placement.PolicyRunner;
 import dev.shunter.bench.placement.StandinClock;
 import dev.shunter.bench.placement.Timing;

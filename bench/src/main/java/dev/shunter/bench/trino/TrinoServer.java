@@ -1,11 +1,10 @@
 package dev.shunter.bench.trino;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.environment.BenchEnvironment;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.ReferenceDatabase;
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
@@ -14,6 +13,7 @@ import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.process.ManagedProcess;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Files;
 import java.nio.file.Path;

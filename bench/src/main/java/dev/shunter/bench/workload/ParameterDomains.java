@@ -1,8 +1,8 @@
 package dev.shunter.bench.workload;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
 import java.sql.ResultSet;

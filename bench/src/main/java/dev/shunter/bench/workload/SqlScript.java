@@ -1,7 +1,7 @@
 package dev.shunter.bench.workload;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;

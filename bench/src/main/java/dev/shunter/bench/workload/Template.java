@@ -2,8 +2,8 @@ package dev.shunter.bench.workload;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.support.SandboxException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;

@@ -1,8 +1,8 @@
 package dev.shunter.bench.answer;
 
-import dev.shunter.bench.load.Answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.workload.Query;
 import java.sql.Types;
 import java.util.List;

@@ -3,8 +3,8 @@ package dev.shunter.bench.slowdown;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.history.Execution;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.QueryClass;

@@ -2,16 +2,16 @@ package dev.shunter.bench.trino;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerComparison;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.workload.ParameterDomains;
 import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.SqlScript;
-import dev.shunter.bench.workload.suite.Suite;
 import dev.shunter.bench.workload.Template;
 import dev.shunter.bench.workload.TemplateGenerator;
 import dev.shunter.bench.workload.Tpch;
+import dev.shunter.bench.workload.suite.Suite;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.FreightGenerator;

@@ -1,9 +1,9 @@
 package dev.shunter.bench.workload;
 
-import dev.shunter.bench.workload.suite.Suite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.shunter.bench.workload.suite.Suite;
 import dev.shunter.sandbox.data.FreightGenerator;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -1,10 +1,10 @@
 package dev.shunter.catalog.backend;
 
+import dev.shunter.catalog.store.CatalogSection;
+import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.FactRecordingConnector;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.catalog.store.CatalogSection;
-import dev.shunter.catalog.store.CatalogStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

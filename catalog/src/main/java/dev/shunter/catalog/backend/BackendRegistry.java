@@ -1,15 +1,17 @@
 package dev.shunter.catalog.backend;
 
-import dev.shunter.core.function.FunctionRegistry;
-
 import com.google.common.base.Throwables;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.configuration.BackendConfiguration;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
+import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -19,11 +21,8 @@ import dev.shunter.core.connector.PrimaryTrackingConnector;
 import dev.shunter.core.connector.SplittingConnector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.executor.Backend;
-import dev.shunter.core.concurrent.PeriodicTask;
-import dev.shunter.catalog.CatalogSnapshot;
-import dev.shunter.configuration.BackendConfiguration;
-import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
 import java.time.Duration;
@@ -75,7 +74,10 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private volatile BiConsumer<QueryTemplate, CatalogSnapshot> ownerGrantCheck = (_, _) -> {};
 
   public BackendRegistry(
-      Connector systemConnector, FunctionRegistry functions, ClusterState cluster, CatalogStore catalogStore) {
+      Connector systemConnector,
+      FunctionRegistry functions,
+      ClusterState cluster,
+      CatalogStore catalogStore) {
     this.functions = functions;
     this.catalogStore = catalogStore;
     this.cluster = cluster;
@@ -375,7 +377,8 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
           }
         });
     Collection<View> created = createdViews.get();
-    new ViewRegressionCheck(functions,
+    new ViewRegressionCheck(
+            functions,
             catalog.withCreatedViews(created),
             createCatalog(next, newViews).withCreatedViews(created),
             name ->

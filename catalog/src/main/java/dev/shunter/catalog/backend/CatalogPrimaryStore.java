@@ -1,11 +1,11 @@
 package dev.shunter.catalog.backend;
 
+import dev.shunter.catalog.store.CatalogSection;
+import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.catalog.store.CatalogSection;
-import dev.shunter.catalog.store.CatalogStore;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;

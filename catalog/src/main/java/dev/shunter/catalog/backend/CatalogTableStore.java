@@ -1,9 +1,9 @@
 package dev.shunter.catalog.backend;
 
-import dev.shunter.core.inference.InferredTable;
-import dev.shunter.core.inference.InferredTableStore;
 import dev.shunter.catalog.store.CatalogSection;
 import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.core.inference.InferredTable;
+import dev.shunter.core.inference.InferredTableStore;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package dev.shunter.catalog.backend;
 
+import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.error.SqlException;
@@ -7,7 +8,6 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.core.inference.InferredColumns;
 import dev.shunter.core.inference.InferredTable;
 import dev.shunter.core.inference.SchemaKey;
-import dev.shunter.catalog.store.CatalogStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package dev.shunter.catalog.backend;
 
 import dev.shunter.cluster.ClusterNode;
+import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.executor.Backend;
 import dev.shunter.executor.queue.ClientLoad;
 import dev.shunter.executor.queue.LeaseProtocol;
 import dev.shunter.executor.queue.SiteQueue;
-import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.peers.Topic;
 import java.time.Duration;
 import java.util.ArrayList;

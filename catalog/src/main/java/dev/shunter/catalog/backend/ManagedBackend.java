@@ -1,5 +1,7 @@
 package dev.shunter.catalog.backend;
 
+import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.configuration.BackendConfiguration;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FactRecordingConnector;
@@ -7,8 +9,6 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.Backend;
-import dev.shunter.configuration.BackendConfiguration;
-import dev.shunter.catalog.store.CatalogStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

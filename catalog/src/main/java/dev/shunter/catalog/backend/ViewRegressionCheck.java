@@ -1,11 +1,11 @@
 package dev.shunter.catalog.backend;
 
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.catalog.ViewColumns;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.catalog.CatalogSnapshot;
-import dev.shunter.catalog.ViewColumns;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.analyzer.StatementAnalyzer;
@@ -82,7 +82,6 @@ record ViewRegressionCheck(
   }
 
   private QueryTemplate analyzeView(CatalogSnapshot catalog, View view) {
-    return ViewColumns.analyzeView(
-        new StatementAnalyzer(functions), catalog, view);
+    return ViewColumns.analyzeView(new StatementAnalyzer(functions), catalog, view);
   }
 }

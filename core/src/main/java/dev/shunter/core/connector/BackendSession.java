@@ -1,7 +1,7 @@
 package dev.shunter.core.connector;
 
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.BatchSink;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.shunter.core.connector;
 
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PreparedFragment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package dev.shunter.core.connector;
 
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.BatchSink;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.shunter.core.connector;
 
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.plan.PreparedFragment;
 
 /**
  * A connector whose backend has no compute, and whose scans any planner can read in disjoint parts,

@@ -1,6 +1,5 @@
 package dev.shunter.core.expression;
 
-import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import static dev.shunter.core.expression.ExpressionFixtures.CONTEXT;
 import static dev.shunter.core.expression.ExpressionFixtures.createCall;
 import static dev.shunter.core.expression.ExpressionFixtures.createLiteral;
@@ -30,6 +29,7 @@ import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.Expression.Parameter;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.ZeroBasedList;
 import dev.shunter.core.vector.Batch;

@@ -1,16 +1,14 @@
 package dev.shunter.core.expression;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.Resolved;
 import dev.shunter.core.function.ScalarFunction;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;

@@ -1,10 +1,9 @@
 package dev.shunter.core.function;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.concurrent.CountingMeter;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.type.Type;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;

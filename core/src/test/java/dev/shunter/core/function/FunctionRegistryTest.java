@@ -1,10 +1,9 @@
 package dev.shunter.core.function;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.type.Type;
 import java.time.ZoneOffset;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.shunter.engine.activity;
 
-import dev.shunter.peers.ClusterCall;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.engine.report.QueryRecord;
+import dev.shunter.peers.ClusterCall;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;

@@ -1,13 +1,13 @@
 package dev.shunter.engine.activity;
 
-import dev.shunter.peers.RowList;
+import dev.shunter.configuration.ServerConfiguration;
+import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.core.concurrent.PeriodicTask;
-import dev.shunter.configuration.ServerConfiguration;
 import dev.shunter.engine.QueryEngine;
 import dev.shunter.engine.report.QueryLog;
 import dev.shunter.engine.report.QueryRecord;
+import dev.shunter.peers.RowList;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;

@@ -1,24 +1,24 @@
 package dev.shunter.engine.distribution;
 
-import dev.shunter.peers.RecordCodec;
-import dev.shunter.peers.PeerCalls;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import dev.shunter.catalog.backend.BackendRegistry;
 import dev.shunter.cluster.ClusterNode;
+import dev.shunter.configuration.ProductVersion;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.FragmentDistributor;
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.SplittingConnector;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchSource;
-import dev.shunter.executor.QueryExecutor;
-import dev.shunter.configuration.ProductVersion;
-import dev.shunter.catalog.backend.BackendRegistry;
 import dev.shunter.engine.execution.UserSession;
+import dev.shunter.executor.QueryExecutor;
+import dev.shunter.peers.PeerCalls;
+import dev.shunter.peers.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -87,9 +87,7 @@ public final class ClusterDistributor implements FragmentDistributor {
     public void executeIn(
         BackendSession session, FragmentArguments arguments, long deadlineNanos, BatchSink sink) {
       String user =
-          arguments.context().session() instanceof UserSession client
-              ? client.getUserName()
-              : "";
+          arguments.context().session() instanceof UserSession client ? client.getUserName() : "";
       NestedExecution execution =
           new NestedExecution(executor, arguments.context(), user, deadlineNanos);
       SplitScheduler scheduler = createScheduler(session, arguments, execution);

@@ -1,9 +1,8 @@
 package dev.shunter.engine.distribution;
 
-import dev.shunter.peers.RecordCodec;
-import dev.shunter.peers.PeerCalls;
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.catalog.backend.BackendRegistry;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
@@ -23,7 +22,8 @@ import dev.shunter.executor.QueryExecutor;
 import dev.shunter.executor.queue.SiteQueue;
 import dev.shunter.executor.queue.Slot;
 import dev.shunter.executor.queue.SlotRequest;
-import dev.shunter.catalog.backend.BackendRegistry;
+import dev.shunter.peers.PeerCalls;
+import dev.shunter.peers.RecordCodec;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Iterator;

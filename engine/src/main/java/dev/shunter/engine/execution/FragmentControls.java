@@ -1,11 +1,11 @@
 package dev.shunter.engine.execution;
 
+import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
-import dev.shunter.catalog.backend.BackendDirectory;
 import java.util.HashMap;
 import java.util.Map;
 

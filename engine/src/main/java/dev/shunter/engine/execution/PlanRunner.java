@@ -2,6 +2,7 @@ package dev.shunter.engine.execution;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CacheLimit;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -15,7 +16,6 @@ import dev.shunter.executor.QueryExecutor;
 import dev.shunter.executor.compiler.PlanProperties;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.staging.TableSamples;
-import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.sql.algebra.PlanSizes;
 import java.util.Map;
 import java.util.function.Predicate;

@@ -1,6 +1,7 @@
 package dev.shunter.engine.execution;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.error.SqlException;
@@ -11,13 +12,12 @@ import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.model.Model;
 import dev.shunter.model.RowSample;
-import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.staging.FilterCount;
 import dev.shunter.planner.staging.MeasuredRows;
-import dev.shunter.catalog.backend.BackendDirectory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

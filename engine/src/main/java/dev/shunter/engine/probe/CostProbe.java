@@ -7,7 +7,6 @@ import static dev.shunter.planner.probe.ProbeQueries.limitRows;
 import static dev.shunter.planner.probe.ProbeQueries.sortRows;
 
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -21,6 +20,7 @@ import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.SentTable;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.type.Type;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;

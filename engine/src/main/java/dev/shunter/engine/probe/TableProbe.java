@@ -1,22 +1,23 @@
 package dev.shunter.engine.probe;
 
 import static dev.shunter.core.connector.Connector.SAMPLE_RUN_COUNT;
+import static dev.shunter.engine.probe.ProbeExecutor.tryMethod;
 import static dev.shunter.planner.probe.ProbeQueries.countRows;
 import static dev.shunter.planner.probe.ProbeQueries.createScan;
 import static dev.shunter.planner.probe.ProbeQueries.filterRange;
 import static dev.shunter.planner.probe.ProbeQueries.limitRows;
 import static dev.shunter.planner.probe.ProbeQueries.sortRows;
-import static dev.shunter.engine.probe.ProbeExecutor.tryMethod;
 
 import com.google.common.base.Suppliers;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.Batch;
+import dev.shunter.engine.probe.ProbeExecutor.Result;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.TableStatistics;
 import dev.shunter.model.TableStatistics.ColumnStatistics;
@@ -27,7 +28,6 @@ import dev.shunter.planner.probe.KeyDistribution;
 import dev.shunter.planner.probe.ProbeQueries;
 import dev.shunter.planner.probe.TableSize;
 import dev.shunter.planner.staging.TableSamples;
-import dev.shunter.engine.probe.ProbeExecutor.Result;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

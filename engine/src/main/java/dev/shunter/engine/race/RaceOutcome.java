@@ -2,9 +2,9 @@ package dev.shunter.engine.race;
 
 import com.google.common.base.Throwables;
 import dev.shunter.core.vector.BatchSource;
+import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.model.PlanSample;
 import dev.shunter.planner.race.Run;
-import dev.shunter.engine.execution.RunTrace;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.shunter.engine.report;
 
-import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.engine.execution.Attempt;
 import dev.shunter.engine.execution.RunTrace;
+import dev.shunter.executor.FragmentStatistics;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;

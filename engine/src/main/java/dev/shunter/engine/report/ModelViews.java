@@ -1,5 +1,6 @@
 package dev.shunter.engine.report;
 
+import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.model.BoundedTable;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
@@ -9,7 +10,6 @@ import dev.shunter.model.PlanRecord;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.SiteTraffic;
 import dev.shunter.model.WorkFeature;
-import dev.shunter.engine.execution.RunTrace;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,14 +1,12 @@
 package dev.shunter.engine.report;
 
-
-import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Texts;
-import dev.shunter.planner.Decision;
-import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.execution.RunTrace;
+import dev.shunter.planner.Decision;
+import dev.shunter.planner.search.PhysicalPlan;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.shunter.engine.report;
 
-import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.engine.execution.Attempt;
+import dev.shunter.executor.FragmentStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

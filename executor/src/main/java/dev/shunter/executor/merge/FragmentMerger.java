@@ -3,7 +3,6 @@ package dev.shunter.executor.merge;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.connector.Connector;
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -14,6 +13,7 @@ import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.type.Type;
 import dev.shunter.executor.compiler.PlanProperties;
 import dev.shunter.executor.merge.LookupMerger.Lookup;

@@ -1,10 +1,10 @@
 package dev.shunter.executor.merge;
 
 import dev.shunter.core.connector.Connector;
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.Batch;
 import java.util.Collection;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.shunter.pgcatalog.node;
 
+import dev.shunter.catalog.backend.BackendStatus;
 import dev.shunter.cluster.BudgetStatus;
 import dev.shunter.cluster.BudgetStatus.BackendBudget;
 import dev.shunter.cluster.MemberStatus;
-import dev.shunter.model.SiteTraffic;
-import dev.shunter.catalog.backend.BackendStatus;
 import dev.shunter.configuration.ServerConfiguration;
 import dev.shunter.engine.report.BackendUsage;
+import dev.shunter.model.SiteTraffic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

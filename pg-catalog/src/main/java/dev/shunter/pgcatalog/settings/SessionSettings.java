@@ -1,9 +1,9 @@
 package dev.shunter.pgcatalog.settings;
 
+import dev.shunter.access.User;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.planner.search.Policy;
-import dev.shunter.access.User;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,6 +1,7 @@
 package dev.shunter.pgcatalog.settings;
 
 import com.google.common.primitives.Doubles;
+import dev.shunter.configuration.Durations;
 import dev.shunter.core.datetime.TimeZones;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -8,7 +9,6 @@ import dev.shunter.core.text.Identifiers;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.pgwire.ClientEncoding;
 import dev.shunter.planner.search.Policy;
-import dev.shunter.configuration.Durations;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;

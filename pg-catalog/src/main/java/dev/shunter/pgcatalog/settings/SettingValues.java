@@ -6,13 +6,13 @@ import static dev.shunter.pgcatalog.settings.SettingDefinitions.SESSION_AUTHORIZ
 import static dev.shunter.pgcatalog.settings.SettingDefinitions.STATEMENT_TIMEOUT;
 import static dev.shunter.pgcatalog.settings.SettingDefinitions.TIME_ZONE;
 
+import dev.shunter.configuration.Durations;
 import dev.shunter.core.datetime.TimeZones;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Identifiers;
 import dev.shunter.pgwire.ClientEncoding;
 import dev.shunter.planner.search.Policy;
-import dev.shunter.configuration.Durations;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;

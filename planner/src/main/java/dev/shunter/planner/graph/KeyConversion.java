@@ -1,7 +1,5 @@
 package dev.shunter.planner.graph;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ArrayComparison;
@@ -9,7 +7,7 @@ import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
-import dev.shunter.core.function.FunctionRegistry;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;

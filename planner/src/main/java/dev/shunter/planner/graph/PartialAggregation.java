@@ -1,7 +1,5 @@
 package dev.shunter.planner.graph;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -18,6 +16,7 @@ import dev.shunter.core.function.AggregateFunction;
 import dev.shunter.core.function.FailureMode;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.Resolved;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;

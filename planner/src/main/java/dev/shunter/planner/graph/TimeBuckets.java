@@ -1,7 +1,5 @@
 package dev.shunter.planner.graph;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import dev.shunter.core.datetime.DateTimeUnit;
 import dev.shunter.core.datetime.DateTimes;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -11,7 +9,7 @@ import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.function.FunctionRegistry;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.sql.algebra.Predicates;

@@ -1,7 +1,6 @@
 package dev.shunter.planner.search;
 
 import dev.shunter.core.connector.Connector;
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -12,6 +11,7 @@ import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.sql.algebra.ViewFilters;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,6 +1,5 @@
 package dev.shunter.planner.search;
 
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Literal;
@@ -16,6 +15,7 @@ import dev.shunter.core.plan.PlanNode.Remote;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.SentTable;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.type.Type;
 import dev.shunter.model.SiteTraffic;
 import dev.shunter.planner.estimation.CostPredictor.Prediction;

@@ -1,12 +1,12 @@
 package dev.shunter.sandbox.command;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import dev.shunter.sandbox.process.HostAssignment;
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.sandbox.data.DatasetSchema;
+import dev.shunter.sandbox.process.HostAssignment;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Files;
 import java.nio.file.Path;

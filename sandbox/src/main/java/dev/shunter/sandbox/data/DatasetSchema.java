@@ -1,7 +1,7 @@
 package dev.shunter.sandbox.data;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.SandboxException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;

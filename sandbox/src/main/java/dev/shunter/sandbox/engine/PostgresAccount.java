@@ -1,9 +1,9 @@
 package dev.shunter.sandbox.engine;
 
 import com.sun.security.auth.module.UnixSystem;
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -1,12 +1,12 @@
 package dev.shunter.sandbox.engine;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.Http;
 import dev.shunter.sandbox.support.Json;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.io.File;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.shunter.sandbox.process;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Json;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,7 @@
 package dev.shunter.sandbox.profile;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.support.SandboxException;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;

@@ -2,7 +2,6 @@ package dev.shunter.sandbox.write;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.ColumnDefinition;
 import dev.shunter.sandbox.data.ColumnType;
 import dev.shunter.sandbox.data.Dataset;
@@ -10,6 +9,7 @@ import dev.shunter.sandbox.data.DuckDb;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.data.TableDefinition;
 import dev.shunter.sandbox.engine.TableRows;
+import dev.shunter.sandbox.support.SandboxException;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,7 +1,7 @@
 package dev.shunter.sandbox.write;
 
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.DatasetSchema;
+import dev.shunter.sandbox.support.SandboxException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

@@ -1,11 +1,11 @@
 package dev.shunter.sandbox.write;
 
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.engine.Change;
 import dev.shunter.sandbox.engine.WriteSession;
 import dev.shunter.sandbox.engine.WriteSession.Acknowledgement;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -2,10 +2,10 @@ package dev.shunter.server.console;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsExchange;
-import dev.shunter.pgwire.ScramVerifier;
-import dev.shunter.access.account.AccountService;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
+import dev.shunter.access.account.AccountService;
+import dev.shunter.pgwire.ScramVerifier;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;

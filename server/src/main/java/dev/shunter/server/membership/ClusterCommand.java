@@ -1,6 +1,5 @@
 package dev.shunter.server.membership;
 
-import dev.shunter.configuration.ConnectionOptions;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.MemberStatus;
@@ -9,6 +8,7 @@ import dev.shunter.cluster.admin.Backups;
 import dev.shunter.cluster.admin.ClusterAdmin;
 import dev.shunter.cluster.storage.ModelHistory.SavedModel;
 import dev.shunter.configuration.ConfigurationLoader;
+import dev.shunter.configuration.ConnectionOptions;
 import dev.shunter.engine.ModelAdapter;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,13 +1,13 @@
 package dev.shunter.server.monitoring;
 
 import com.google.common.collect.EvictingQueue;
+import dev.shunter.engine.report.DriftEvent;
+import dev.shunter.engine.report.ModelViews;
+import dev.shunter.engine.report.QueryLog;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.TableStatistics;
-import dev.shunter.engine.report.DriftEvent;
-import dev.shunter.engine.report.ModelViews;
-import dev.shunter.engine.report.QueryLog;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.shunter.server.monitoring;
 
-import dev.shunter.core.error.SqlState;
-import dev.shunter.pgcatalog.node.NodeServices;
-import dev.shunter.core.concurrent.PeriodicTask;
-import dev.shunter.engine.activity.NodeQueries;
-import dev.shunter.catalog.backend.BackendStatus;
-import dev.shunter.engine.report.BackendMetrics;
 import dev.shunter.access.User;
+import dev.shunter.catalog.backend.BackendStatus;
+import dev.shunter.core.concurrent.PeriodicTask;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.engine.activity.NodeQueries;
+import dev.shunter.engine.report.BackendMetrics;
+import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.server.session.SessionManager;
 import dev.shunter.server.session.StatementOutcome;
 import io.micrometer.core.instrument.Counter;

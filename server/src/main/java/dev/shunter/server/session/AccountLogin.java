@@ -1,14 +1,14 @@
 package dev.shunter.server.session;
 
+import dev.shunter.access.User;
+import dev.shunter.access.UserDirectory;
+import dev.shunter.access.account.AccountService;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.ClientConnection;
 import dev.shunter.pgwire.Login;
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.pgwire.Session;
-import dev.shunter.access.account.AccountService;
-import dev.shunter.access.User;
-import dev.shunter.access.UserDirectory;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.shunter.server.session;
 
-import dev.shunter.pgwire.ClientConnection;
-import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.configuration.Durations;
+import dev.shunter.pgcatalog.SessionActivity;
 import dev.shunter.pgcatalog.settings.SessionSettings;
 import dev.shunter.pgcatalog.settings.SettingDefinitions;
-import dev.shunter.pgcatalog.SessionActivity;
+import dev.shunter.pgwire.ClientConnection;
+import dev.shunter.pgwire.Session.TransactionStatus;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -1,7 +1,7 @@
 package dev.shunter.server.session;
 
-import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.peers.Topic;
+import dev.shunter.pgcatalog.node.NodeServices;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;

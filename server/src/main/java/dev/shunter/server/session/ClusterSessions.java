@@ -1,13 +1,13 @@
 package dev.shunter.server.session;
 
+import dev.shunter.access.User;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.peers.Topic;
-import dev.shunter.access.User;
 import dev.shunter.pgcatalog.ActivityDirectory;
 import dev.shunter.pgcatalog.ActivityDirectory.Action;
 import dev.shunter.pgcatalog.SessionActivity;
+import dev.shunter.pgcatalog.node.NodeServices;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

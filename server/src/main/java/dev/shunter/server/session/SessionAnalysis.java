@@ -1,16 +1,16 @@
 package dev.shunter.server.session;
 
 import com.google.common.base.Suppliers;
+import dev.shunter.access.UserDirectory;
+import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.pgcatalog.node.NodeServices;
-import dev.shunter.catalog.Relation;
-import dev.shunter.access.UserDirectory;
+import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;

@@ -1,11 +1,11 @@
 package dev.shunter.server.session;
 
+import dev.shunter.access.User;
+import dev.shunter.access.UserDirectory;
+import dev.shunter.access.account.AccountService;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.ClientConnection;
-import dev.shunter.access.account.AccountService;
-import dev.shunter.access.User;
-import dev.shunter.access.UserDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** The user of one session, which follows the changes of its account. Thread-safe. */

@@ -1,12 +1,12 @@
 package dev.shunter.server.session;
 
+import dev.shunter.access.view.SessionViews;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.pgwire.ClientConnection;
-import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.pgcatalog.settings.SessionSettings;
 import dev.shunter.pgcatalog.settings.SettingDefinitions;
-import dev.shunter.access.view.SessionViews;
+import dev.shunter.pgwire.ClientConnection;
+import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,6 +1,11 @@
 package dev.shunter.server.session;
 
+import dev.shunter.access.GrantCheck;
+import dev.shunter.access.User;
+import dev.shunter.access.UserDirectory;
 import dev.shunter.access.view.SessionViews;
+import dev.shunter.catalog.Relation;
+import dev.shunter.catalog.ViewColumns;
 import dev.shunter.core.catalog.LongColumnNames;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
@@ -8,11 +13,6 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
-import dev.shunter.catalog.Relation;
-import dev.shunter.catalog.ViewColumns;
-import dev.shunter.access.GrantCheck;
-import dev.shunter.access.User;
-import dev.shunter.access.UserDirectory;
 import dev.shunter.pgcatalog.SessionContext;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;

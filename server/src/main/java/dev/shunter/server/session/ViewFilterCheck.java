@@ -1,6 +1,6 @@
 package dev.shunter.server.session;
 
-import dev.shunter.core.plan.PreparedFragment;
+import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.core.connector.ReadGuarantees;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -11,7 +11,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.catalog.backend.BackendDirectory;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.algebra.ViewFilters;
 import java.util.List;

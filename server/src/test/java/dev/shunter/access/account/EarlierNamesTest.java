@@ -3,9 +3,9 @@ package dev.shunter.access.account;
 import static dev.shunter.server.TestNode.BASE_USERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.catalog.AccountId;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.access.UsersFile;
+import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.server.store.InMemoryDefinitionStore;
 import dev.shunter.testing.KnownBug;

@@ -3,10 +3,10 @@ package dev.shunter.catalog.backend;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
-import dev.shunter.configuration.ConfigurationLoader;
-import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.server.store.InMemoryDefinitionStore;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,9 +4,9 @@ import static dev.shunter.server.TestNode.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.core.inference.InferredCatalog;
 import dev.shunter.core.inference.SchemaKey;
-import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.server.store.InMemoryDefinitionStore;
 import java.util.List;
 import java.util.Set;

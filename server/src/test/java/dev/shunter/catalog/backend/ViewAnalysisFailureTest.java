@@ -4,17 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.catalog.Relation;
+import dev.shunter.catalog.ViewColumnCache;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.pgcatalog.node.NodeServices;
-import dev.shunter.catalog.CatalogSnapshot;
-import dev.shunter.catalog.Relation;
-import dev.shunter.catalog.ViewColumnCache;
 import dev.shunter.pgcatalog.SessionContext;
 import dev.shunter.pgcatalog.SystemFunctions;
+import dev.shunter.pgcatalog.node.NodeServices;
 import java.lang.reflect.InvocationHandler;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +104,12 @@ class ViewAnalysisFailureTest {
   void failsAReloadThatWouldBreakTheView(SqlState state) {
     List<View> nextViews = List.of(new View("reports", "valid", INVALID_VIEW.definition(), null));
     var check =
-        new ViewRegressionCheck(SystemFunctions.createRegistry(),catalog, createCatalog(nextViews), _ -> false, (_, _) -> {});
+        new ViewRegressionCheck(
+            SystemFunctions.createRegistry(),
+            catalog,
+            createCatalog(nextViews),
+            _ -> false,
+            (_, _) -> {});
 
     new FailingMeter(state)
         .assertErrorPropagates(() -> check.rejectRegressions(List.of(), nextViews));
@@ -127,7 +132,9 @@ class ViewAnalysisFailureTest {
   void treatsAViewAboveTheMemoryLimitAsInvalid(int megabyteLimit) {
     List<View> views = createOversizedViews();
     catalog = createCatalog(views);
-    var check = new ViewRegressionCheck(SystemFunctions.createRegistry(),catalog, catalog, _ -> false, (_, _) -> {});
+    var check =
+        new ViewRegressionCheck(
+            SystemFunctions.createRegistry(), catalog, catalog, _ -> false, (_, _) -> {});
 
     int columnCount =
         new LimitedMeter(megabyteLimit << 20)

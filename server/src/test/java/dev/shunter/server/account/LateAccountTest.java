@@ -1,16 +1,16 @@
 package dev.shunter.server.account;
 
-import dev.shunter.access.account.StoredView;
 import static dev.shunter.server.TestNode.BASE_USERS;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.access.account.StoredView;
+import dev.shunter.peers.Json;
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.MixedCluster;
 import dev.shunter.server.TestNode;
-import dev.shunter.peers.Json;
 import dev.shunter.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package dev.shunter.server.account;
 
-import dev.shunter.access.account.StoredView;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.BASE_USERS;
 import static dev.shunter.server.TestNode.catchState;
@@ -9,10 +8,11 @@ import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.access.account.StoredView;
+import dev.shunter.peers.Json;
 import dev.shunter.server.MixedCluster;
 import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
-import dev.shunter.peers.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
-import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.access.reload.LiveConfiguration;
+import dev.shunter.configuration.ConfigurationLoader;
+import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.PlannerNode;
 import dev.shunter.server.TestNode;
-import dev.shunter.configuration.ConfigurationLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;

@@ -1,11 +1,11 @@
 package dev.shunter.server.configuration;
 
-import dev.shunter.configuration.ConfigurationException;
-import dev.shunter.configuration.ConfigurationLoader;
-import dev.shunter.configuration.ServerConfiguration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.shunter.configuration.ConfigurationException;
+import dev.shunter.configuration.ConfigurationLoader;
+import dev.shunter.configuration.ServerConfiguration;
 import dev.shunter.server.MemoryBackend;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,14 +1,13 @@
 package dev.shunter.server.membership;
 
-import dev.shunter.cluster.node.ReplicatedNode;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
-import dev.shunter.model.Model;
+import dev.shunter.cluster.node.ReplicatedNode;
 import dev.shunter.engine.ModelAdapter;
+import dev.shunter.model.Model;
 import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.FileSystem;

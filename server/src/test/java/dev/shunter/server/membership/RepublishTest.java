@@ -1,18 +1,17 @@
 package dev.shunter.server.membership;
 
-import dev.shunter.cluster.node.ReplicatedNode;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.cluster.node.ReplicatedNode;
+import dev.shunter.engine.ModelAdapter;
 import dev.shunter.model.Model;
 import dev.shunter.model.Observation;
 import dev.shunter.model.SchemaFacts;
 import dev.shunter.model.codec.ObservationCodec;
-import dev.shunter.engine.ModelAdapter;
 import dev.shunter.testing.ReservedPorts;
 import java.nio.file.Path;
 import java.time.Duration;

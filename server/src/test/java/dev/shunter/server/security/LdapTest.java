@@ -1,9 +1,5 @@
 package dev.shunter.server.security;
 
-import dev.shunter.access.LdapAccount;
-import dev.shunter.access.LdapClient;
-import dev.shunter.access.LdapSettings;
-import dev.shunter.access.TlsContexts;
 import static dev.shunter.server.TestNode.BASE_CONFIGURATION;
 import static dev.shunter.server.TestNode.PASSWORD;
 import static dev.shunter.server.TestNode.catchState;
@@ -19,12 +15,16 @@ import com.unboundid.ldap.listener.interceptor.InMemoryInterceptedSearchRequest;
 import com.unboundid.ldap.listener.interceptor.InMemoryOperationInterceptor;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
+import dev.shunter.access.LdapAccount;
+import dev.shunter.access.LdapClient;
+import dev.shunter.access.LdapSettings;
+import dev.shunter.access.TlsContexts;
+import dev.shunter.configuration.LdapConfiguration;
+import dev.shunter.configuration.ServerConfiguration;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestCommands;
 import dev.shunter.server.TestNode;
-import dev.shunter.configuration.LdapConfiguration;
-import dev.shunter.configuration.ServerConfiguration;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,15 +1,15 @@
 package dev.shunter.server.security;
 
-import dev.shunter.access.TlsContexts;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.access.TlsContexts;
 import dev.shunter.cluster.TlsFiles;
+import dev.shunter.configuration.ServerConfiguration;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
-import dev.shunter.configuration.ServerConfiguration;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;

@@ -1,12 +1,12 @@
 package dev.shunter.server.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.shunter.access.AccountSet;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.access.UsersFile;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.server.TestCommands;
 import java.io.StringWriter;

@@ -1,10 +1,10 @@
 package dev.shunter.server.store;
 
-import dev.shunter.catalog.store.CatalogSection;
-import dev.shunter.catalog.store.CatalogStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.catalog.store.CatalogSection;
+import dev.shunter.catalog.store.CatalogStore;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -1,11 +1,11 @@
 package dev.shunter.sql.analyzer;
 
-import dev.shunter.sql.TemplateEnvironment;
-import dev.shunter.sql.QueryTemplate;
-import dev.shunter.sql.algebra.Laziness;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.SingleFlight;
+import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.TemplateEnvironment;
+import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.lexer.Fingerprint;
 import dev.shunter.sql.parameter.LiteralDependencies;
 import java.util.List;

@@ -1,9 +1,5 @@
 package dev.shunter.sql.analyzer;
 
-import dev.shunter.sql.TemplateEnvironment;
-import dev.shunter.sql.QueryTemplate;
-import dev.shunter.sql.AnalysisContext;
-import dev.shunter.sql.algebra.Laziness;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.core.catalog.Table;
@@ -11,6 +7,10 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.sql.AnalysisContext;
+import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.TemplateEnvironment;
+import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.ViewBarriers;

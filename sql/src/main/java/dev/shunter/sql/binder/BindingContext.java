@@ -1,9 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.sql.AnalysisContext;
-import dev.shunter.sql.RelationName;
-import dev.shunter.sql.RelationUse;
-import dev.shunter.sql.UndefinedColumnException;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.catalog.View.Creation;
@@ -13,6 +9,10 @@ import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeDefinition;
+import dev.shunter.sql.AnalysisContext;
+import dev.shunter.sql.RelationName;
+import dev.shunter.sql.RelationUse;
+import dev.shunter.sql.UndefinedColumnException;
 import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanCopier;

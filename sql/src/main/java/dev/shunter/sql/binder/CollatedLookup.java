@@ -1,6 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.sql.RelationName;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -17,6 +16,7 @@ import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
+import dev.shunter.sql.RelationName;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.Predicates;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.sql.UndefinedColumnException;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
 import dev.shunter.core.catalog.Table;
@@ -8,6 +7,7 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.inference.InferredColumns;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.sql.UndefinedColumnException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

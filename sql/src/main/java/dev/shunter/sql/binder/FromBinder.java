@@ -1,7 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.sql.RelationName;
-import dev.shunter.sql.UndefinedColumnException;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
@@ -23,6 +21,8 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
+import dev.shunter.sql.RelationName;
+import dev.shunter.sql.UndefinedColumnException;
 import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.ViewBarriers;

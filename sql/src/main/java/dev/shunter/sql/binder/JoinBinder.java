@@ -1,6 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.sql.UndefinedColumnException;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
 import dev.shunter.core.error.SqlException;
@@ -17,6 +16,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
+import dev.shunter.sql.UndefinedColumnException;
 import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;

@@ -1,6 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.sql.UndefinedColumnException;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
@@ -13,6 +12,7 @@ import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Constructor;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
+import dev.shunter.sql.UndefinedColumnException;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.Predicates;
 import java.util.Arrays;

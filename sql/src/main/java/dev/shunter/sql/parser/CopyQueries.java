@@ -1,12 +1,12 @@
 package dev.shunter.sql.parser;
 
-import dev.shunter.sql.PreparedQuery;
-import dev.shunter.sql.QueryTemplate;
-import dev.shunter.sql.StatementText;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Quoting;
+import dev.shunter.sql.PreparedQuery;
+import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.StatementText;
 import java.util.List;
 import java.util.stream.Collectors;
 

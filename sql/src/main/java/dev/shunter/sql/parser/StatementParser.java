@@ -1,14 +1,14 @@
 package dev.shunter.sql.parser;
 
-import dev.shunter.sql.PreparedQuery;
-import dev.shunter.sql.Statement;
-import dev.shunter.sql.StatementText;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.sql.PreparedQuery;
+import dev.shunter.sql.Statement;
 import dev.shunter.sql.Statement.FetchDirection;
+import dev.shunter.sql.StatementText;
 import dev.shunter.sql.lexer.LiteralClass;
 import dev.shunter.sql.lexer.Token;
 import dev.shunter.sql.lexer.Token.Kind;

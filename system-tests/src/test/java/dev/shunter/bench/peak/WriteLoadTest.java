@@ -2,10 +2,10 @@ package dev.shunter.bench.peak;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.engine.Change;

@@ -42,8 +42,11 @@ class ModuleDependencyTest {
       case "peers" -> Set.of("core", "pgwire", "cluster", "executor").contains(dependency);
       case "catalog" -> isSharedByServices(dependency);
       case "access" -> isSharedByServices(dependency) || dependency.equals("catalog");
-      case "engine" -> isSharedByServices(dependency) || Set.of("model", "planner", "catalog").contains(dependency);
-      case "pg-catalog" -> isAllowed("engine", dependency) || Set.of("access", "engine").contains(dependency);
+      case "engine" ->
+          isSharedByServices(dependency)
+              || Set.of("model", "planner", "catalog").contains(dependency);
+      case "pg-catalog" ->
+          isAllowed("engine", dependency) || Set.of("access", "engine").contains(dependency);
       case "connectors/postgresql", "connectors/clickhouse", "connectors/neo4j" ->
           Set.of("core", "connector-sql-common").contains(dependency);
       case "connectors/standin" ->
@@ -60,7 +63,17 @@ class ModuleDependencyTest {
   }
 
   private static boolean isSharedByServices(String module) {
-    return Set.of("core", "sql", "executor", "scheduler", "segments", "pgwire", "cluster", "configuration", "peers").contains(module);
+    return Set.of(
+            "core",
+            "sql",
+            "executor",
+            "scheduler",
+            "segments",
+            "pgwire",
+            "cluster",
+            "configuration",
+            "peers")
+        .contains(module);
   }
 
   private static List<String> selectTexts(Path moduleDirectory, String path) throws Exception {

@@ -9,7 +9,13 @@ import org.junit.jupiter.api.Test;
 class PackageCycleTest {
   @Test
   void packagesFormNoCycle() {
-    slices().matching("dev.shunter.(**)").should().beFreeOfCycles()
-        .check(new ClassFileImporter().withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("dev.shunter"));
+    slices()
+        .matching("dev.shunter.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(
+            new ClassFileImporter()
+                .withImportOption(new ImportOption.DoNotIncludeTests())
+                .importPackages("dev.shunter"));
   }
 }

@@ -1,9 +1,8 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.shunter.configuration.RecordBinder;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
@@ -12,16 +11,16 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.function.FunctionRegistry;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchSource;
@@ -33,12 +32,11 @@ import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.executor.copy.TableCopies;
 import dev.shunter.sandbox.support.Json;
-import dev.shunter.configuration.RecordBinder;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;
-import dev.shunter.sql.analyzer.StatementAnalyzer;
 import dev.shunter.sql.StatementText;
+import dev.shunter.sql.analyzer.StatementAnalyzer;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.nio.file.Path;
 import java.time.ZoneId;

@@ -1,7 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.cluster.node.ReplicatedNode;
-
 import static dev.shunter.systemtest.conformance.MongoDeployment.waitUntilServed;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
+import dev.shunter.cluster.node.ReplicatedNode;
 import dev.shunter.connector.neo4j.schema.GraphQueries;
 import dev.shunter.connector.neo4j.schema.PropertySampler;
 import dev.shunter.connector.neo4j.schema.SchemaReader;
@@ -19,12 +18,12 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.inference.InferredTableStore;
 import dev.shunter.core.inference.MemoryTableStore;
+import dev.shunter.engine.ModelAdapter;
 import dev.shunter.model.Model;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.process.ManagedProcess;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.LocalFiles;
-import dev.shunter.engine.ModelAdapter;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;

@@ -5,13 +5,13 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.data.BackendKind;

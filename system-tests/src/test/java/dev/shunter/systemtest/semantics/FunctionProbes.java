@@ -1,7 +1,5 @@
 package dev.shunter.systemtest.semantics;
 
-import dev.shunter.core.function.builtin.BuiltInFunctions;
-
 import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.error.SqlException;
@@ -18,6 +16,7 @@ import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.Resolved;
 import dev.shunter.core.function.ResolvedTable;
 import dev.shunter.core.function.ScalarFunction;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Type;

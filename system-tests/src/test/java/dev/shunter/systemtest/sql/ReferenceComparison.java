@@ -1,7 +1,7 @@
 package dev.shunter.systemtest.sql;
 
-import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.answer.AnswerComparison;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.Sandbox;

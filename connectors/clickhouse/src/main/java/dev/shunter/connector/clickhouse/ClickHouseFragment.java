@@ -8,9 +8,9 @@ import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PreparedFragment;
 import java.util.List;
 import java.util.Map;
 

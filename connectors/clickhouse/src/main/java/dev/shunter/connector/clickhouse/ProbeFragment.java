@@ -7,8 +7,8 @@ import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.PreparedFragment;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PreparedFragment;
 
 /**
  * A fragment that translates to Cypher. Each execution translates it again, because the scale of a

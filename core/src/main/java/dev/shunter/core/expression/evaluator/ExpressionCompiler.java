@@ -1,14 +1,14 @@
 package dev.shunter.core.expression.evaluator;
 
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.ValueBudget;
-import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.Constructor;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
+import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
 import java.util.ArrayList;

@@ -1,8 +1,7 @@
 package dev.shunter.core.function.builtin;
 
-import dev.shunter.core.function.FunctionRegistry;
-
 import dev.shunter.core.function.FunctionDefinitions;
+import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.aggregate.BasicAggregates;
 import dev.shunter.core.function.aggregate.CollectingAggregates;
 import dev.shunter.core.function.aggregate.ReducingAggregates;
@@ -10,7 +9,8 @@ import dev.shunter.core.function.aggregate.StatisticalAggregates;
 
 /** The entry point that defines every built-in function, operator and aggregate. */
 public final class BuiltInFunctions {
-  private static final FunctionRegistry REGISTRY = new FunctionRegistry().extend(BuiltInFunctions::defineAll);
+  private static final FunctionRegistry REGISTRY =
+      new FunctionRegistry().extend(BuiltInFunctions::defineAll);
 
   private BuiltInFunctions() {}
 

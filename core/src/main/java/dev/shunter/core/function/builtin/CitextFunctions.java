@@ -1,10 +1,8 @@
 package dev.shunter.core.function.builtin;
 
-
 import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 
 import dev.shunter.core.function.FunctionDefinitions;
-import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.function.ScalarFunction;
 import dev.shunter.core.text.UnicodeText;
 import dev.shunter.core.type.Type;

@@ -22,6 +22,7 @@
     <module>model</module>
     <module>scheduler</module>
     <module>planner</module>
+    <module>segments</module>
     <module>executor</module>
     <module>pgwire</module>
     <module>cluster</module>

@@ -107,6 +107,34 @@ public final class VectorBuilder {
     }
   }
 
+  /** Appends {@code count} rows of a vector of the same type, from the row {@code start}. */
+  public void appendRange(Vector source, int start, int count) {
+    long[] values =
+        switch (source) {
+          case LongVector vector when vector.nulls() == null -> vector.values();
+          case DecimalVector vector
+              when vector.nulls() == null
+                  && storage == Storage.DECIMAL
+                  && count > 0
+                  && (decimalScale < 0 || decimalScale == vector.scale()) -> {
+            decimalScale = vector.scale();
+            yield vector.unscaledValues();
+          }
+          default -> null;
+        };
+    if (size + count > capacity) {
+      resize(Math.max(size + count, capacity * 2));
+    }
+    if (values == null) {
+      for (int row = start; row < start + count; row++) {
+        appendFrom(source, row);
+      }
+    } else {
+      System.arraycopy(values, start, longs, size, count);
+      size += count;
+    }
+  }
+
   public Vector build() {
     return switch (storage) {
       case LONG -> new LongVector(longs, nulls, size, isBoolean);

@@ -1,0 +1,97 @@
+package dev.shunter.segments.chunk;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the rows of a chunk whose keys in one column lie in {@code ranges}. */
+record ColumnSearch(CodedKeys column, KeyRanges ranges) {
+  private static final int RADIX_BIT_COUNT = 11;
+
+  /** Returns the share of the column's codes that match: 0 only for no row, 1 only for all rows. */
+  double estimateSelectivity() {
+    long codeCount = 0;
+    for (int index = ranges.findFirstRange(column.getMinimum()); isRelevant(index); index++) {
+      codeCount +=
+          column.countCodesUpTo(ranges.getHigh(index)) - column.countCodesBelow(ranges.getLow(index));
+    }
+    long totalCount = column.getNullCode() + (column.hasNulls() ? 1 : 0);
+    return codeCount == totalCount ? 1 : Math.min(0.999, (double) codeCount / totalCount);
+  }
+
+  /** Searches by bisection. {@code order} has the rows by code, or is null if they are sorted. */
+  IntArrayList findRows(char @Nullable [] order, int rowCount) {
+    IntArrayList rows = new IntArrayList();
+    PackedLongs codes = column.getCodes();
+    int position = 0;
+    for (int index = ranges.findFirstRange(column.getMinimum()); isRelevant(index); index++) {
+      long firstCode = column.countCodesBelow(ranges.getLow(index));
+      long endCode = column.countCodesUpTo(ranges.getHigh(index));
+      int end = rowCount;
+      while (position < end) {
+        int middle = (position + end) >>> 1;
+        if (codes.get(order == null ? middle : order[middle]) < firstCode) {
+          position = middle + 1;
+        } else {
+          end = middle;
+        }
+      }
+      for (; position < rowCount; position++) {
+        int row = order == null ? position : order[position];
+        if (codes.get(row) >= endCode) {
+          break;
+        }
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
+
+  /** Removes the entries of {@code rows} that do not match. At least one code must match. */
+  void retainRows(IntArrayList rows) {
+    int[] elements = rows.elements();
+    PackedLongs codes = column.getCodes();
+    int firstRange = ranges.findFirstRange(column.getMinimum());
+    boolean isSingleRange = !isRelevant(firstRange + 1);
+    long firstCode = column.countCodesBelow(ranges.getLow(firstRange));
+    long endCode =
+        isSingleRange ? column.countCodesUpTo(ranges.getHigh(firstRange)) : column.getNullCode();
+    int count = 0;
+    for (int index = 0; index < rows.size(); index++) {
+      long code = codes.get(elements[index]);
+      if (code >= firstCode
+          && code < endCode
+          && (isSingleRange || ranges.containsKey(column.getKey(code)))) {
+        elements[count++] = elements[index];
+      }
+    }
+    rows.size(count);
+  }
+
+  /** Returns the rows in the order of their codes, by a radix sort. */
+  static char[] sortRows(PackedLongs codes, int rowCount) {
+    char[] order = new char[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      order[row] = (char) row;
+    }
+    int digitMask = (1 << RADIX_BIT_COUNT) - 1;
+    for (int shift = 0; shift < codes.getBitWidth(); shift += RADIX_BIT_COUNT) {
+      int[] starts = new int[digitMask + 2];
+      for (int row = 0; row < rowCount; row++) {
+        starts[1 + ((int) (codes.get(row) >>> shift) & digitMask)]++;
+      }
+      for (int digit = 0; digit <= digitMask; digit++) {
+        starts[digit + 1] += starts[digit];
+      }
+      char[] sorted = new char[rowCount];
+      for (char row : order) {
+        sorted[starts[(int) (codes.get(row) >>> shift) & digitMask]++] = row;
+      }
+      order = sorted;
+    }
+    return order;
+  }
+
+  private boolean isRelevant(int rangeIndex) {
+    return rangeIndex < ranges.getRangeCount() && ranges.getLow(rangeIndex) <= column.getMaximum();
+  }
+}

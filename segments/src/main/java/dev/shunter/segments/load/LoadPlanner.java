@@ -1,0 +1,215 @@
+package dev.shunter.segments.load;
+
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.segments.chunk.Chunk;
+import dev.shunter.segments.table.BackendCopies;
+import dev.shunter.segments.table.Segment;
+import dev.shunter.segments.table.SegmentLoad;
+import dev.shunter.segments.table.TableCopy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which segments are held: those that save the most backend time per byte. Each backend has
+ * at most one load at a time. Does no I/O, and is not thread-safe.
+ */
+final class LoadPlanner {
+  /** The rest of the budget is for the indexes and inserted rows between two calls. */
+  private static final double FILL_RATIO = 0.97;
+
+  /** A candidate must save this many times what its victims do, so that equals do not alternate. */
+  private static final double EVICTION_RATIO = 1.5;
+
+  private static final long NEGLIGIBLE_BENEFIT_NANOS = 1000;
+  private static final int MINIMUM_SEGMENT_ROW_COUNT = 2048;
+
+  /** With rows of 16 bytes, a full store has about 8,000 segments. */
+  private static final int BUDGET_BYTES_PER_SEGMENT_ROW = 1 << 17;
+
+  private static final int MAXIMUM_BATCH_REGION_COUNT = 32;
+  private static final int MAXIMUM_REJECTION_COUNT = 16;
+
+  /** A load is aborted at this multiple of its estimated size. */
+  private static final int SIZE_TOLERANCE = 4;
+
+  private static final long MINIMUM_LOAD_BYTE_LIMIT = 1 << 20;
+  private static final int TIMEOUT_RATIO = 20;
+  private static final long SHORTEST_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long LONGEST_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** One statement for {@code candidates}, which are regions on the same column of a table. */
+  record PlannedLoad(TableDemand table, List<Candidate> candidates, SegmentLoad load) {}
+
+  private final long byteLimit;
+  private final Map<TableCopy, TableDemand> tables = new HashMap<>();
+  private final Map<BackendCopies, PlannedLoad> runningLoads = new HashMap<>();
+
+  LoadPlanner(long byteLimit) {
+    this.byteLimit = (long) (FILL_RATIO * byteLimit);
+  }
+
+  boolean isIdle() {
+    return tables.isEmpty();
+  }
+
+  void recordMiss(BackendCopies backend, Miss miss) {
+    int targetRowCount =
+        Math.clamp(byteLimit / BUDGET_BYTES_PER_SEGMENT_ROW, MINIMUM_SEGMENT_ROW_COUNT, Chunk.MAXIMUM_ROW_COUNT);
+    tables
+        .computeIfAbsent(miss.copy(), copy -> new TableDemand(backend, copy, targetRowCount))
+        .recordMiss(miss);
+  }
+
+  void decayDemand(double factor) {
+    tables.values().forEach(table -> table.decayDemand(factor));
+    tables.values().removeIf(table -> table.isIdle() && !runningLoads.containsKey(table.getBackend()));
+  }
+
+  /** Evicts what saves nothing or exceeds a limit, and returns what remains. */
+  Inventory enforceLimits() {
+    Inventory inventory = new Inventory(tables.values());
+    inventory.evictItems(inventory.findItems(item -> item.benefitNanos() < NEGLIGIBLE_BENEFIT_NANOS));
+    for (TableDemand table : tables.values()) {
+      inventory.evictItems(
+          Objects.requireNonNull(findVictims(inventory, table.getBackend(), 0, 0, Set.of())));
+    }
+    return inventory;
+  }
+
+  /** Returns the loads to start, after evicting what they displace. */
+  List<PlannedLoad> planLoads(Inventory inventory) {
+    Map<BackendCopies, List<Candidate>> candidates =
+        tables.values().stream()
+            .filter(table -> !runningLoads.containsKey(table.getBackend()) && !table.getCopy().isLate())
+            .flatMap(table -> table.listCandidates().stream())
+            .filter(candidate -> candidate.loadNanos() < LONGEST_TIMEOUT_NANOS / 2)
+            .filter(candidate -> candidate.byteCount() <= getByteLimit(candidate.table().getBackend()))
+            .sorted(Comparator.comparingDouble(Candidate::getBenefitPerByte).reversed())
+            .collect(
+                Collectors.groupingBy(
+                    candidate -> candidate.table().getBackend(), LinkedHashMap::new, Collectors.toList()));
+    List<PlannedLoad> loads = new ArrayList<>();
+    candidates.forEach(
+        (backend, backendCandidates) -> {
+          List<Candidate> batch = admitBatch(inventory, backend, backendCandidates);
+          if (!batch.isEmpty()) {
+            loads.add(createLoad(batch));
+            runningLoads.put(backend, loads.getLast());
+          }
+        });
+    return loads;
+  }
+
+  /** Returns the estimated size of the segments that are being loaded. */
+  long getLoadingByteCount() {
+    return sumRunningLoads(Candidate::byteCount);
+  }
+
+  void finishLoad(PlannedLoad planned, long nanos, @Nullable Throwable failure) {
+    runningLoads.remove(planned.table.getBackend());
+    if (failure == null) {
+      planned.table.recordLoad(planned.load.segments(), nanos);
+    } else if (failure instanceof SqlException error && error.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+      planned.table.recordOversizedLoad(
+          planned.candidates,
+          2.0 * planned.load.byteLimit() / planned.candidates.stream().mapToLong(Candidate::byteCount).sum());
+    } else {
+      planned.table.recordFailedLoad(planned.candidates.getFirst().region().columnIndex(), nanos);
+    }
+  }
+
+  /** Makes room for the best of {@code candidates} that is worth it, and others of its column. */
+  private List<Candidate> admitBatch(Inventory inventory, BackendCopies backend, List<Candidate> candidates) {
+    List<Candidate> batch = new ArrayList<>();
+    int rejectionCount = 0;
+    for (Candidate candidate : candidates) {
+      if (batch.size() == MAXIMUM_BATCH_REGION_COUNT || rejectionCount == MAXIMUM_REJECTION_COUNT) {
+        break;
+      }
+      if (!batch.stream().allMatch(other -> canShareLoad(candidate, other))) {
+        continue;
+      }
+      batch.add(candidate);
+      List<Inventory.Item> victims =
+          findVictims(
+              inventory,
+              backend,
+              batch.stream().mapToLong(Candidate::addedByteCount).sum(),
+              sumRunningLoads(Candidate::addedByteCount),
+              Set.copyOf(candidate.replacedSegments()));
+      if (victims != null
+          && EVICTION_RATIO * Inventory.sumBenefit(victims)
+              <= candidate.benefitNanos() - (double) candidate.loadNanos() / TableDemand.PAYBACK_RATIO) {
+        inventory.evictItems(victims);
+      } else {
+        batch.removeLast();
+        rejectionCount++;
+      }
+    }
+    return batch;
+  }
+
+  private static boolean canShareLoad(Candidate first, Candidate second) {
+    return first.table().equals(second.table())
+        && first.region().columnIndex() == second.region().columnIndex()
+        && !first.region().conflictsWith(second.region())
+        && first.table().allowsBatches(first.region().columnIndex());
+  }
+
+  /** Returns what to evict for {@code addedByteCount} to fit the backend's limit and the budget. */
+  private @Nullable List<Inventory.Item> findVictims(
+      Inventory inventory,
+      BackendCopies backend,
+      long addedByteCount,
+      long reservedByteCount,
+      Set<Segment> keptSegments) {
+    List<Inventory.Item> ownVictims =
+        inventory.findVictims(
+            inventory.getByteCount(backend) + addedByteCount - backend.getByteLimit(),
+            item -> item.table().getBackend().equals(backend) && !keptSegments.contains(item.segment()));
+    if (ownVictims == null) {
+      return null;
+    }
+    Set<Inventory.Item> chosen = Set.copyOf(ownVictims);
+    long freedByteCount = ownVictims.stream().mapToLong(Inventory.Item::byteCount).sum();
+    List<Inventory.Item> otherVictims =
+        inventory.findVictims(
+            inventory.getByteCount() + addedByteCount + reservedByteCount - freedByteCount - byteLimit,
+            item -> !chosen.contains(item) && !keptSegments.contains(item.segment()));
+    return otherVictims == null ? null : Stream.concat(ownVictims.stream(), otherVictims.stream()).toList();
+  }
+
+  private PlannedLoad createLoad(List<Candidate> batch) {
+    TableDemand table = batch.getFirst().table();
+    long byteCount = batch.stream().mapToLong(Candidate::byteCount).sum();
+    long loadNanos = batch.stream().mapToLong(Candidate::loadNanos).sum();
+    return new PlannedLoad(
+        table,
+        batch,
+        new SegmentLoad(
+            batch.stream().map(table::createSegment).toList(),
+            Math.min(getByteLimit(table.getBackend()), MINIMUM_LOAD_BYTE_LIMIT + SIZE_TOLERANCE * byteCount),
+            loadNanos,
+            System.nanoTime() + Math.clamp(TIMEOUT_RATIO * loadNanos, SHORTEST_TIMEOUT_NANOS, LONGEST_TIMEOUT_NANOS)));
+  }
+
+  private long getByteLimit(BackendCopies backend) {
+    return Math.min(byteLimit, backend.getByteLimit());
+  }
+
+  private long sumRunningLoads(ToLongFunction<Candidate> measure) {
+    return runningLoads.values().stream().flatMap(load -> load.candidates.stream()).mapToLong(measure).sum();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.shunter.segments.load;
+
+import com.google.common.math.DoubleMath;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
+import dev.shunter.segments.table.Region;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns from loads the size and cost of the regions on one column of a table, or of the whole
+ * table, and chooses their width. Not thread-safe.
+ */
+final class RegionEstimator {
+  private static final double PRIOR_NANOS_PER_ROW = 1500;
+
+  /** An open range is first assumed to have as many rows as this many buckets. */
+  private static final int OPEN_RANGE_BUCKET_COUNT = 8;
+
+  /** The width changes only by at least this power of two, since that discards recorded demand. */
+  private static final int MINIMUM_SHIFT_CHANGE = 2;
+
+  private static final int MAXIMUM_SHIFT_INCREASE = 6;
+  private static final int MAXIMUM_SHIFT = 56;
+  private static final long SHORTEST_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofMinutes(10).toNanos();
+
+  /** Loads that fail or are lost take at most the inverse of this of a connection's time. */
+  private static final int PAUSE_RATIO = 10;
+
+  private final int targetRowCount;
+  private int shift;
+  private double keyCount;
+  private double rangeRowCount;
+  private double timedRowCount;
+  private double loadNanos;
+  private long pauseNanos;
+  private long resumptionNanos = System.nanoTime();
+
+  /** {@code type} is that of the column, or null for the whole table. */
+  RegionEstimator(@Nullable Type type, int targetRowCount) {
+    this.targetRowCount = targetRowCount;
+    // One day, about an hour, or 64 integers.
+    shift = type == null || type.kind() == TypeKind.DATE ? 0 : Types.isInteger(type) ? 6 : 32;
+  }
+
+  /** Returns the binary logarithm of a bucket's width. */
+  int getShift() {
+    return shift;
+  }
+
+  boolean hasMeasuredDensity() {
+    return rangeRowCount >= targetRowCount / 2.0;
+  }
+
+  /** Estimates the rows of a range, which may exceed those of the table. */
+  double estimateRowCount(Region region) {
+    if (region.low() == Long.MIN_VALUE || region.high() == Long.MAX_VALUE) {
+      return (double) OPEN_RANGE_BUCKET_COUNT * targetRowCount;
+    }
+    return countKeys(region)
+        * (keyCount > 0 ? rangeRowCount / keyCount : Math.scalb((double) targetRowCount, -shift));
+  }
+
+  double getNanosPerRow() {
+    return (loadNanos + PRIOR_NANOS_PER_ROW * 16 * targetRowCount) / (timedRowCount + 16.0 * targetRowCount);
+  }
+
+  /** Records the rows of a region, and returns whether the width of buckets has changed. */
+  boolean recordRowCount(Region region, double rowCount) {
+    if (region.low() == Long.MIN_VALUE || region.high() == Long.MAX_VALUE || rowCount == 0) {
+      return false;
+    }
+    keyCount += countKeys(region);
+    rangeRowCount += rowCount;
+    int bestShift =
+        Math.clamp(
+            Math.round(DoubleMath.log2(targetRowCount * keyCount / rangeRowCount)),
+            0,
+            Math.min(MAXIMUM_SHIFT, shift + MAXIMUM_SHIFT_INCREASE));
+    boolean isChanged = Math.abs(bestShift - shift) >= MINIMUM_SHIFT_CHANGE;
+    shift = isChanged ? bestShift : shift;
+    return isChanged;
+  }
+
+  /** Records a load. Earlier ones lose weight, since they may have run on a cold process. */
+  void recordDuration(double rowCount, long nanos) {
+    timedRowCount = timedRowCount / 2 + rowCount;
+    loadNanos = loadNanos / 2 + nanos;
+  }
+
+  boolean isPaused() {
+    return System.nanoTime() - resumptionNanos < 0;
+  }
+
+  /** Pauses loads after {@code wastedNanos}, for twice as long if the last pause ended recently. */
+  void pauseLoads(long wastedNanos) {
+    long nowNanos = System.nanoTime();
+    boolean isRepeated = nowNanos - resumptionNanos < PAUSE_RATIO * pauseNanos;
+    pauseNanos =
+        Math.clamp(
+            Math.max(PAUSE_RATIO * wastedNanos, isRepeated ? 2 * pauseNanos : 0),
+            SHORTEST_PAUSE_NANOS,
+            LONGEST_PAUSE_NANOS);
+    resumptionNanos = nowNanos + pauseNanos;
+  }
+
+  private static double countKeys(Region region) {
+    return Math.max(1, (double) region.high() - region.low() + 1);
+  }
+}

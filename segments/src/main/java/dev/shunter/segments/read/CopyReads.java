@@ -1,0 +1,302 @@
+package dev.shunter.segments.read;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.connector.TableState;
+import dev.shunter.core.connector.UnloadedDuration;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.segments.load.Miss;
+import dev.shunter.segments.load.SegmentStore;
+import dev.shunter.segments.table.BackendCopies;
+import dev.shunter.segments.table.TableCopy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run's use of the copies of one backend. Nothing that it has read may reach a client before
+ * {@link #validateReads} has succeeded. Thread-safe.
+ */
+public final class CopyReads {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CopyReads.class);
+
+  /** The run may hold slots that the barrier needs, so a wait before a read is short. */
+  private static final long EARLY_TIMEOUT_NANOS = Duration.ofMillis(30).toNanos();
+
+  private static final long BARRIER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long CANCELLATION_POLL_NANOS = Duration.ofMillis(30).toNanos();
+  private static final long NEGLIGIBLE_BARRIER_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** Bounds the memory of a fragment that runs once for each row of another. */
+  private static final int MAXIMUM_READ_COUNT = 100_000;
+
+  private final SegmentStore store;
+  private final BackendCopies backend;
+  private final List<FragmentScans> plannedFragments;
+  private final boolean isMultiStatement;
+  private final ToDoubleFunction<Table> tableSizes;
+  private final long queryStartNanos;
+  private final ReadSet reads = new ReadSet();
+  private final Set<CopySource.Scope> scopes = new HashSet<>(4);
+  private @Nullable CompletableFuture<Map<CopySource.Scope, TableState>> barrier;
+  private @Nullable List<Table> sessionTables;
+  private @Nullable Map<Table, TableState> sessionStates;
+
+  /**
+   * Creates the reads of a run.
+   *
+   * @param plannedFragments all that the run has in the backend
+   * @param isMultiStatement whether they are several, or one that may run repeatedly
+   * @param tableSizes returns the model's row count of a table, or NaN
+   * @param queryStartNanos a {@link System#nanoTime} that is not before the start of the query
+   */
+  public CopyReads(
+      SegmentStore store,
+      BackendCopies backend,
+      List<FragmentScans> plannedFragments,
+      boolean isMultiStatement,
+      ToDoubleFunction<Table> tableSizes,
+      long queryStartNanos) {
+    this.store = store;
+    this.backend = backend;
+    this.plannedFragments = plannedFragments;
+    this.isMultiStatement = isMultiStatement;
+    this.tableSizes = tableSizes;
+    this.queryStartNanos = queryStartNanos;
+  }
+
+  /**
+   * Finds the segments of a fragment, and on a hit requests the barrier that will prove them.
+   *
+   * @param blockingRunner runs any wait, on the calling thread
+   * @return null if copies cannot serve the fragment at present, whatever they hold
+   */
+  public @Nullable FragmentRead readFragment(
+      FragmentScans fragment,
+      EvaluationContext context,
+      List<List<Batch>> sentTables,
+      Executor blockingRunner) {
+    FragmentRead read = findSegments(fragment, context, sentTables);
+    if (read != null && read.isHit() && fragment.takeBarrierWait()) {
+      List<ScanRead> scans = read.listReads();
+      List<CopySource.Scope> readScopes = createScopes(scans, context);
+      blockingRunner.execute(() -> advanceCopies(scans, readScopes, context.cancellation()));
+      read = findSegments(fragment, context, sentTables);
+    }
+    if (read != null && read.isHit() && !addReads(read, createScopes(read.listReads(), context))) {
+      read = null;
+    }
+    fragment.recordOutcome(read != null && read.isHit());
+    return read;
+  }
+
+  /** Records that the statement of a fragment took {@code nanos}, since {@code read} was no hit. */
+  public void recordStatement(FragmentRead read, long nanos) {
+    backend.recordMiss();
+    UnloadedDuration duration = read.getStatementDuration();
+    duration.addSample(nanos);
+    for (Miss miss : read.listMisses(duration.getNanos(), tableSizes)) {
+      miss.copy().getStatementDuration().addSample(nanos);
+      store.recordMiss(backend, miss);
+    }
+  }
+
+  /**
+   * Opens the run's session, whose state then replaces the barrier. If it is a {@link StateSession}
+   * and {@link #hasReads}, its states must be passed to {@link #setSessionStates}.
+   *
+   * @return null if the run will read no copy, so that an ordinary session serves
+   */
+  public synchronized @Nullable StateSession openSession(SessionOptions options) {
+    sessionTables = List.of();
+    if (!isMultiStatement || !(backend.findSource() instanceof CopySource source)) {
+      return null;
+    }
+    addPlannedScopes();
+    sessionTables = scopes.stream().map(CopySource.Scope::table).toList();
+    return scopes.isEmpty() ? null : source.openSession(options, sessionTables);
+  }
+
+  /** Stops further reads, for a statement whose state is unknown. Returns false after any read. */
+  public synchronized boolean forbidReads() {
+    if (reads.isEmpty()) {
+      sessionTables = List.of();
+    }
+    return reads.isEmpty();
+  }
+
+  public synchronized void setSessionStates(Map<Table, TableState> states) {
+    sessionStates = states;
+  }
+
+  public synchronized boolean hasReads() {
+    return !reads.isEmpty();
+  }
+
+  /** Tests whether the run has also sent statements. */
+  public synchronized boolean hasSession() {
+    return sessionTables != null;
+  }
+
+  /**
+   * Tests, after the last read, whether all reads and the session show one state that the backend
+   * had during the query. Waits for the barrier, so the caller must hold no slot.
+   */
+  public boolean validateReads(CancellationToken cancellation) {
+    if (!hasReads()) {
+      return true;
+    }
+    boolean isValid;
+    if (findSessionStates() instanceof Map<Table, TableState> states) {
+      isValid = reads.validateAll(scope -> states.get(scope.table()), true);
+    } else {
+      var states = waitForBarrier(List.of(), BARRIER_TIMEOUT_NANOS, cancellation);
+      isValid = states != null && reads.validateAll(states::get, false);
+    }
+    if (!isValid) {
+      backend.recordRepeat();
+    }
+    return isValid;
+  }
+
+  private synchronized @Nullable Map<Table, TableState> findSessionStates() {
+    return sessionStates;
+  }
+
+  private @Nullable FragmentRead findSegments(
+      FragmentScans fragment, EvaluationContext context, List<List<Batch>> sentTables) {
+    List<@Nullable TableCopy> copies = findCopies(fragment);
+    try {
+      return copies == null
+          ? null
+          : new FragmentRead(fragment, copies, context, sentTables, store::reserveIndex);
+    } catch (SqlException error) {
+      // The statement decides whether the query has this error.
+      LOGGER.debug("Could not evaluate a filter on segments", error);
+      return null;
+    }
+  }
+
+  /** Returns the copy for each leaf, or null if one of them cannot be proven cheaply. */
+  private @Nullable List<@Nullable TableCopy> findCopies(FragmentScans fragment) {
+    List<@Nullable TableCopy> copies = new ArrayList<>(fragment.getScans().size());
+    boolean hasScan = false;
+    for (FilteredScan scan : fragment.getScans()) {
+      TableCopy copy = scan == null ? null : backend.findCopy(scan.getTable());
+      if (scan != null && (copy == null || copy.isLate() || hasSlowBarrier(copy, fragment))) {
+        return null;
+      }
+      hasScan |= scan != null;
+      copies.add(copy);
+    }
+    return hasScan && !backend.getBarriers().isSuspended() ? copies : null;
+  }
+
+  private static boolean hasSlowBarrier(TableCopy copy, FragmentScans fragment) {
+    long barrierNanos = copy.getBarrierNanos();
+    return barrierNanos > NEGLIGIBLE_BARRIER_NANOS
+        && barrierNanos > 2 * fragment.getStatementDuration(0).getNanos();
+  }
+
+  /** A barrier is narrowed only for a run's single read, since later ones may need other parts. */
+  private List<CopySource.Scope> createScopes(List<ScanRead> scans, EvaluationContext context) {
+    List<CopySource.Scope> created = new ArrayList<>(scans.size());
+    for (ScanRead read : scans) {
+      FilteredScan scan = read.getScan();
+      Object partitions =
+          !isMultiStatement
+                  && scan.findUncorrelatedFilter() instanceof PlanNode.Filter filter
+                  && backend.findSource() instanceof CopySource source
+              ? source.findPartitions(filter, context)
+              : null;
+      created.add(new CopySource.Scope(scan.getTable(), partitions));
+    }
+    return created;
+  }
+
+  /** Returns false if the reads could not be validated. */
+  private synchronized boolean addReads(FragmentRead read, List<CopySource.Scope> readScopes) {
+    for (CopySource.Scope scope : readScopes) {
+      if (reads.getReadCount() > MAXIMUM_READ_COUNT
+          || (sessionTables != null && !sessionTables.contains(scope.table()))) {
+        return false;
+      }
+    }
+    var _ = requestBarrier(readScopes);
+    reads.addReads(read, readScopes);
+    backend.recordHit();
+    return true;
+  }
+
+  /** Returns a barrier for all scopes so far and {@code addedScopes}, unless there is a session. */
+  private synchronized @Nullable Future<Map<CopySource.Scope, TableState>> requestBarrier(
+      List<CopySource.Scope> addedScopes) {
+    if (sessionTables != null) {
+      return null;
+    }
+    if (scopes.addAll(addedScopes)) {
+      addPlannedScopes();
+      barrier = backend.getBarriers().requestBarrier(scopes, queryStartNanos);
+    }
+    return barrier;
+  }
+
+  /** Adds the tables that other fragments may read, so that one state serves all. */
+  private void addPlannedScopes() {
+    for (FragmentScans fragment : isMultiStatement ? plannedFragments : List.<FragmentScans>of()) {
+      if (findCopies(fragment) instanceof List<@Nullable TableCopy> copies) {
+        for (TableCopy copy : copies) {
+          if (copy != null && !copy.isEmpty()) {
+            scopes.add(new CopySource.Scope(copy.getTable(), null));
+          }
+        }
+      }
+    }
+  }
+
+  private void advanceCopies(
+      List<ScanRead> scans, List<CopySource.Scope> readScopes, CancellationToken cancellation) {
+    var states = waitForBarrier(readScopes, EARLY_TIMEOUT_NANOS, cancellation);
+    for (int index = 0; states != null && index < scans.size(); index++) {
+      if (states.get(readScopes.get(index)) instanceof TableState state) {
+        scans.get(index).getTableRead().copy().advanceTo(state);
+      }
+    }
+  }
+
+  /** Returns null if there is a session, or if the barrier fails or is late. */
+  private @Nullable Map<CopySource.Scope, TableState> waitForBarrier(
+      List<CopySource.Scope> addedScopes, long timeoutNanos, CancellationToken cancellation) {
+    Future<Map<CopySource.Scope, TableState>> states = requestBarrier(addedScopes);
+    for (long nanos = 0; states != null && nanos < timeoutNanos; nanos += CANCELLATION_POLL_NANOS) {
+      try {
+        return Uninterruptibles.getUninterruptibly(states, CANCELLATION_POLL_NANOS, TimeUnit.NANOSECONDS);
+      } catch (TimeoutException _) {
+        cancellation.throwIfCancelled();
+      } catch (ExecutionException _) {
+        return null;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,174 @@
+package dev.shunter.segments.read;
+
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.plan.Assignment;
+import dev.shunter.core.plan.JoinKind;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.segments.chunk.SearchKeys;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers the leaves of a fragment, and finds the semi-join reductions between them. */
+final class FragmentLeaves {
+  /** A column of the leaf {@code leafIndex}. */
+  record LeafColumn(int leafIndex, Column column) {}
+
+  /** The fragment needs only those rows of {@code target} whose value occurs in {@code source}. */
+  record Reduction(LeafColumn source, LeafColumn target) {}
+
+  /**
+   * The leaf that a node's output column takes its values from.
+   *
+   * @param isReducible whether removing the leaf's rows with some value changes the node's output
+   *     only in rows that have this value or NULL
+   */
+  private record Origin(LeafColumn leaf, boolean isReducible) {
+    Origin preventReduction() {
+      return new Origin(leaf, false);
+    }
+  }
+
+  private final List<PlanNode> leaves = new ArrayList<>();
+  private final List<Reduction> reductions = new ArrayList<>();
+  private final Set<Integer> correlatedIndexes = new HashSet<>();
+  private final Map<Integer, LeafColumn> parameterSources = new HashMap<>();
+
+  FragmentLeaves(PlanNode fragment) {
+    visitNode(fragment);
+  }
+
+  static boolean isLeaf(PlanNode node) {
+    return node instanceof PlanNode.Scan
+        || node instanceof PlanNode.SentTable
+        || node instanceof PlanNode.Filter(PlanNode.Scan _, _);
+  }
+
+  /** Returns the leaves in the order in which {@link Plans#mapChildren} reaches them. */
+  List<PlanNode> getLeaves() {
+    return leaves;
+  }
+
+  List<Reduction> getReductions() {
+    return reductions;
+  }
+
+  Set<Integer> getCorrelatedIndexes() {
+    return correlatedIndexes;
+  }
+
+  private Map<Column, Origin> visitNode(PlanNode node) {
+    if (isLeaf(node)) {
+      return visitLeaf(node);
+    }
+    Map<Column, Origin> origins = new HashMap<>();
+    switch (node) {
+      case PlanNode.Join join -> origins.putAll(visitJoin(join));
+      case PlanNode.Apply apply -> origins.putAll(visitApply(apply));
+      case PlanNode.Project(var input, var assignments) -> {
+        Map<Column, Origin> inputs = visitNode(input);
+        for (Assignment assignment : assignments) {
+          if (inputs.get(KeyCondition.findColumn(assignment.expression())) instanceof Origin origin) {
+            origins.put(assignment.column(), origin);
+          }
+        }
+      }
+      case PlanNode.Filter _, PlanNode.Sort _, PlanNode.Aggregate _ ->
+          origins.putAll(visitNode(Plans.getChildren(node).getFirst()));
+      case PlanNode.Limit _, PlanNode.Window _ ->
+          visitNode(Plans.getChildren(node).getFirst())
+              .forEach((column, origin) -> origins.put(column, origin.preventReduction()));
+      default -> Plans.getChildren(node).forEach(this::visitNode);
+    }
+    if (node instanceof PlanNode.Aggregate aggregate) {
+      origins.keySet().retainAll(aggregate.keys());
+    }
+    return origins;
+  }
+
+  private Map<Column, Origin> visitLeaf(PlanNode leaf) {
+    Map<Column, Origin> origins = new HashMap<>();
+    for (Column column : leaf.columns()) {
+      origins.put(column, new Origin(new LeafColumn(leaves.size(), column), !(leaf instanceof PlanNode.SentTable)));
+    }
+    leaves.add(leaf);
+    if (leaf instanceof PlanNode.Filter filter) {
+      visitEqualities(
+          filter.predicate(),
+          (value, other) -> {
+            if (other instanceof Expression.Parameter parameter
+                && parameterSources.get(parameter.index()) instanceof LeafColumn source) {
+              addReduction(source, origins.get(KeyCondition.findColumn(value)));
+            }
+          });
+    }
+    return origins;
+  }
+
+  private Map<Column, Origin> visitJoin(PlanNode.Join join) {
+    Map<Column, Origin> left = visitNode(join.left());
+    Map<Column, Origin> right = visitNode(join.right());
+    JoinKind kind = join.kind();
+    visitEqualities(
+        join.condition(),
+        (leftValue, rightValue) -> {
+          if (kind != JoinKind.FULL
+              && left.get(KeyCondition.findColumn(leftValue)) instanceof Origin leftOrigin
+              && right.get(KeyCondition.findColumn(rightValue)) instanceof Origin rightOrigin) {
+            addReduction(leftOrigin.leaf, rightOrigin);
+            if (kind == JoinKind.INNER || kind == JoinKind.SEMI) {
+              addReduction(rightOrigin.leaf, leftOrigin);
+            }
+          }
+        });
+    if (kind == JoinKind.FULL) {
+      left.replaceAll((_, origin) -> origin.preventReduction());
+    }
+    right.forEach(
+        (column, origin) ->
+            left.putIfAbsent(column, kind == JoinKind.INNER ? origin : origin.preventReduction()));
+    return left;
+  }
+
+  private Map<Column, Origin> visitApply(PlanNode.Apply apply) {
+    Map<Column, Origin> origins = visitNode(apply.left());
+    for (PlanNode.Correlation correlation : apply.correlation()) {
+      correlatedIndexes.add(correlation.parameterIndex());
+      parameterSources.compute(
+          correlation.parameterIndex(),
+          (_, _) -> origins.get(correlation.column()) instanceof Origin origin ? origin.leaf : null);
+    }
+    visitNode(apply.right())
+        .forEach((column, origin) -> origins.putIfAbsent(column, origin.preventReduction()));
+    apply.correlation().forEach(correlation -> parameterSources.remove(correlation.parameterIndex()));
+    return origins;
+  }
+
+  private void addReduction(LeafColumn source, @Nullable Origin target) {
+    if (target != null
+        && target.isReducible
+        && SearchKeys.areComparable(source.column.type(), target.leaf.column.type())) {
+      reductions.add(new Reduction(source, target.leaf));
+    }
+  }
+
+  /** Passes the operands of each equality among the conjuncts to {@code visitor}, in both orders. */
+  private static void visitEqualities(Expression condition, BiConsumer<Expression, Expression> visitor) {
+    for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+      if (conjunct instanceof Expression.Comparison(var operator, var left, var right)
+          && operator == ComparisonOperator.EQUAL) {
+        visitor.accept(left, right);
+        visitor.accept(right, left);
+      }
+    }
+  }
+}

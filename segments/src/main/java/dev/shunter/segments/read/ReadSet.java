@@ -1,0 +1,100 @@
+package dev.shunter.segments.read;
+
+import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.TableState;
+import dev.shunter.segments.table.TableRead;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** All that one run has read from the copies of one backend. Not thread-safe. */
+final class ReadSet {
+  private record Entry(TableRead read, CopySource.Scope scope, FragmentScans fragment, long savedNanos) {}
+
+  private final List<Entry> entries = new ArrayList<>(4);
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  int getReadCount() {
+    return entries.size();
+  }
+
+  /** {@code scopes} has an entry for each scan of {@code fragment}. */
+  void addReads(FragmentRead fragment, List<CopySource.Scope> scopes) {
+    List<ScanRead> scans = fragment.listReads();
+    long statementNanos = fragment.getStatementDuration().getNanos();
+    for (int index = 0; index < scans.size(); index++) {
+      TableRead read = scans.get(index).getTableRead();
+      long nanos = statementNanos > 0 ? statementNanos : read.copy().getStatementDuration().getNanos();
+      entries.add(new Entry(read, scopes.get(index), fragment.getFragment(), nanos / scans.size()));
+    }
+  }
+
+  /**
+   * Tests whether all reads show one state.
+   *
+   * @param states of one reading of the backend that started after the query did
+   * @param isStateFixed whether the reads must show exactly that state, instead of a later one
+   */
+  boolean validateAll(Function<CopySource.Scope, @Nullable TableState> states, boolean isStateFixed) {
+    for (Entry entry : entries) {
+      TableState state = states.apply(entry.scope);
+      if (state == null) {
+        entry.read.copy().resetCopy();
+        return false;
+      }
+      if (!entry.read.copy().isValid(entry.read, state) && !entry.read.copy().advanceTo(state)) {
+        entry.fragment.recordConflict();
+        return false;
+      }
+    }
+    Entry changed = findChangedEntry(states);
+    if (changed != null && !isStateFixed && findLaterPosition(states) instanceof TableState later) {
+      changed = findChangedEntry(_ -> later);
+    }
+    if (changed != null) {
+      changed.fragment.recordConflict();
+      return false;
+    }
+    entries.forEach(entry -> entry.read.copy().recordHit(entry.read, entry.savedNanos));
+    return true;
+  }
+
+  private @Nullable Entry findChangedEntry(Function<CopySource.Scope, @Nullable TableState> states) {
+    for (Entry entry : entries) {
+      if (!entry.read.copy().isValid(entry.read, Objects.requireNonNull(states.apply(entry.scope)))) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the position nearest to the latest read that all copies have reached, if it is after
+   * {@code states}. The backend then had it while the query ran, with the same definitions.
+   */
+  private TableState.@Nullable Position findLaterPosition(
+      Function<CopySource.Scope, @Nullable TableState> states) {
+    List<TableState.Position> readPositions = new ArrayList<>();
+    List<TableState.Position> bounds = new ArrayList<>();
+    List<TableState.Position> barrierPositions = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (!(entry.read.state() instanceof TableState.Position readPosition
+          && entry.read.copy().findState() instanceof TableState.Position copyPosition
+          && states.apply(entry.scope) instanceof TableState.Position barrierPosition)) {
+        return null;
+      }
+      readPositions.add(readPosition);
+      bounds.add(copyPosition);
+      barrierPositions.add(barrierPosition);
+    }
+    bounds.add(Collections.max(readPositions));
+    TableState.Position position = Collections.min(bounds);
+    return position.compareTo(Collections.max(barrierPositions)) > 0 ? position : null;
+  }
+}

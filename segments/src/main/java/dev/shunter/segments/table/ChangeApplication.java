@@ -1,0 +1,245 @@
+package dev.shunter.segments.table;
+
+import dev.shunter.core.connector.RowChange;
+import dev.shunter.segments.chunk.Chunk;
+import dev.shunter.segments.chunk.ChunkBuilder;
+import dev.shunter.segments.chunk.Constraint;
+import dev.shunter.segments.chunk.KeyRanges;
+import dev.shunter.segments.chunk.SearchKeys;
+import dev.shunter.segments.chunk.VisibleRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the chunks that segments have after some changes, without modifying the segments. */
+final class ChangeApplication {
+  /** A chunk of inserted rows absorbs the one before it unless that is this many times larger. */
+  private static final int MERGE_RATIO = 4;
+
+  private final TableCopy copy;
+  private final SegmentMap segments;
+  private final List<Integer> keyColumnIndexes;
+  private final int columnCount;
+
+  /** The latest values of each changed row, with markers; no entry if it is deleted or not held. */
+  private final Map<List<Object>, @Nullable Object[]> rowsByKey = new LinkedHashMap<>();
+
+  private final Map<Segment, List<VisibleRows>> newChunks = new HashMap<>();
+  private final Set<Segment> lostSegments = new HashSet<>();
+  private final List<long[]> rowImages = new ArrayList<>();
+
+  ChangeApplication(TableCopy copy, SegmentMap segments, List<RowChange> changes) {
+    this.copy = copy;
+    this.segments = segments;
+    keyColumnIndexes = copy.getKeyColumnIndexes();
+    columnCount = copy.getKeyedTable().columns().size();
+    extractChangedRows(changes);
+    changes.forEach(this::applyChange);
+  }
+
+  /** Returns the new chunks of the segments that have changed. Called once. */
+  Map<Segment, List<VisibleRows>> buildChunks() {
+    Map<Segment, List<@Nullable Object[]>> addedRows = new HashMap<>();
+    for (@Nullable Object[] row : rowsByKey.values()) {
+      for (Segment segment : findSegments(row)) {
+        addedRows.computeIfAbsent(segment, _ -> new ArrayList<>()).add(row);
+      }
+    }
+    addedRows.keySet().removeAll(lostSegments);
+    addedRows.forEach(this::appendRows);
+    newChunks.replaceAll(this::compactChunks);
+    return newChunks;
+  }
+
+  /** Returns the segments that a row has entered without all the values that they hold. */
+  Set<Segment> getLostSegments() {
+    return lostSegments;
+  }
+
+  /** Returns every held version of the changed rows, for {@link ChangeHistory}. */
+  List<long[]> getRowImages() {
+    return rowImages;
+  }
+
+  /** Moves the held rows that have a changed key from their chunks to {@link #rowsByKey}. */
+  private void extractChangedRows(List<RowChange> changes) {
+    Set<List<Object>> keys = new HashSet<>();
+    LongArrayList searchKeys = new LongArrayList();
+    for (RowChange change : changes) {
+      for (List<?> key : Arrays.asList(change.oldKey(), findNewKey(change))) {
+        if (key != null && keys.add(normalizeKey(key))) {
+          searchKeys.add(SearchKeys.computeKey(key.getFirst()));
+        }
+      }
+    }
+    List<Constraint> constraints =
+        List.of(
+            new Constraint(
+                keyColumnIndexes.getFirst(),
+                KeyRanges.createFromKeys(searchKeys.elements(), searchKeys.size())));
+    for (Segment segment : segments.getSegments()) {
+      List<VisibleRows> chunks = segment.getChunks();
+      for (int index = 0; index < chunks.size(); index++) {
+        if (chunks.get(index).chunk().mayMatch(constraints)) {
+          for (int row : chunks.get(index).findRows(constraints, _ -> true).toIntArray()) {
+            extractRow(segment, index, row, keys);
+          }
+        }
+      }
+    }
+  }
+
+  private void extractRow(Segment segment, int chunkIndex, int row, Set<List<Object>> keys) {
+    Chunk chunk = segment.getChunks().get(chunkIndex).chunk();
+    @Nullable Object[] values = new Object[columnCount];
+    for (int index = 0; index < columnCount; index++) {
+      values[index] =
+          segment.getColumns().get(index)
+              ? chunk.gatherColumn(index, new int[] {row}, 1).getValue(0)
+              : RowChange.Marker.UNCHANGED;
+    }
+    List<Object> key = normalizeKey(selectKey(Arrays.asList(values)));
+    if (keys.contains(key)) {
+      List<VisibleRows> chunks = getNewChunks(segment);
+      chunks.set(chunkIndex, chunks.get(chunkIndex).deleteRow(row));
+      putRow(key, values, rowsByKey.get(key));
+    }
+  }
+
+  private void applyChange(RowChange change) {
+    @Nullable Object[] oldRow =
+        change.oldKey() == null ? null : rowsByKey.remove(normalizeKey(change.oldKey()));
+    if (change.newRow() != null) {
+      @Nullable Object[] row = change.newRow().toArray(new Object[0]);
+      putRow(normalizeKey(selectKey(change.newRow())), row, oldRow);
+      findLostSegments(row);
+    }
+  }
+
+  /** Stores {@code row}, after taking its unchanged values from {@code oldRow}. */
+  private void putRow(List<Object> key, @Nullable Object[] row, @Nullable Object @Nullable [] oldRow) {
+    long[] image = new long[columnCount];
+    for (int index = 0; index < columnCount; index++) {
+      if (oldRow != null && row[index] == RowChange.Marker.UNCHANGED) {
+        row[index] = oldRow[index];
+      }
+      Object value = row[index];
+      image[index] =
+          value == null || value instanceof RowChange.Marker
+              ? ChangeHistory.UNKNOWN_KEY
+              : SearchKeys.computeKey(value);
+    }
+    rowsByKey.put(key, row);
+    if (!findSegments(row).isEmpty()) {
+      rowImages.add(image);
+    }
+  }
+
+  /** A range column that is still unchanged has a value outside all segments on that column. */
+  private List<Segment> findSegments(@Nullable Object[] row) {
+    if (segments.findWholeTable() != null) {
+      return segments.getSegments();
+    }
+    List<Segment> found = new ArrayList<>(2);
+    for (int columnIndex : segments.getRangeColumns()) {
+      if (row[columnIndex] instanceof Long key
+          && segments.findSegment(columnIndex, key) instanceof Segment segment) {
+        found.add(segment);
+      }
+    }
+    return found;
+  }
+
+  private void findLostSegments(@Nullable Object[] row) {
+    BitSet missingColumns = new BitSet();
+    for (int index = 0; index < columnCount; index++) {
+      missingColumns.set(index, row[index] instanceof RowChange.Marker);
+      if (row[index] == RowChange.Marker.UNKNOWN && segments.getRangeColumns().contains(index)) {
+        lostSegments.addAll(segments.findConflicting(new Region(index, Long.MIN_VALUE, Long.MAX_VALUE)));
+      }
+    }
+    if (!missingColumns.isEmpty()) {
+      for (Segment segment : findSegments(row)) {
+        if (segment.getColumns().intersects(missingColumns)) {
+          lostSegments.add(segment);
+        }
+      }
+    }
+  }
+
+  private void appendRows(Segment segment, List<@Nullable Object[]> rows) {
+    List<VisibleRows> chunks = getNewChunks(segment);
+    Deque<VisibleRows> merged = new ArrayDeque<>();
+    int rowCount = rows.size();
+    while (!chunks.isEmpty()
+        && chunks.getLast().getRowCount() <= MERGE_RATIO * rowCount
+        && chunks.getLast().getRowCount() + rowCount <= Chunk.MAXIMUM_ROW_COUNT / MERGE_RATIO) {
+      rowCount += chunks.getLast().getRowCount();
+      merged.addFirst(chunks.removeLast());
+    }
+    packRows(segment, merged, rows, chunks);
+  }
+
+  /** Rewrites the chunks that have lost half of their rows. */
+  private List<VisibleRows> compactChunks(Segment segment, List<VisibleRows> chunks) {
+    List<VisibleRows> compacted = new ArrayList<>(chunks.size());
+    for (VisibleRows rows : chunks) {
+      if (2 * rows.getRowCount() > rows.chunk().getRowCount()) {
+        compacted.add(rows);
+      } else {
+        packRows(segment, List.of(rows), List.of(), compacted);
+      }
+    }
+    return compacted;
+  }
+
+  private void packRows(
+      Segment segment,
+      Collection<VisibleRows> chunks,
+      List<@Nullable Object[]> rows,
+      List<VisibleRows> output) {
+    ChunkBuilder builder =
+        copy.createChunkBuilder(segment, chunk -> output.add(new VisibleRows(chunk, null)));
+    for (VisibleRows source : chunks) {
+      IntArrayList visible = source.findRows(List.of(), _ -> false);
+      builder.appendRows(source.chunk(), visible.elements(), visible.size());
+    }
+    rows.forEach(builder::appendRow);
+    builder.flushRows();
+  }
+
+  private List<VisibleRows> getNewChunks(Segment segment) {
+    return newChunks.computeIfAbsent(segment, _ -> new ArrayList<>(segment.getChunks()));
+  }
+
+  private @Nullable List<Object> findNewKey(RowChange change) {
+    return change.newRow() == null ? null : selectKey(change.newRow());
+  }
+
+  private List<Object> selectKey(List<@Nullable Object> row) {
+    List<Object> key = new ArrayList<>(keyColumnIndexes.size());
+    keyColumnIndexes.forEach(index -> key.add(Objects.requireNonNull(row.get(index))));
+    return key;
+  }
+
+  /** Gives binary strings value equality. */
+  private static List<Object> normalizeKey(List<?> key) {
+    List<Object> normalized = new ArrayList<>(key);
+    normalized.replaceAll(value -> value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value);
+    return normalized;
+  }
+}

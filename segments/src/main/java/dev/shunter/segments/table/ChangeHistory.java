@@ -1,0 +1,69 @@
+package dev.shunter.segments.table;
+
+import dev.shunter.core.connector.TableState;
+import dev.shunter.segments.chunk.Constraint;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The search keys of a table's recently changed rows, before and after each change. Not thread-safe. */
+final class ChangeHistory {
+  /** Stands for NULL or an unknown value, and is taken to satisfy every constraint. */
+  static final long UNKNOWN_KEY = Long.MIN_VALUE;
+
+  private static final int MAXIMUM_KEY_COUNT = 1 << 15;
+
+  private record Entry(TableState.Position from, TableState.Position to, List<long[]> rowImages) {
+    long countKeys() {
+      return (long) rowImages.size() * rowImages.getFirst().length;
+    }
+  }
+
+  private final Deque<Entry> entries = new ArrayDeque<>();
+  private long keyCount;
+  private TableState.@Nullable Position firstPosition;
+
+  /** Each of {@code rowImages} has a key for each table column. */
+  void addEntry(TableState.Position from, TableState.Position to, List<long[]> rowImages) {
+    if (!rowImages.isEmpty()) {
+      entries.addFirst(new Entry(from, to, rowImages));
+      keyCount += entries.getFirst().countKeys();
+    }
+    while (keyCount > MAXIMUM_KEY_COUNT) {
+      Entry oldest = entries.removeLast();
+      keyCount -= oldest.countKeys();
+      firstPosition = oldest.to;
+    }
+  }
+
+  /** Returns false if a row within {@code constraints} may differ between the positions. */
+  boolean isUnchanged(List<Constraint> constraints, TableState.Position from, TableState.Position to) {
+    if (firstPosition != null && from.compareTo(firstPosition) < 0) {
+      return false;
+    }
+    for (Entry entry : entries) {
+      if (entry.to.compareTo(from) <= 0) {
+        break;
+      }
+      if (entry.from.compareTo(to) < 0) {
+        for (long[] image : entry.rowImages) {
+          if (mayMatch(image, constraints)) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  private static boolean mayMatch(long[] image, List<Constraint> constraints) {
+    for (Constraint constraint : constraints) {
+      long key = image[constraint.columnIndex()];
+      if (key != UNKNOWN_KEY && !constraint.keys().containsKey(key)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,189 @@
+package dev.shunter.segments.table;
+
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.ChangeTracking;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.TableState;
+import dev.shunter.segments.chunk.VisibleRows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The copy of a table of immutable parts. Each chunk belongs to one part. */
+final class PartCopy extends TableCopy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartCopy.class);
+  private static final long REFRESH_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** Enough for the small part of an insert, which takes about as long as a query's statement. */
+  private static final long AWAITED_REFRESH_NANOS = Duration.ofMillis(30).toNanos();
+
+  /** Merges can replace a new part before it is read. */
+  private static final int MAXIMUM_ATTEMPT_COUNT = 3;
+
+  private static final long MINIMUM_REFRESH_BYTE_LIMIT = 4 << 20;
+
+  private record Refresh(CountDownLatch completion, long startNanos) {
+    boolean waitForCompletion() {
+      return Uninterruptibles.awaitUninterruptibly(
+          completion, startNanos + AWAITED_REFRESH_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private final AtomicReference<@Nullable Refresh> runningRefresh = new AtomicReference<>();
+
+  PartCopy(Table table, BackendAccess backend, Barriers barriers) {
+    super(table, ChangeTracking.Coarse.PARTS, backend, barriers);
+  }
+
+  @Override
+  public boolean advanceTo(TableState target) {
+    if (isEmpty() || hasSameParts(findState(), target)) {
+      return true;
+    }
+    Refresh refresh = new Refresh(new CountDownLatch(1), System.nanoTime());
+    if (runningRefresh.compareAndExchange(null, refresh) instanceof Refresh other) {
+      return other.waitForCompletion();
+    }
+    Thread.ofVirtual().name("segment-refresh").start(() -> runRefresh(refresh));
+    return refresh.waitForCompletion();
+  }
+
+  @Override
+  public boolean isValid(TableRead read, TableState target) {
+    if (hasSameParts(read.state(), target)) {
+      return true;
+    }
+    synchronized (this) {
+      return hasSameParts(findState(), target) && read.hasCurrentChunks();
+    }
+  }
+
+  @Override
+  public boolean isLate() {
+    return runningRefresh.get() instanceof Refresh refresh
+        && System.nanoTime() - refresh.startNanos > AWAITED_REFRESH_NANOS;
+  }
+
+  @Override
+  public void loadSegments(SegmentLoad load) {
+    PartRows rows = readLatestParts(load, Set.of());
+    rows.chunks.forEach(Segment::setChunks);
+    if (findState() != null && !hasSameParts(findState(), rows.state)) {
+      // Parts that were replaced meanwhile can be large, so they are read without the lock.
+      rows = readLatestParts(load, rows.state.parts());
+      rows.chunks.forEach(Segment::setChunks);
+    }
+    updateLock.lock();
+    try {
+      if (isEmpty()) {
+        commitState(findState(), rows.state, Map.of());
+      } else if (!hasSameParts(findState(), rows.state)) {
+        refreshSegments();
+      }
+      if (!(findState() instanceof TableState.Parts current)) {
+        throw createChangeError();
+      }
+      readParts(load, rows.state.parts(), current).forEach(Segment::setChunks);
+      addSegments(load.segments(), current);
+    } finally {
+      updateLock.unlock();
+    }
+  }
+
+  /** The chunks in {@code state} of the segments that have changed. */
+  private record PartRows(TableState.Parts state, Map<Segment, List<VisibleRows>> chunks) {}
+
+  private void runRefresh(Refresh refresh) {
+    updateLock.lock();
+    try {
+      refreshSegments();
+    } catch (RuntimeException failure) {
+      LOGGER.debug("Could not read the new parts of {}", getTable(), failure);
+      resetCopy();
+    } finally {
+      updateLock.unlock();
+      runningRefresh.set(null);
+      refresh.completion.countDown();
+    }
+  }
+
+  /** Reads its own barrier, since a query's may be narrowed, or older than the copy. */
+  private void refreshSegments() {
+    if (!(findState() instanceof TableState.Parts oldState)) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    SegmentLoad load =
+        new SegmentLoad(
+            getSegmentMap().getSegments(),
+            Math.max(MINIMUM_REFRESH_BYTE_LIMIT, 2 * getByteCount()),
+            0,
+            startNanos + REFRESH_TIMEOUT_NANOS);
+    PartRows rows = readLatestParts(load, oldState.parts());
+    commitState(oldState, rows.state, rows.chunks);
+    double nanosPerByte =
+        (System.nanoTime() - startNanos)
+            / (1.0 + rows.chunks.keySet().stream().mapToLong(Segment::getByteCount).sum());
+    rows.chunks
+        .keySet()
+        .forEach(segment -> segment.addBenefit((long) (-nanosPerByte * segment.getByteCount())));
+  }
+
+  private PartRows readLatestParts(SegmentLoad load, Set<?> heldParts) {
+    for (int attempt = 1; ; attempt++) {
+      TableState.Parts current = (TableState.Parts) readCurrentState();
+      try {
+        return new PartRows(current, readParts(load, heldParts, current));
+      } catch (SnapshotChangedException change) {
+        if (attempt == MAXIMUM_ATTEMPT_COUNT) {
+          throw change;
+        }
+      }
+    }
+  }
+
+  /** Returns the chunks in {@code target} of those segments that differ from {@code heldParts}. */
+  private Map<Segment, List<VisibleRows>> readParts(
+      SegmentLoad load, Set<?> heldParts, TableState.Parts target) {
+    Set<?> addedParts = Set.copyOf(Sets.difference(target.parts(), heldParts));
+    Map<Segment, List<VisibleRows>> chunks =
+        addedParts.isEmpty() || load.segments().isEmpty()
+            ? new HashMap<>()
+            : new SegmentReader(this, load).readParts(addedParts);
+    for (Segment segment : load.segments()) {
+      List<VisibleRows> kept = new ArrayList<>(segment.getChunks());
+      if (kept.removeIf(rows -> !target.parts().contains(rows.part())) || chunks.containsKey(segment)) {
+        kept.addAll(chunks.getOrDefault(segment, List.of()));
+        chunks.put(segment, kept);
+      }
+    }
+    return chunks;
+  }
+
+  /** Compares the state of a whole table with {@code target}, within the latter's scope. */
+  private static boolean hasSameParts(@Nullable TableState whole, TableState target) {
+    if (!(whole instanceof TableState.Parts held && target instanceof TableState.Parts listed)) {
+      return false;
+    }
+    int matchCount = 0;
+    for (Object part : held.parts()) {
+      if (listed.parts().contains(part)) {
+        matchCount++;
+      } else if (listed.isInScope().test(part)) {
+        return false;
+      }
+    }
+    return matchCount == listed.parts().size();
+  }
+}

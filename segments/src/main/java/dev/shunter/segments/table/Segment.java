@@ -1,0 +1,92 @@
+package dev.shunter.segments.table;
+
+import dev.shunter.core.connector.TableState;
+import dev.shunter.segments.chunk.VisibleRows;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Some columns of all rows of a region, in the current state of its {@link TableCopy}. */
+public final class Segment {
+  private static final int OVERHEAD_BYTE_COUNT = 256;
+
+  private final Region region;
+  private final BitSet columns;
+  private final AtomicLong benefitNanos = new AtomicLong();
+  private volatile List<VisibleRows> chunks = List.of();
+  private volatile @Nullable TableState firstState;
+  private volatile boolean isDropped;
+
+  /** {@code columns} is never modified. */
+  public Segment(Region region, BitSet columns) {
+    this.region = region;
+    this.columns = columns;
+  }
+
+  public Region getRegion() {
+    return region;
+  }
+
+  public BitSet getColumns() {
+    return columns;
+  }
+
+  public boolean hasColumns(BitSet neededColumns) {
+    for (int index = neededColumns.nextSetBit(0); index >= 0; index = neededColumns.nextSetBit(index + 1)) {
+      if (!columns.get(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public long getByteCount() {
+    long byteCount = OVERHEAD_BYTE_COUNT;
+    for (VisibleRows rows : chunks) {
+      byteCount += rows.getByteCount();
+    }
+    return byteCount;
+  }
+
+  public long getRowCount() {
+    return chunks.stream().mapToLong(VisibleRows::getRowCount).sum();
+  }
+
+  /** Returns the backend time that the segment has recently saved, less that of its upkeep. */
+  public long getBenefitNanos() {
+    return benefitNanos.get();
+  }
+
+  public void addBenefit(long nanos) {
+    benefitNanos.addAndGet(nanos);
+  }
+
+  /** Returns an immutable list, which is the same instance for as long as the rows are the same. */
+  List<VisibleRows> getChunks() {
+    return chunks;
+  }
+
+  void setChunks(List<VisibleRows> newChunks) {
+    chunks = newChunks;
+  }
+
+  /** Returns the state in which the segment was added to its table. */
+  TableState getFirstState() {
+    return Objects.requireNonNull(firstState);
+  }
+
+  void setFirstState(TableState state) {
+    firstState = state;
+  }
+
+  /** Tests whether changes are no longer applied to the segment. */
+  boolean isDropped() {
+    return isDropped;
+  }
+
+  void markDropped() {
+    isDropped = true;
+  }
+}

@@ -1,0 +1,12 @@
+package dev.shunter.segments.table;
+
+import java.util.List;
+
+/**
+ * A request to read rows for some segments of one table with one statement.
+ *
+ * @param byteLimit the packed size beyond which the load fails with 54000
+ * @param deadlineNanos the {@link System#nanoTime} at which it fails
+ */
+public record SegmentLoad(
+    List<Segment> segments, long byteLimit, long expectedNanos, long deadlineNanos) {}

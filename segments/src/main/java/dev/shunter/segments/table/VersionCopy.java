@@ -1,0 +1,86 @@
+package dev.shunter.segments.table;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.ChangeTracking;
+import dev.shunter.core.connector.TableState;
+import dev.shunter.core.error.SqlException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The copy of a table that has only a version, so that any change drops all segments. */
+final class VersionCopy extends TableCopy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VersionCopy.class);
+  private static final long MEASUREMENT_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final AtomicLong measurementNanos = new AtomicLong(System.nanoTime());
+  private volatile long barrierNanos;
+
+  VersionCopy(Table table, BackendAccess backend, Barriers barriers) {
+    super(table, ChangeTracking.Coarse.VERSION, backend, barriers);
+  }
+
+  @Override
+  public synchronized boolean advanceTo(TableState target) {
+    if (findState() != null && !target.equals(findState())) {
+      resetCopy();
+    }
+    return true;
+  }
+
+  @Override
+  public boolean isValid(TableRead read, TableState target) {
+    return read.state().equals(target);
+  }
+
+  @Override
+  public boolean isLate() {
+    return false;
+  }
+
+  /** A version may be a checksum of all rows. */
+  @Override
+  public long getBarrierNanos() {
+    long lastNanos = measurementNanos.get();
+    if (barrierNanos > 0
+        && System.nanoTime() - lastNanos > MEASUREMENT_INTERVAL_NANOS
+        && measurementNanos.compareAndSet(lastNanos, System.nanoTime())) {
+      Thread.ofVirtual().name("barrier-measurement").start(this::repeatMeasurement);
+    }
+    return barrierNanos;
+  }
+
+  @Override
+  public void loadSegments(SegmentLoad load) {
+    int resetCount = getResetCount();
+    readCurrentState();
+    TableState loadedState = new SegmentReader(this, load).readSnapshot();
+    boolean isCurrent = measureBarrier().equals(loadedState);
+    synchronized (this) {
+      if (!isCurrent || resetCount != getResetCount()) {
+        throw createChangeError();
+      }
+      advanceTo(loadedState);
+      commitState(findState(), loadedState, Map.of());
+      addSegments(load.segments(), loadedState);
+    }
+  }
+
+  private void repeatMeasurement() {
+    try {
+      measureBarrier();
+    } catch (SqlException failure) {
+      LOGGER.debug("Could not read the version of {}", getTable(), failure);
+    }
+  }
+
+  private TableState measureBarrier() {
+    long startNanos = System.nanoTime();
+    TableState current = readCurrentState();
+    long nanos = System.nanoTime() - startNanos;
+    barrierNanos = barrierNanos == 0 ? nanos : Math.min(nanos, barrierNanos + barrierNanos / 4);
+    return current;
+  }
+}

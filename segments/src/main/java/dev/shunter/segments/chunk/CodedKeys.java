@@ -62,7 +62,8 @@ final class CodedKeys {
       Arrays.sort(table);
       Arrays.setAll(
           rowCodes,
-          row -> nulls != null && nulls[row] ? table.length : Arrays.binarySearch(table, keys[row]));
+          row ->
+              nulls != null && nulls[row] ? table.length : Arrays.binarySearch(table, keys[row]));
       return createFromTable(rowCodes, table);
     }
     long step = 0;

@@ -12,7 +12,8 @@ record ColumnSearch(CodedKeys column, KeyRanges ranges) {
     long codeCount = 0;
     for (int index = ranges.findFirstRange(column.getMinimum()); isRelevant(index); index++) {
       codeCount +=
-          column.countCodesUpTo(ranges.getHigh(index)) - column.countCodesBelow(ranges.getLow(index));
+          column.countCodesUpTo(ranges.getHigh(index))
+              - column.countCodesBelow(ranges.getLow(index));
     }
     long totalCount = column.getNullCode() + (column.hasNulls() ? 1 : 0);
     return codeCount == totalCount ? 1 : Math.min(0.999, (double) codeCount / totalCount);

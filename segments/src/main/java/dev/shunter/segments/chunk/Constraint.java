@@ -2,7 +2,10 @@ package dev.shunter.segments.chunk;
 
 import java.util.List;
 
-/** Selects the rows whose table column {@code columnIndex} is not NULL and has a key in {@code keys}. */
+/**
+ * Selects the rows whose table column {@code columnIndex} is not NULL and has a key in {@code
+ * keys}.
+ */
 public record Constraint(int columnIndex, KeyRanges keys) {
   /** Adds this constraint to a conjunction that has at most one for each column. */
   public void addTo(List<Constraint> constraints) {

@@ -68,7 +68,8 @@ public final class KeyRanges {
       return this;
     }
     int otherIndex = other.findFirstRange(lows[0]);
-    long[] newLows = new long[rangeCount + other.findFirstRange(highs[rangeCount - 1]) - otherIndex + 1];
+    long[] newLows =
+        new long[rangeCount + other.findFirstRange(highs[rangeCount - 1]) - otherIndex + 1];
     long[] newHighs = new long[newLows.length];
     int count = 0;
     int index = 0;

@@ -117,7 +117,9 @@ sealed interface PackedColumn {
       Object value = vector.getValue(row);
       int id = -1;
       if (value != null) {
-        id = ids.putIfAbsent(value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value, ids.size());
+        id =
+            ids.putIfAbsent(
+                value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value, ids.size());
         if (id < 0) {
           id = distinctValues.size();
           distinctValues.add(value);
@@ -137,7 +139,9 @@ sealed interface PackedColumn {
       codesById[id] = code;
       keys[code] >>= Character.SIZE;
     }
-    Arrays.setAll(rowCodes, row -> rowCodes[row] < 0 ? keys.length : codesById[(int) rowCodes[row]]);
-    return new BoxedValues(CodedKeys.createFromTable(rowCodes, keys), ValueDictionary.create(values, rowCodes.length));
+    Arrays.setAll(
+        rowCodes, row -> rowCodes[row] < 0 ? keys.length : codesById[(int) rowCodes[row]]);
+    return new BoxedValues(
+        CodedKeys.createFromTable(rowCodes, keys), ValueDictionary.create(values, rowCodes.length));
   }
 }

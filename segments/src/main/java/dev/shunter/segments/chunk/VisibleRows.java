@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param part the backend's part that the rows came from, if the table has parts
  * @param deletedRows never modified
  */
-public record VisibleRows(Chunk chunk, @Nullable Object part, @Nullable BitSet deletedRows, int deletedRowCount) {
+public record VisibleRows(
+    Chunk chunk, @Nullable Object part, @Nullable BitSet deletedRows, int deletedRowCount) {
   public VisibleRows(Chunk chunk, @Nullable Object part) {
     this(chunk, part, null, 0);
   }

@@ -19,7 +19,8 @@ final class Inventory {
   record Item(TableDemand table, Segment segment, long byteCount, long benefitNanos) {}
 
   private final List<Item> items = new ArrayList<>();
-  private final Object2LongOpenHashMap<BackendCopies> backendByteCounts = new Object2LongOpenHashMap<>();
+  private final Object2LongOpenHashMap<BackendCopies> backendByteCounts =
+      new Object2LongOpenHashMap<>();
   private long byteCount;
   private boolean isSorted;
 
@@ -89,7 +90,9 @@ final class Inventory {
       items.removeAll(Set.copyOf(victims));
       victims.forEach(victim -> addByteCount(victim, -1));
       victims.stream()
-          .collect(Collectors.groupingBy(Item::table, Collectors.mapping(Item::segment, Collectors.toList())))
+          .collect(
+              Collectors.groupingBy(
+                  Item::table, Collectors.mapping(Item::segment, Collectors.toList())))
           .forEach(TableDemand::evictSegments);
     }
   }

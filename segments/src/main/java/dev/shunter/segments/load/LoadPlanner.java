@@ -66,7 +66,10 @@ final class LoadPlanner {
 
   void recordMiss(BackendCopies backend, Miss miss) {
     int targetRowCount =
-        Math.clamp(byteLimit / BUDGET_BYTES_PER_SEGMENT_ROW, MINIMUM_SEGMENT_ROW_COUNT, Chunk.MAXIMUM_ROW_COUNT);
+        Math.clamp(
+            byteLimit / BUDGET_BYTES_PER_SEGMENT_ROW,
+            MINIMUM_SEGMENT_ROW_COUNT,
+            Chunk.MAXIMUM_ROW_COUNT);
     tables
         .computeIfAbsent(miss.copy(), copy -> new TableDemand(backend, copy, targetRowCount))
         .recordMiss(miss);
@@ -74,13 +77,16 @@ final class LoadPlanner {
 
   void decayDemand(double factor) {
     tables.values().forEach(table -> table.decayDemand(factor));
-    tables.values().removeIf(table -> table.isIdle() && !runningLoads.containsKey(table.getBackend()));
+    tables
+        .values()
+        .removeIf(table -> table.isIdle() && !runningLoads.containsKey(table.getBackend()));
   }
 
   /** Evicts what saves nothing or exceeds a limit, and returns what remains. */
   Inventory enforceLimits() {
     Inventory inventory = new Inventory(tables.values());
-    inventory.evictItems(inventory.findItems(item -> item.benefitNanos() < NEGLIGIBLE_BENEFIT_NANOS));
+    inventory.evictItems(
+        inventory.findItems(item -> item.benefitNanos() < NEGLIGIBLE_BENEFIT_NANOS));
     for (TableDemand table : tables.values()) {
       inventory.evictItems(
           Objects.requireNonNull(findVictims(inventory, table.getBackend(), 0, 0, Set.of())));
@@ -92,14 +98,18 @@ final class LoadPlanner {
   List<PlannedLoad> planLoads(Inventory inventory) {
     Map<BackendCopies, List<Candidate>> candidates =
         tables.values().stream()
-            .filter(table -> !runningLoads.containsKey(table.getBackend()) && !table.getCopy().isLate())
+            .filter(
+                table -> !runningLoads.containsKey(table.getBackend()) && !table.getCopy().isLate())
             .flatMap(table -> table.listCandidates().stream())
             .filter(candidate -> candidate.loadNanos() < LONGEST_TIMEOUT_NANOS / 2)
-            .filter(candidate -> candidate.byteCount() <= getByteLimit(candidate.table().getBackend()))
+            .filter(
+                candidate -> candidate.byteCount() <= getByteLimit(candidate.table().getBackend()))
             .sorted(Comparator.comparingDouble(Candidate::getBenefitPerByte).reversed())
             .collect(
                 Collectors.groupingBy(
-                    candidate -> candidate.table().getBackend(), LinkedHashMap::new, Collectors.toList()));
+                    candidate -> candidate.table().getBackend(),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
     List<PlannedLoad> loads = new ArrayList<>();
     candidates.forEach(
         (backend, backendCandidates) -> {
@@ -121,17 +131,21 @@ final class LoadPlanner {
     runningLoads.remove(planned.table.getBackend());
     if (failure == null) {
       planned.table.recordLoad(planned.load.segments(), nanos);
-    } else if (failure instanceof SqlException error && error.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+    } else if (failure instanceof SqlException error
+        && error.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
       planned.table.recordOversizedLoad(
           planned.candidates,
-          2.0 * planned.load.byteLimit() / planned.candidates.stream().mapToLong(Candidate::byteCount).sum());
+          2.0
+              * planned.load.byteLimit()
+              / planned.candidates.stream().mapToLong(Candidate::byteCount).sum());
     } else {
       planned.table.recordFailedLoad(planned.candidates.getFirst().region().columnIndex(), nanos);
     }
   }
 
   /** Makes room for the best of {@code candidates} that is worth it, and others of its column. */
-  private List<Candidate> admitBatch(Inventory inventory, BackendCopies backend, List<Candidate> candidates) {
+  private List<Candidate> admitBatch(
+      Inventory inventory, BackendCopies backend, List<Candidate> candidates) {
     List<Candidate> batch = new ArrayList<>();
     int rejectionCount = 0;
     for (Candidate candidate : candidates) {
@@ -151,7 +165,8 @@ final class LoadPlanner {
               Set.copyOf(candidate.replacedSegments()));
       if (victims != null
           && EVICTION_RATIO * Inventory.sumBenefit(victims)
-              <= candidate.benefitNanos() - (double) candidate.loadNanos() / TableDemand.PAYBACK_RATIO) {
+              <= candidate.benefitNanos()
+                  - (double) candidate.loadNanos() / TableDemand.PAYBACK_RATIO) {
         inventory.evictItems(victims);
       } else {
         batch.removeLast();
@@ -178,7 +193,9 @@ final class LoadPlanner {
     List<Inventory.Item> ownVictims =
         inventory.findVictims(
             inventory.getByteCount(backend) + addedByteCount - backend.getByteLimit(),
-            item -> item.table().getBackend().equals(backend) && !keptSegments.contains(item.segment()));
+            item ->
+                item.table().getBackend().equals(backend)
+                    && !keptSegments.contains(item.segment()));
     if (ownVictims == null) {
       return null;
     }
@@ -186,9 +203,15 @@ final class LoadPlanner {
     long freedByteCount = ownVictims.stream().mapToLong(Inventory.Item::byteCount).sum();
     List<Inventory.Item> otherVictims =
         inventory.findVictims(
-            inventory.getByteCount() + addedByteCount + reservedByteCount - freedByteCount - byteLimit,
+            inventory.getByteCount()
+                + addedByteCount
+                + reservedByteCount
+                - freedByteCount
+                - byteLimit,
             item -> !chosen.contains(item) && !keptSegments.contains(item.segment()));
-    return otherVictims == null ? null : Stream.concat(ownVictims.stream(), otherVictims.stream()).toList();
+    return otherVictims == null
+        ? null
+        : Stream.concat(ownVictims.stream(), otherVictims.stream()).toList();
   }
 
   private PlannedLoad createLoad(List<Candidate> batch) {
@@ -200,9 +223,13 @@ final class LoadPlanner {
         batch,
         new SegmentLoad(
             batch.stream().map(table::createSegment).toList(),
-            Math.min(getByteLimit(table.getBackend()), MINIMUM_LOAD_BYTE_LIMIT + SIZE_TOLERANCE * byteCount),
+            Math.min(
+                getByteLimit(table.getBackend()),
+                MINIMUM_LOAD_BYTE_LIMIT + SIZE_TOLERANCE * byteCount),
             loadNanos,
-            System.nanoTime() + Math.clamp(TIMEOUT_RATIO * loadNanos, SHORTEST_TIMEOUT_NANOS, LONGEST_TIMEOUT_NANOS)));
+            System.nanoTime()
+                + Math.clamp(
+                    TIMEOUT_RATIO * loadNanos, SHORTEST_TIMEOUT_NANOS, LONGEST_TIMEOUT_NANOS)));
   }
 
   private long getByteLimit(BackendCopies backend) {
@@ -210,6 +237,9 @@ final class LoadPlanner {
   }
 
   private long sumRunningLoads(ToLongFunction<Candidate> measure) {
-    return runningLoads.values().stream().flatMap(load -> load.candidates.stream()).mapToLong(measure).sum();
+    return runningLoads.values().stream()
+        .flatMap(load -> load.candidates.stream())
+        .mapToLong(measure)
+        .sum();
   }
 }

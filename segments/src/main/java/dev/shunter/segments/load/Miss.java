@@ -13,4 +13,8 @@ import java.util.List;
  * @param tableRowCount the model's estimate, or NaN
  */
 public record Miss(
-    TableCopy copy, List<Constraint> constraints, BitSet columns, long nanos, double tableRowCount) {}
+    TableCopy copy,
+    List<Constraint> constraints,
+    BitSet columns,
+    long nanos,
+    double tableRowCount) {}

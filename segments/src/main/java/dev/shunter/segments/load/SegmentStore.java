@@ -104,7 +104,8 @@ public final class SegmentStore {
     }
   }
 
-  private void reportLoad(LoadPlanner.PlannedLoad planned, long nanos, @Nullable Throwable failure) {
+  private void reportLoad(
+      LoadPlanner.PlannedLoad planned, long nanos, @Nullable Throwable failure) {
     events.add(() -> planner.finishLoad(planned, nanos, failure));
     LOGGER
         .atLevel(failure == null || failure instanceof SqlException ? Level.DEBUG : Level.WARN)

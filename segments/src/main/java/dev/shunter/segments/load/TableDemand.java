@@ -117,7 +117,9 @@ final class TableDemand {
       demand.missCount *= factor;
     }
     demands.values().removeIf(demand -> demand.missCount < 0.5);
-    knownByteCounts.keySet().removeIf(region -> !region.isWholeTable() && !demands.containsKey(region));
+    knownByteCounts
+        .keySet()
+        .removeIf(region -> !region.isWholeTable() && !demands.containsKey(region));
     for (Segment segment : copy.getSegmentMap().getSegments()) {
       segment.addBenefit((long) ((factor - 1) * segment.getBenefitNanos()));
     }
@@ -141,10 +143,13 @@ final class TableDemand {
             long byteCount = MINIMUM_BYTE_COUNT + (long) (rowCount * bytesPerRow);
             List<Segment> replaced = copy.getSegmentMap().findConflicting(region);
             long addedByteCount =
-                Math.max(MINIMUM_BYTE_COUNT, byteCount - replaced.stream().mapToLong(Segment::getByteCount).sum());
+                Math.max(
+                    MINIMUM_BYTE_COUNT,
+                    byteCount - replaced.stream().mapToLong(Segment::getByteCount).sum());
             if (replaced.stream().allMatch(segment -> region.containsRegion(segment.getRegion()))) {
               candidates.add(
-                  new Candidate(this, region, demand.nanos, loadNanos, byteCount, addedByteCount, replaced));
+                  new Candidate(
+                      this, region, demand.nanos, loadNanos, byteCount, addedByteCount, replaced));
             }
           }
         });
@@ -165,7 +170,9 @@ final class TableDemand {
     candidate.replacedSegments().forEach(replaced -> columns.or(replaced.getColumns()));
     Segment segment = new Segment(candidate.region(), columns);
     segment.addBenefit((long) candidate.benefitNanos());
-    candidate.replacedSegments().forEach(replaced -> segment.addBenefit(replaced.getBenefitNanos()));
+    candidate
+        .replacedSegments()
+        .forEach(replaced -> segment.addBenefit(replaced.getBenefitNanos()));
     return segment;
   }
 
@@ -194,7 +201,9 @@ final class TableDemand {
     breakEvenNanos = Math.max(breakEvenNanos, copy.getSavedNanos()) + nanos;
   }
 
-  /** Records that {@code candidates} together were over {@code factor} times as large as assumed. */
+  /**
+   * Records that {@code candidates} together were over {@code factor} times as large as assumed.
+   */
   void recordOversizedLoad(List<Candidate> candidates, double factor) {
     for (Candidate candidate : candidates) {
       Region region = candidate.region();
@@ -268,6 +277,7 @@ final class TableDemand {
 
   private RegionEstimator getEstimator(int columnIndex) {
     return estimators.computeIfAbsent(
-        columnIndex, _ -> new RegionEstimator(columnIndex < 0 ? null : getType(columnIndex), targetRowCount));
+        columnIndex,
+        _ -> new RegionEstimator(columnIndex < 0 ? null : getType(columnIndex), targetRowCount));
   }
 }

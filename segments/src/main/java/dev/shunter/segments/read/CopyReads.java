@@ -290,7 +290,8 @@ public final class CopyReads {
     Future<Map<CopySource.Scope, TableState>> states = requestBarrier(addedScopes);
     for (long nanos = 0; states != null && nanos < timeoutNanos; nanos += CANCELLATION_POLL_NANOS) {
       try {
-        return Uninterruptibles.getUninterruptibly(states, CANCELLATION_POLL_NANOS, TimeUnit.NANOSECONDS);
+        return Uninterruptibles.getUninterruptibly(
+            states, CANCELLATION_POLL_NANOS, TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
         cancellation.throwIfCancelled();
       } catch (ExecutionException _) {

@@ -35,12 +35,14 @@ final class FilteredScan {
   private final boolean isResidualRepeatable;
 
   /** {@code correlatedIndexes} are the parameters that lateral joins within the fragment set. */
-  FilteredScan(PlanNode.Scan scan, PlanNode.@Nullable Filter filter, Set<Integer> correlatedIndexes) {
+  FilteredScan(
+      PlanNode.Scan scan, PlanNode.@Nullable Filter filter, Set<Integer> correlatedIndexes) {
     this.scan = scan;
     this.filter = filter;
     scan.columnIndexes().forEach(columns::set);
     Predicate<Expression> isCorrelation =
-        node -> node instanceof Expression.Parameter(int index, _) && correlatedIndexes.contains(index);
+        node ->
+            node instanceof Expression.Parameter(int index, _) && correlatedIndexes.contains(index);
     List<Expression> remaining = new ArrayList<>();
     for (Expression conjunct :
         filter == null ? List.<Expression>of() : Expressions.splitConjuncts(filter.predicate())) {
@@ -91,7 +93,8 @@ final class FilteredScan {
     return constraints;
   }
 
-  List<Constraint> addCorrelatedConstraints(List<Constraint> constraints, EvaluationContext context) {
+  List<Constraint> addCorrelatedConstraints(
+      List<Constraint> constraints, EvaluationContext context) {
     if (correlatedConditions.isEmpty()) {
       return constraints;
     }

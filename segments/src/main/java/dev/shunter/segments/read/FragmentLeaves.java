@@ -77,7 +77,8 @@ final class FragmentLeaves {
       case PlanNode.Project(var input, var assignments) -> {
         Map<Column, Origin> inputs = visitNode(input);
         for (Assignment assignment : assignments) {
-          if (inputs.get(KeyCondition.findColumn(assignment.expression())) instanceof Origin origin) {
+          if (inputs.get(KeyCondition.findColumn(assignment.expression()))
+              instanceof Origin origin) {
             origins.put(assignment.column(), origin);
           }
         }
@@ -98,7 +99,9 @@ final class FragmentLeaves {
   private Map<Column, Origin> visitLeaf(PlanNode leaf) {
     Map<Column, Origin> origins = new HashMap<>();
     for (Column column : leaf.columns()) {
-      origins.put(column, new Origin(new LeafColumn(leaves.size(), column), !(leaf instanceof PlanNode.SentTable)));
+      origins.put(
+          column,
+          new Origin(new LeafColumn(leaves.size(), column), !(leaf instanceof PlanNode.SentTable)));
     }
     leaves.add(leaf);
     if (leaf instanceof PlanNode.Filter filter) {
@@ -145,11 +148,14 @@ final class FragmentLeaves {
       correlatedIndexes.add(correlation.parameterIndex());
       parameterSources.compute(
           correlation.parameterIndex(),
-          (_, _) -> origins.get(correlation.column()) instanceof Origin origin ? origin.leaf : null);
+          (_, _) ->
+              origins.get(correlation.column()) instanceof Origin origin ? origin.leaf : null);
     }
     visitNode(apply.right())
         .forEach((column, origin) -> origins.putIfAbsent(column, origin.preventReduction()));
-    apply.correlation().forEach(correlation -> parameterSources.remove(correlation.parameterIndex()));
+    apply
+        .correlation()
+        .forEach(correlation -> parameterSources.remove(correlation.parameterIndex()));
     return origins;
   }
 
@@ -161,8 +167,11 @@ final class FragmentLeaves {
     }
   }
 
-  /** Passes the operands of each equality among the conjuncts to {@code visitor}, in both orders. */
-  private static void visitEqualities(Expression condition, BiConsumer<Expression, Expression> visitor) {
+  /**
+   * Passes the operands of each equality among the conjuncts to {@code visitor}, in both orders.
+   */
+  private static void visitEqualities(
+      Expression condition, BiConsumer<Expression, Expression> visitor) {
     for (Expression conjunct : Expressions.splitConjuncts(condition)) {
       if (conjunct instanceof Expression.Comparison(var operator, var left, var right)
           && operator == ComparisonOperator.EQUAL) {

@@ -143,7 +143,8 @@ public final class FragmentRead {
     for (int index = 0; index < reads.length; index++) {
       if (unresolvedLeaves.get(index)
           && reads[index] instanceof ScanRead read
-          && (smallest < 0 || read.getEstimatedRowCount() < getScanRead(smallest).getEstimatedRowCount())) {
+          && (smallest < 0
+              || read.getEstimatedRowCount() < getScanRead(smallest).getEstimatedRowCount())) {
         smallest = index;
       }
     }
@@ -173,7 +174,8 @@ public final class FragmentRead {
   private List<Vector> readColumn(int leafIndex, Column column) {
     return fragment.getLeaves().getLeaves().get(leafIndex) instanceof PlanNode.SentTable table
         ? Lists.transform(
-            sentTables.get(table.tableIndex()), batch -> batch.getColumn(table.columns().indexOf(column)))
+            sentTables.get(table.tableIndex()),
+            batch -> batch.getColumn(table.columns().indexOf(column)))
         : getScanRead(leafIndex).readColumn(column, context);
   }
 

@@ -41,7 +41,8 @@ public final class FragmentScans {
           switch (leaf) {
             case PlanNode.Scan scan -> new FilteredScan(scan, null, Set.of());
             case PlanNode.Filter filter ->
-                new FilteredScan((PlanNode.Scan) filter.input(), filter, leaves.getCorrelatedIndexes());
+                new FilteredScan(
+                    (PlanNode.Scan) filter.input(), filter, leaves.getCorrelatedIndexes());
             default -> null;
           });
     }
@@ -51,7 +52,8 @@ public final class FragmentScans {
             mayHaveShortcut |=
                 node instanceof PlanNode.Limit
                     || node instanceof PlanNode.Apply
-                    || (node instanceof PlanNode.Aggregate aggregate && aggregate.keys().isEmpty()));
+                    || (node instanceof PlanNode.Aggregate aggregate
+                        && aggregate.keys().isEmpty()));
   }
 
   /**
@@ -97,7 +99,8 @@ public final class FragmentScans {
 
   /** Records that rows changed between a read and its barrier, so that the query ran again. */
   void recordConflict() {
-    remainingWaitCount.updateAndGet(count -> Math.min(MAXIMUM_WAIT_COUNT, count + WAIT_COUNT_PER_CONFLICT));
+    remainingWaitCount.updateAndGet(
+        count -> Math.min(MAXIMUM_WAIT_COUNT, count + WAIT_COUNT_PER_CONFLICT));
   }
 
   /** Tests whether this execution should wait for its barrier before it reads. */

@@ -83,7 +83,9 @@ record KeyCondition(
     Object value = ExpressionCompiler.evaluateConstant(operand, context);
     return new Constraint(
         columnIndex,
-        value == null ? KeyRanges.NONE : isArray ? collectKeys((List<?>) value) : createRange(value));
+        value == null
+            ? KeyRanges.NONE
+            : isArray ? collectKeys((List<?>) value) : createRange(value));
   }
 
   private static @Nullable KeyCondition findCondition(
@@ -116,7 +118,11 @@ record KeyCondition(
     return column == null
         ? null
         : new KeyCondition(
-            scan.columnIndexes().get(scan.columns().indexOf(column)), operator, operand, isArray, conversion);
+            scan.columnIndexes().get(scan.columns().indexOf(column)),
+            operator,
+            operand,
+            isArray,
+            conversion);
   }
 
   private static @Nullable Conversion findTimeConversion(Type columnType, Type castType) {
@@ -144,10 +150,14 @@ record KeyCondition(
   private KeyRanges createRange(Object value) {
     long key = SearchKeys.computeKey(value);
     if (isExact() && operator == ComparisonOperator.LESS) {
-      return key == Long.MIN_VALUE ? KeyRanges.NONE : KeyRanges.createRange(Long.MIN_VALUE, key - 1);
+      return key == Long.MIN_VALUE
+          ? KeyRanges.NONE
+          : KeyRanges.createRange(Long.MIN_VALUE, key - 1);
     }
     if (isExact() && operator == ComparisonOperator.GREATER) {
-      return key == Long.MAX_VALUE ? KeyRanges.NONE : KeyRanges.createRange(key + 1, Long.MAX_VALUE);
+      return key == Long.MAX_VALUE
+          ? KeyRanges.NONE
+          : KeyRanges.createRange(key + 1, Long.MAX_VALUE);
     }
     boolean isInfinite = key == Long.MIN_VALUE || key == Long.MAX_VALUE;
     long converted = isInfinite ? key : Math.floorDiv(key, conversion.divisor);

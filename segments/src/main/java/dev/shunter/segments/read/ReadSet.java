@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All that one run has read from the copies of one backend. Not thread-safe. */
 final class ReadSet {
-  private record Entry(TableRead read, CopySource.Scope scope, FragmentScans fragment, long savedNanos) {}
+  private record Entry(
+      TableRead read, CopySource.Scope scope, FragmentScans fragment, long savedNanos) {}
 
   private final List<Entry> entries = new ArrayList<>(4);
 
@@ -30,7 +31,8 @@ final class ReadSet {
     long statementNanos = fragment.getStatementDuration().getNanos();
     for (int index = 0; index < scans.size(); index++) {
       TableRead read = scans.get(index).getTableRead();
-      long nanos = statementNanos > 0 ? statementNanos : read.copy().getStatementDuration().getNanos();
+      long nanos =
+          statementNanos > 0 ? statementNanos : read.copy().getStatementDuration().getNanos();
       entries.add(new Entry(read, scopes.get(index), fragment.getFragment(), nanos / scans.size()));
     }
   }
@@ -41,7 +43,8 @@ final class ReadSet {
    * @param states of one reading of the backend that started after the query did
    * @param isStateFixed whether the reads must show exactly that state, instead of a later one
    */
-  boolean validateAll(Function<CopySource.Scope, @Nullable TableState> states, boolean isStateFixed) {
+  boolean validateAll(
+      Function<CopySource.Scope, @Nullable TableState> states, boolean isStateFixed) {
     for (Entry entry : entries) {
       TableState state = states.apply(entry.scope);
       if (state == null) {
@@ -65,9 +68,13 @@ final class ReadSet {
     return true;
   }
 
-  private @Nullable Entry findChangedEntry(Function<CopySource.Scope, @Nullable TableState> states) {
+  private @Nullable Entry findChangedEntry(
+      Function<CopySource.Scope, @Nullable TableState> states) {
     for (Entry entry : entries) {
-      if (!entry.read.copy().isValid(entry.read, Objects.requireNonNull(states.apply(entry.scope)))) {
+      if (!entry
+          .read
+          .copy()
+          .isValid(entry.read, Objects.requireNonNull(states.apply(entry.scope)))) {
         return entry;
       }
     }

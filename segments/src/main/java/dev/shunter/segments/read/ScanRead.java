@@ -48,7 +48,8 @@ public final class ScanRead {
     VisibleRows chunk = chunks.get(chunkIndex);
     IntArrayList rows = selections[chunkIndex];
     if (rows == null) {
-      rows = chunk.findRows(scan.addCorrelatedConstraints(read.constraints(), context), indexBudget);
+      rows =
+          chunk.findRows(scan.addCorrelatedConstraints(read.constraints(), context), indexBudget);
       scan.applyResidual(chunk.chunk(), rows, context);
     }
     scan.produceRows(chunk.chunk(), rows, sink);
@@ -77,7 +78,8 @@ public final class ScanRead {
         }
       }
       if (!rows.isEmpty()) {
-        vectors.add(chunk.chunk().gatherColumn(scan.getColumnIndex(column), rows.elements(), rows.size()));
+        vectors.add(
+            chunk.chunk().gatherColumn(scan.getColumnIndex(column), rows.elements(), rows.size()));
       }
     }
     return vectors;

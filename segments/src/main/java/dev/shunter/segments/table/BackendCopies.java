@@ -104,6 +104,7 @@ public final class BackendCopies {
 
   private static boolean hasSearchableKey(ChangeTracking tracking) {
     return !(tracking instanceof ChangeTracking.Rows(Table table, var keyIndexes))
-        || table.columns().get(keyIndexes.getFirst()).type().kind().getStorage() != TypeKind.Storage.DOUBLE;
+        || table.columns().get(keyIndexes.getFirst()).type().kind().getStorage()
+            != TypeKind.Storage.DOUBLE;
   }
 }

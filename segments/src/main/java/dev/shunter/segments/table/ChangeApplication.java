@@ -131,7 +131,8 @@ final class ChangeApplication {
   }
 
   /** Stores {@code row}, after taking its unchanged values from {@code oldRow}. */
-  private void putRow(List<Object> key, @Nullable Object[] row, @Nullable Object @Nullable [] oldRow) {
+  private void putRow(
+      List<Object> key, @Nullable Object[] row, @Nullable Object @Nullable [] oldRow) {
     long[] image = new long[columnCount];
     for (int index = 0; index < columnCount; index++) {
       if (oldRow != null && row[index] == RowChange.Marker.UNCHANGED) {
@@ -169,7 +170,8 @@ final class ChangeApplication {
     for (int index = 0; index < columnCount; index++) {
       missingColumns.set(index, row[index] instanceof RowChange.Marker);
       if (row[index] == RowChange.Marker.UNKNOWN && segments.getRangeColumns().contains(index)) {
-        lostSegments.addAll(segments.findConflicting(new Region(index, Long.MIN_VALUE, Long.MAX_VALUE)));
+        lostSegments.addAll(
+            segments.findConflicting(new Region(index, Long.MIN_VALUE, Long.MAX_VALUE)));
       }
     }
     if (!missingColumns.isEmpty()) {

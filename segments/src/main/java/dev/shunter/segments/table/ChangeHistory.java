@@ -7,7 +7,10 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The search keys of a table's recently changed rows, before and after each change. Not thread-safe. */
+/**
+ * The search keys of a table's recently changed rows, before and after each change. Not
+ * thread-safe.
+ */
 final class ChangeHistory {
   /** Stands for NULL or an unknown value, and is taken to satisfy every constraint. */
   static final long UNKNOWN_KEY = Long.MIN_VALUE;
@@ -38,7 +41,8 @@ final class ChangeHistory {
   }
 
   /** Returns false if a row within {@code constraints} may differ between the positions. */
-  boolean isUnchanged(List<Constraint> constraints, TableState.Position from, TableState.Position to) {
+  boolean isUnchanged(
+      List<Constraint> constraints, TableState.Position from, TableState.Position to) {
     if (firstPosition != null && from.compareTo(firstPosition) < 0) {
       return false;
     }

@@ -69,7 +69,8 @@ final class FeedCopy extends TableCopy {
     }
     // The history has the former values of a row only if a segment held it at the time.
     for (Segment segment : read.segments()) {
-      if (segment.isDropped() || position.compareTo((TableState.Position) segment.getFirstState()) < 0) {
+      if (segment.isDropped()
+          || position.compareTo((TableState.Position) segment.getFirstState()) < 0) {
         return false;
       }
     }
@@ -112,7 +113,8 @@ final class FeedCopy extends TableCopy {
   /** Applies changes to segments that no query can read yet, and returns those that remain. */
   private List<Segment> updateNewSegments(
       List<Segment> segments, TableState.Position from, TableState.Position to) {
-    if (!(readChanges(from, to, BACKGROUND_TIMEOUT_NANOS) instanceof TableChanges.Rows(var changes))) {
+    if (!(readChanges(from, to, BACKGROUND_TIMEOUT_NANOS)
+        instanceof TableChanges.Rows(var changes))) {
       throw createChangeError();
     }
     ChangeApplication application = new ChangeApplication(this, new SegmentMap(segments), changes);
@@ -142,10 +144,12 @@ final class FeedCopy extends TableCopy {
   private boolean applyChanges(TableState.Position target, long timeoutNanos, int changeLimit) {
     long deadlineNanos = System.nanoTime() + timeoutNanos;
     while (findEarlierPosition(target) instanceof TableState.Position current) {
-      TableChanges changes = readChanges(current, target, Math.max(0, deadlineNanos - System.nanoTime()));
+      TableChanges changes =
+          readChanges(current, target, Math.max(0, deadlineNanos - System.nanoTime()));
       if (changes == TableChanges.Gap.LATE
           || (changes instanceof TableChanges.Rows(var rows) && rows.size() > changeLimit)
-          || !Uninterruptibles.tryLockUninterruptibly(updateLock, timeoutNanos, TimeUnit.NANOSECONDS)) {
+          || !Uninterruptibles.tryLockUninterruptibly(
+              updateLock, timeoutNanos, TimeUnit.NANOSECONDS)) {
         return false;
       }
       try {
@@ -159,7 +163,8 @@ final class FeedCopy extends TableCopy {
     return true;
   }
 
-  private void commitChanges(TableState.Position from, TableState.Position to, TableChanges changes) {
+  private void commitChanges(
+      TableState.Position from, TableState.Position to, TableChanges changes) {
     if (!(changes instanceof TableChanges.Rows(var rows))) {
       resetCopy();
     } else if (rows.isEmpty()) {
@@ -176,7 +181,8 @@ final class FeedCopy extends TableCopy {
     }
   }
 
-  private TableChanges readChanges(TableState.Position from, TableState.Position to, long timeoutNanos) {
+  private TableChanges readChanges(
+      TableState.Position from, TableState.Position to, long timeoutNanos) {
     int order = from.compareTo(to);
     if (order >= 0) {
       return order == 0 ? TableChanges.NONE : TableChanges.Gap.RESET;

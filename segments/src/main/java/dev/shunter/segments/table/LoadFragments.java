@@ -27,14 +27,16 @@ final class LoadFragments {
     List<Expression> alternatives = new ArrayList<>();
     for (int columnIndex : segments.getRangeColumns()) {
       Expression column =
-          new Expression.ColumnReference(scan.columns().get(scan.columnIndexes().indexOf(columnIndex)));
+          new Expression.ColumnReference(
+              scan.columns().get(scan.columnIndexes().indexOf(columnIndex)));
       List<Region> regions =
           segments.findConflicting(new Region(columnIndex, Long.MIN_VALUE, Long.MAX_VALUE)).stream()
               .map(Segment::getRegion)
               .toList();
       int start = 0;
       for (int end : findRangeEnds(regions)) {
-        alternatives.add(createCondition(column, regions.get(start).low(), regions.get(end - 1).high()));
+        alternatives.add(
+            createCondition(column, regions.get(start).low(), regions.get(end - 1).high()));
         start = end;
       }
     }

@@ -163,7 +163,8 @@ final class PartCopy extends TableCopy {
             : new SegmentReader(this, load).readParts(addedParts);
     for (Segment segment : load.segments()) {
       List<VisibleRows> kept = new ArrayList<>(segment.getChunks());
-      if (kept.removeIf(rows -> !target.parts().contains(rows.part())) || chunks.containsKey(segment)) {
+      if (kept.removeIf(rows -> !target.parts().contains(rows.part()))
+          || chunks.containsKey(segment)) {
         kept.addAll(chunks.getOrDefault(segment, List.of()));
         chunks.put(segment, kept);
       }

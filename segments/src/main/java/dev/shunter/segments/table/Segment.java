@@ -34,7 +34,9 @@ public final class Segment {
   }
 
   public boolean hasColumns(BitSet neededColumns) {
-    for (int index = neededColumns.nextSetBit(0); index >= 0; index = neededColumns.nextSetBit(index + 1)) {
+    for (int index = neededColumns.nextSetBit(0);
+        index >= 0;
+        index = neededColumns.nextSetBit(index + 1)) {
       if (!columns.get(index)) {
         return false;
       }

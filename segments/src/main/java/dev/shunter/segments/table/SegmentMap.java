@@ -99,7 +99,8 @@ public final class SegmentMap {
     KeyRanges keys = constraint.keys();
     long nextKey = Long.MIN_VALUE;
     for (int index = 0; index < keys.getRangeCount(); index = keys.findFirstRange(nextKey)) {
-      Segment segment = findSegment(constraint.columnIndex(), Math.max(nextKey, keys.getLow(index)));
+      Segment segment =
+          findSegment(constraint.columnIndex(), Math.max(nextKey, keys.getLow(index)));
       if (segment == null || !segment.hasColumns(columns)) {
         return null;
       }

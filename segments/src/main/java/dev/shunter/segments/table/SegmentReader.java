@@ -54,7 +54,8 @@ final class SegmentReader {
     load.segments().forEach(segment -> columns.or(segment.getColumns()));
     columnIndexes = columns.stream().boxed().toList();
     fragment =
-        LoadFragments.createFragment(Plans.createScan(copy.getKeyedTable(), columnIndexes), segments);
+        LoadFragments.createFragment(
+            Plans.createScan(copy.getKeyedTable(), columnIndexes), segments);
   }
 
   /** Sets the chunks of the load's segments, and returns the state that they show. */
@@ -98,12 +99,15 @@ final class SegmentReader {
 
   private Map<Table, TableState> runSession(PreparedFragment prepared) {
     SessionOptions options = new SessionOptions(false, 1, load.deadlineNanos());
-    try (StateSession session = copy.backend.getCopySource().openLoadSession(options, copy.getTable())) {
+    try (StateSession session =
+        copy.backend.getCopySource().openLoadSession(options, copy.getTable())) {
       Future<?> timeout =
           Timeouts.scheduleAction(session::cancel, load.deadlineNanos() - System.nanoTime());
       try {
         BackgroundMeter.runTask(
-            () -> session.executeFragment(prepared, FragmentArguments.NONE, batch -> addBatch(null, batch)));
+            () ->
+                session.executeFragment(
+                    prepared, FragmentArguments.NONE, batch -> addBatch(null, batch)));
         return session.readStates();
       } finally {
         timeout.cancel(false);
@@ -137,7 +141,8 @@ final class SegmentReader {
         start = end;
       }
     }
-    if (bufferedRowCount * batch.estimateByteCount() > MAXIMUM_BUFFERED_BYTE_COUNT * batch.rowCount()) {
+    if (bufferedRowCount * batch.estimateByteCount()
+        > MAXIMUM_BUFFERED_BYTE_COUNT * batch.rowCount()) {
       flushBuilders();
     }
     // A connector that always has data to decode would keep its carrier thread.
@@ -149,7 +154,8 @@ final class SegmentReader {
     builders
         .computeIfAbsent(
             destination,
-            _ -> copy.createChunkBuilder(destination.segment, chunk -> addChunk(destination, chunk)))
+            _ ->
+                copy.createChunkBuilder(destination.segment, chunk -> addChunk(destination, chunk)))
         .appendRows(vectors, start, end);
   }
 

@@ -71,7 +71,8 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
   public abstract boolean isLate();
 
   /**
-   * Reads the rows of {@code load}, and adds its segments in place of those that they conflict with.
+   * Reads the rows of {@code load}, and adds its segments in place of those that they conflict
+   * with.
    *
    * @throws SqlException if they could not be read, or not be brought to the copy's state
    */
@@ -153,7 +154,8 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
     if (!dropped.isEmpty()) {
       dropped.forEach(Segment::markDropped);
       segments =
-          new SegmentMap(segments.getSegments().stream().filter(each -> !each.isDropped()).toList());
+          new SegmentMap(
+              segments.getSegments().stream().filter(each -> !each.isDropped()).toList());
     }
   }
 
@@ -175,7 +177,9 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
    */
   @SuppressWarnings("ReferenceEquality")
   synchronized boolean commitState(
-      @Nullable TableState oldState, TableState newState, Map<Segment, List<VisibleRows>> newChunks) {
+      @Nullable TableState oldState,
+      TableState newState,
+      Map<Segment, List<VisibleRows>> newChunks) {
     if (state != oldState) {
       return false;
     }

@@ -4,7 +4,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;

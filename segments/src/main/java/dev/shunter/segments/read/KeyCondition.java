@@ -4,7 +4,7 @@ import com.google.common.math.LongMath;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.ExpressionCompiler;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.EvaluationContext;

@@ -4,7 +4,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.BackgroundMeter;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.PreparedFragment;
+import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.StateSession;

@@ -1,5 +1,7 @@
 package dev.shunter.connector.mongodb;
 
+import dev.shunter.connector.mongodb.stream.ChangeFeed;
+import dev.shunter.connector.mongodb.stream.StreamPosition;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.connection.ClusterType;
@@ -34,43 +36,53 @@ final class ClusterClock {
   /**
    * One reading of the clock.
    *
-   * @param needsFlush whether a replica set's commit point precedes {@code time}
+   * @param needsFlush whether the commit point precedes {@code time}, and a flush can advance it
    */
-  record Reading(BsonTimestamp time, boolean needsFlush) {}
+  record Reading(
+      BsonTimestamp time, BsonDocument primaryId, boolean isReplicaSet, boolean needsFlush) {}
 
   private final String backend;
   private final JournalFlusher flusher;
+  private final ChangeFeed feed;
   private final SharedCheck sharedRead = new SharedCheck();
-  private volatile BsonTimestamp latestTime = new BsonTimestamp();
+  private volatile StreamPosition latestPosition = new StreamPosition(0, new BsonTimestamp());
+  private volatile BsonDocument primaryId = new BsonDocument();
   private @Nullable BsonTimestamp uncommittedTime;
   private long uncommittedSinceNanos;
 
-  ClusterClock(String backend, JournalFlusher flusher) {
+  ClusterClock(String backend, JournalFlusher flusher, ChangeFeed feed) {
+    this.feed = feed;
     this.flusher = flusher;
     this.backend = backend;
   }
 
   /** Returns the result of a reading that started after {@code startNanos}. */
-  BsonTimestamp readTime(
+  StreamPosition readPosition(
       Supplier<MongoClient> client, long startNanos, Runnable cancellationCheck) {
     sharedRead.runUnlessCovered(
         new SharedCheck.Reading(null, startNanos),
         cancellationCheck,
-        () -> {
-          Reading reading =
+        () -> publishReading(
               BoundedRead.runAttempts(
                       backend,
                       "the time of its latest write",
                       cancellationCheck,
                       () -> queryTime(client.get(), BoundedRead.TIMEOUT))
                   // The server was restarted without its replica set, which a discovery detects.
-                  .orElseThrow(() -> new SnapshotChangedException(backend));
-          if (reading.needsFlush()) {
-            flusher.requestFlush(reading.time());
-          }
-          latestTime = reading.time();
-        });
-    return latestTime;
+                  .orElseThrow(() -> new SnapshotChangedException(backend))));
+    return latestPosition;
+  }
+
+  private void publishReading(Reading reading) {
+    if (reading.needsFlush()) {
+      flusher.requestFlush(reading.time());
+    }
+    boolean hasNewPrimary = reading.isReplicaSet() && !reading.primaryId().equals(primaryId);
+    primaryId = reading.primaryId();
+    StreamPosition position =
+        new StreamPosition(latestPosition.historyIndex() + (hasNewPrimary ? 1 : 0), reading.time());
+    feed.observeReading(position, reading.primaryId());
+    latestPosition = position;
   }
 
   /**
@@ -140,7 +152,10 @@ final class ClusterClock {
             time ->
                 new Reading(
                     time,
+                    StreamPosition.getPrimaryId(response),
+                    response.containsKey("setName"),
                     response.get("lastWrite") instanceof BsonDocument lastWrite
+                        && response.getInt32("maxWireVersion").getValue() >= JournalFlusher.MINIMUM_WIRE_VERSION
                         && getTimestamp(lastWrite, "majorityOpTime").compareTo(time) < 0));
   }
 }

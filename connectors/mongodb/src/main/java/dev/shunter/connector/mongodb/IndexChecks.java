@@ -1,5 +1,11 @@
 package dev.shunter.connector.mongodb;
 
+import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.connector.mongodb.stream.ChangeFeed;
+import dev.shunter.connector.mongodb.stream.EventDecoder;
+import dev.shunter.connector.mongodb.stream.StreamPosition;
+import dev.shunter.core.connector.RowChange;
+import dev.shunter.core.connector.TableChanges;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -36,13 +42,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies what fragments assume about collections and indexes, at most once per snapshot time.
- * Thread-safe.
+ * On a watched collection, an assumption holds until an event can have broken it. Thread-safe.
  */
 final class IndexChecks {
   /** A discovered table, whose sources have other UUIDs in {@code identities}. */
   private record Replacement(CollectionHandle collection, Map<String, BsonValue> identities) {}
 
+  /** The session's own command also waits until its snapshot is committed. */
+  private static final Duration FEED_TIMEOUT = Duration.ofMillis(20);
+
   private final String backend;
+  private final ChangeFeed feed;
+  private final Cache<IndexAssumption, StreamPosition> verifiedPositions =
+      Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(Duration.ofHours(1)).build();
   private final LoadingCache<Replacement, Boolean> hasEqualFields;
   private final Cache<IndexAssumption, List<String>> replacedNames =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(Duration.ofHours(1)).build();
@@ -53,7 +65,8 @@ final class IndexChecks {
           .expireAfterWrite(Duration.ofHours(1))
           .build(_ -> new SharedCheck());
 
-  IndexChecks(String backend, ReplaceableClient client, CollectionSampler sampler) {
+  IndexChecks(String backend, ReplaceableClient client, CollectionSampler sampler, ChangeFeed feed) {
+    this.feed = feed;
     hasEqualFields =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -68,21 +81,53 @@ final class IndexChecks {
    * cancelled with its session, since a cancelled session is verified too.
    */
   CompletableFuture<?> startVerification(
-      IndexAssumption assumption, @Nullable BsonTimestamp snapshotTime) {
-    SharedCheck.Reading reading = new SharedCheck.Reading(snapshotTime, System.nanoTime());
+      IndexAssumption assumption, @Nullable StreamPosition position) {
+    SharedCheck.Reading reading = new SharedCheck.Reading(position, System.nanoTime());
     SharedCheck sharedCheck = checks.get(assumption);
     if (sharedCheck.isCovered(reading) && replacedNames.getIfPresent(assumption) == null) {
       return CompletableFuture.completedFuture(true);
     }
     return CompletableFuture.runAsync(
         () -> {
-          sharedCheck.runUnlessCovered(reading, () -> {}, () -> verifyAssumption(assumption));
+          sharedCheck.runUnlessCovered(reading, () -> {}, () -> verifyAtPosition(assumption, position));
           List<String> names = replacedNames.getIfPresent(assumption);
-          if (snapshotTime != null && names != null) {
-            names.forEach(name -> verifyExistence(name, snapshotTime));
+          if (position != null && names != null) {
+            names.forEach(name -> verifyExistence(name, position.time()));
           }
         },
         Thread::startVirtualThread);
+  }
+
+  private void verifyAtPosition(IndexAssumption assumption, @Nullable StreamPosition position) {
+    if (position == null || !isPreserved(assumption, position)) {
+      verifyAssumption(assumption);
+    }
+    if (position != null) {
+      verifiedPositions.put(assumption, position);
+    }
+  }
+
+  /** Tests whether the events since the last verification leave {@code assumption} true. */
+  private boolean isPreserved(IndexAssumption assumption, StreamPosition position) {
+    StreamPosition verified = verifiedPositions.getIfPresent(assumption);
+    if (verified == null || verified.compareTo(position) > 0) {
+      return false;
+    }
+    String name =
+        switch (assumption) {
+          case SourceIdentities sources -> sources.collection().name();
+          case UniqueKey key -> key.collection();
+          case SearchedField searched -> searched.collection();
+        };
+    List<Field> fields =
+        assumption instanceof SearchedField searched ? List.of(searched.field()) : List.of();
+    EventDecoder decoder = new EventDecoder(backend, fields, false);
+    return !(assumption instanceof SourceIdentities sources && sources.collection().isView())
+        && feed.readChanges(name, decoder, verified, position, FEED_TIMEOUT.toNanos())
+            instanceof TableChanges.Rows rows
+        && rows.changes().stream()
+            .map(RowChange::newRow)
+            .noneMatch(row -> row != null && row.contains(RowChange.Marker.UNKNOWN));
   }
 
   /** A snapshot between the two renames of a replacement reads the collection as empty. */

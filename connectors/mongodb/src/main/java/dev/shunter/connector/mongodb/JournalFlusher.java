@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 final class JournalFlusher {
+  /** That of MongoDB 7.0. Earlier versions ignore the write concern of such an abort. */
+  static final int MINIMUM_WIRE_VERSION = 21;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalFlusher.class);
 
   private static final ClientSessionOptions SESSION_OPTIONS =

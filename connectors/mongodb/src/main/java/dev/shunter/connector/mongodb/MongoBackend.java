@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb;
 
+import dev.shunter.connector.mongodb.stream.ChangeFeed;
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -11,5 +12,6 @@ record MongoBackend(
     CollectionSampler sampler,
     IndexChecks indexChecks,
     ClusterClock clock,
+    ChangeFeed feed,
     boolean allowsTornReads,
     @Nullable Duration commandTimeout) {}

@@ -1,5 +1,8 @@
 package dev.shunter.connector.mongodb;
 
+import dev.shunter.connector.mongodb.stream.ChangeFeed;
+import dev.shunter.connector.mongodb.stream.StreamPosition;
+import dev.shunter.core.connector.CopySource;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoException;
 import dev.shunter.connector.mongodb.pipeline.PlanTranslator;
@@ -45,11 +48,13 @@ final class MongoConnector implements Connector {
   private final Map<String, TableDeclaration> declarations;
   private final CollectionSampler sampler;
   private final MongoBackend sharedState;
+  private final CopySource copySource;
 
   MongoConnector(String backend, MongoClientSettings settings, MongoConfiguration configuration) {
     this.backend = backend;
     client = new ReplaceableClient(backend, settings, configuration.database());
-    clock = new ClusterClock(backend, new JournalFlusher(client));
+    ChangeFeed feed = new ChangeFeed(client::getClient, configuration.database());
+    clock = new ClusterClock(backend, new JournalFlusher(client), feed);
     declarations = configuration.tables();
     sampler =
         new CollectionSampler(
@@ -61,10 +66,17 @@ final class MongoConnector implements Connector {
             backend,
             client,
             sampler,
-            new IndexChecks(backend, client, sampler),
+            new IndexChecks(backend, client, sampler, feed),
             clock,
+            feed,
             Boolean.TRUE.equals(configuration.allowTornReads()),
             configuration.findCommandTimeout());
+    copySource = new MongoCopySource(sharedState);
+  }
+
+  @Override
+  public CopySource findCopySource() {
+    return copySource;
   }
 
   @Override
@@ -81,9 +93,9 @@ final class MongoConnector implements Connector {
     if (!collections.getFirst().supportsSnapshots()) {
       return null;
     }
-    BsonTimestamp time;
+    StreamPosition position;
     try {
-      time = clock.readTime(client::getClient, System.nanoTime(), () -> {});
+      position = clock.readPosition(client::getClient, System.nanoTime(), () -> {});
     } catch (SnapshotChangedException _) {
       // The server has left its replica set. The query's own session starts the discovery.
       return null;
@@ -92,10 +104,10 @@ final class MongoConnector implements Connector {
     collections.stream()
         .flatMap(collection -> collection.sourceNames().stream())
         .distinct()
-        .forEach(name -> sharedState.indexChecks().waitForSnapshot(name, time, () -> {}));
+        .forEach(name -> sharedState.indexChecks().waitForSnapshot(name, position.time(), () -> {}));
     return new PinnedSnapshot(
-        MongoSession.formatSnapshotId(time),
-        options -> new MongoSession(sharedState, options, time));
+        MongoSession.formatSnapshotId(position.time()),
+        options -> new MongoSession(sharedState, options, position, List.of()));
   }
 
   @Override
@@ -161,7 +173,7 @@ final class MongoConnector implements Connector {
 
   @Override
   public BackendSession openSession(SessionOptions options) {
-    return new MongoSession(sharedState, options, null);
+    return new MongoSession(sharedState, options, null, List.of());
   }
 
   @Override
@@ -175,6 +187,7 @@ final class MongoConnector implements Connector {
 
   @Override
   public void close() {
+    sharedState.feed().close();
     client.close();
   }
 

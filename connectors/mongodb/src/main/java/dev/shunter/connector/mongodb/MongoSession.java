@@ -1,5 +1,10 @@
 package dev.shunter.connector.mongodb;
 
+import com.google.common.collect.Maps;
+import dev.shunter.connector.mongodb.stream.StreamPosition;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.connector.TableState;
 import com.google.common.collect.Sets;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
@@ -48,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  * transaction that commits before the snapshot's time, and misses its writes on that shard. Each
  * command therefore runs in a short transaction, or after a scan that has waited for such writes.
  */
-final class MongoSession implements BackendSession {
+final class MongoSession implements StateSession {
 
   /** A count without a query, which the server answers without reading documents. */
   record DocumentCount(String collection) implements PreparedFragment {
@@ -74,12 +79,18 @@ final class MongoSession implements BackendSession {
   private final Object snapshotLock = new Object();
   private final WriteCounters writeCounters;
 
-  private volatile @Nullable BsonTimestamp snapshotTime;
+  private final List<Table> copiedTables;
+  private volatile @Nullable StreamPosition position;
   private boolean isCancelled;
 
-  /** With a null {@code snapshotTime}, the first command determines the time. */
-  MongoSession(MongoBackend backend, SessionOptions options, @Nullable BsonTimestamp snapshotTime) {
-    this.snapshotTime = snapshotTime;
+  /**
+   * @param position null if the first command determines it
+   * @param copiedTables the keys of {@link #readStates}
+   */
+  MongoSession(
+      MongoBackend backend, SessionOptions options, @Nullable StreamPosition position, List<Table> copiedTables) {
+    this.position = position;
+    this.copiedTables = copiedTables;
     this.backend = backend;
     this.options = options;
     writeCounters = new WriteCounters(backend.name(), backend.client());
@@ -135,8 +146,14 @@ final class MongoSession implements BackendSession {
   }
 
   @Override
+  public Map<Table, TableState> readStates() {
+    verifySnapshot();
+    return position instanceof TableState state ? Maps.toMap(copiedTables, _ -> state) : Map.of();
+  }
+
+  @Override
   public @Nullable String findSnapshotId() {
-    return snapshotTime instanceof BsonTimestamp time ? formatSnapshotId(time) : null;
+    return findSnapshotTime() instanceof BsonTimestamp time ? formatSnapshotId(time) : null;
   }
 
   static String formatSnapshotId(BsonTimestamp time) {
@@ -200,11 +217,11 @@ final class MongoSession implements BackendSession {
   private void prepareSnapshot(MongoFragment fragment) {
     if (fragment.getCollections().getFirst().supportsSnapshots()) {
       synchronized (snapshotLock) {
-        if (snapshotTime == null) {
-          snapshotTime =
+        if (position == null) {
+          position =
               backend
                   .clock()
-                  .readTime(backend.client()::getClient, startNanos, this::throwIfCancelled);
+                  .readPosition(backend.client()::getClient, startNanos, this::throwIfCancelled);
         }
       }
     } else if (!backend.allowsTornReads()) {
@@ -212,10 +229,14 @@ final class MongoSession implements BackendSession {
     }
   }
 
+  private @Nullable BsonTimestamp findSnapshotTime() {
+    return position instanceof StreamPosition snapshot ? snapshot.time() : null;
+  }
+
   private void addAssumption(IndexAssumption assumption) {
     var _ =
         verifications.computeIfAbsent(
-            assumption, _ -> backend.indexChecks().startVerification(assumption, snapshotTime));
+            assumption, _ -> backend.indexChecks().startVerification(assumption, position));
   }
 
   private CommandRunner createRunner(MongoFragment fragment, Consumer<MongoStatement> observer) {
@@ -366,7 +387,7 @@ final class MongoSession implements BackendSession {
 
   /** On a replica set, the {@link ClusterClock} notices a majority that does not replicate. */
   private void waitForShards(List<CollectionHandle> collections) {
-    if (snapshotTime instanceof BsonTimestamp time && backend.client().usesRouters()) {
+    if (findSnapshotTime() instanceof BsonTimestamp time && backend.client().usesRouters()) {
       for (CollectionHandle collection : collections) {
         for (String name : Sets.difference(collection.sourceNames(), replicatedCollections)) {
           backend.indexChecks().waitForSnapshot(name, time, this::throwIfCancelled);
@@ -391,7 +412,7 @@ final class MongoSession implements BackendSession {
     statements.add(
         backend
             .client()
-            .openStatement(deadlineNanos, new MongoStatement.ReadMode(snapshotTime, transaction)));
+            .openStatement(deadlineNanos, new MongoStatement.ReadMode(findSnapshotTime(), transaction)));
     return statements.getLast();
   }
 

@@ -147,7 +147,9 @@ public final class RowDecoder {
       VectorBuilder builder = output.getColumn(column);
       Field field = fields.get(column);
       TypeKind kind = field.type().kind();
-      if (type == BsonType.NULL) {
+      if (field.isRowId()) {
+        return false;
+      } else if (type == BsonType.NULL) {
         writeNull(column, type);
       } else if (type == BsonType.INT32 && (kind == TypeKind.INTEGER || kind == TypeKind.BIGINT)) {
         builder.appendLong(buffer.getInt(offset));
@@ -178,6 +180,11 @@ public final class RowDecoder {
     }
 
     private void writeConverted(int column, BsonValue value) {
+      if (fields.get(column).isRowId()) {
+        int partIndex = fields.get(column).encoding() == Encoding.ROW_ID_LOW ? 0 : 1;
+        output.getColumn(column).appendValue(RowIds.computeRowId(value).get(partIndex));
+        return;
+      }
       if (fields.get(column).isTypedBy(value)) {
         throw createMismatch(column, value);
       }

@@ -52,13 +52,21 @@ public record CollectionHandle(
 
   @Override
   public CollectionHandle withInferredColumns(InferredColumns newColumns) {
+    return withColumns(newColumns, fields);
+  }
+
+  public CollectionHandle withFields(List<Field> newFields) {
+    return withColumns(inferredColumns, newFields);
+  }
+
+  private CollectionHandle withColumns(@Nullable InferredColumns newColumns, List<Field> newFields) {
     return new CollectionHandle(
         name,
         newColumns,
         sourceNames,
         transactionalSourceNames,
         identities,
-        fields,
+        newFields,
         indexes,
         uniquePaths,
         trustedPaths,

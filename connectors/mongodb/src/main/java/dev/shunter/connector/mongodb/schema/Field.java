@@ -29,7 +29,11 @@ public record Field(
     /** An array of a sum of the field's type and a count, as their numeric quotient. */
     AVERAGE,
     /** Null or an empty array, as jsonb. Any other value is a mismatch, which types the column. */
-    UNTYPED
+    UNTYPED,
+
+    /** The two integers that identify a document in a copy, from its {@code _id}. */
+    ROW_ID_LOW,
+    ROW_ID_HIGH
   }
 
   /** Describes a value that a pipeline computes. */
@@ -39,6 +43,10 @@ public record Field(
 
   public boolean isComputed() {
     return table.isEmpty();
+  }
+
+  public boolean isRowId() {
+    return encoding == Encoding.ROW_ID_LOW || encoding == Encoding.ROW_ID_HIGH;
   }
 
   public Field withPath(String newPath) {
@@ -96,7 +104,7 @@ public record Field(
 
   /** Tests whether MongoDB can compare the values; the others only pass through a pipeline. */
   public boolean isComparable() {
-    return encoding != Encoding.AVERAGE && !getAcceptedTypes().isEmpty();
+    return encoding != Encoding.AVERAGE && !isRowId() && !getAcceptedTypes().isEmpty();
   }
 
   /** Returns the BSON types of which some values fit, for a comparable field. */

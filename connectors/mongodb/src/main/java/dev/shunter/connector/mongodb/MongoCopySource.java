@@ -1,0 +1,154 @@
+package dev.shunter.connector.mongodb;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Maps;
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoException;
+import dev.shunter.connector.mongodb.codec.RowIds;
+import dev.shunter.connector.mongodb.schema.CollectionHandle;
+import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.connector.mongodb.stream.EventDecoder;
+import dev.shunter.connector.mongodb.stream.StreamPosition;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.ChangeTracking;
+import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.connector.TableChanges;
+import dev.shunter.core.connector.TableState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+/**
+ * Tracks the collections of a replica set by its change stream. A barrier is one reading of the
+ * clock. DDL commands and revoked roles are writes too, which the stream then reports as a reset.
+ */
+final class MongoCopySource implements CopySource {
+  /** Must not refer to its table, which is a weak key. */
+  private record TrackedCollection(ChangeTracking.Rows tracking, EventDecoder decoder) {}
+
+  private final MongoBackend backend;
+  private final LoadingCache<Table, TrackedCollection> trackedCollections;
+
+  MongoCopySource(MongoBackend backend) {
+    this.backend = backend;
+    trackedCollections =
+        Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(MongoCopySource::createTracking);
+  }
+
+  @Override
+  public @Nullable ChangeTracking findTracking(Table table) {
+    return backend.feed().isAvailable() && isStreamed(getHandle(table))
+        ? trackedCollections.get(table).tracking()
+        : null;
+  }
+
+  @Override
+  public Map<Scope, TableState> readBarrier(Set<Scope> scopes, long deadlineNanos) {
+    scopes.forEach(scope -> backend.feed().watchCollection(getHandle(scope.table()).name()));
+    TableState position =
+        backend
+            .clock()
+            .readPosition(
+                backend.client()::getClient,
+                System.nanoTime(),
+                () -> {
+                  if (System.nanoTime() - deadlineNanos > 0) {
+                    throw MongoErrors.createTimeout();
+                  }
+                });
+    return Maps.toMap(scopes, _ -> position);
+  }
+
+  @Override
+  public StateSession openSession(SessionOptions options, List<Table> tables) {
+    tables.forEach(table -> backend.feed().extendWatch(getHandle(table).name()));
+    return new MongoSession(backend, options, null, tables);
+  }
+
+  @Override
+  public StateSession openLoadSession(SessionOptions options, Table table) {
+    backend.feed().watchCollection(getHandle(table).name());
+    return openSession(options, List.of(table));
+  }
+
+  @Override
+  public TableChanges readChanges(
+      Table table, TableState.Position from, TableState.Position to, long timeoutNanos) {
+    return backend
+        .feed()
+        .readChanges(
+            getHandle(table).name(),
+            trackedCollections.get(table).decoder(),
+            (StreamPosition) from,
+            (StreamPosition) to,
+            timeoutNanos);
+  }
+
+  @Override
+  public String describeFeed() {
+    try {
+      Optional<ClusterClock.Reading> reading =
+          backend.clock().queryTime(backend.client().getClient(), BoundedRead.TIMEOUT);
+      if (reading.isEmpty()) {
+        return "No change feed: a standalone server has none. Make it a replica set of one member.";
+      }
+      if (!reading.get().isReplicaSet()) {
+        return "No change feed: the change stream of a sharded cluster lags by up to 10 s.";
+      }
+      backend.feed().checkAccess(reading.get().time());
+      return "The database's change stream keeps copies of its collections current.";
+    } catch (MongoCommandException exception) {
+      return exception.getErrorCode() == MongoErrors.UNAUTHORIZED_CODE
+          ? "No change feed: the user may not watch the database. Grant it the role read."
+          : "No change feed: " + MongoErrors.describe(exception);
+    } catch (MongoException exception) {
+      throw MongoErrors.translate(backend.name(), null, exception);
+    }
+  }
+
+  /** A capped collection can lose documents without an event. */
+  private static boolean isStreamed(CollectionHandle collection) {
+    return collection.supportsSnapshots()
+        && !collection.isView()
+        && collection.transactionalSourceNames().isEmpty()
+        && collection.identities().get(collection.name()) instanceof BsonDocument identity
+        && !BsonBoolean.TRUE.equals(identity.get("capped"));
+  }
+
+  private static TrackedCollection createTracking(Table table) {
+    CollectionHandle collection = getHandle(table);
+    List<Field> fields = new ArrayList<>(collection.fields());
+    List<TableColumn> columns = new ArrayList<>(table.columns());
+    List<Integer> keyIndexes = new ArrayList<>();
+    for (Field field : RowIds.createFields(table.name())) {
+      keyIndexes.add(fields.size());
+      fields.add(field);
+      columns.add(new TableColumn(field.name(), field.type(), true));
+    }
+    Table keyedTable =
+        new Table(
+            table.backend(),
+            table.schema(),
+            table.name(),
+            List.copyOf(columns),
+            table.primaryKey(),
+            table.accessPaths(),
+            collection.withFields(List.copyOf(fields)));
+    return new TrackedCollection(
+        new ChangeTracking.Rows(keyedTable, List.copyOf(keyIndexes)),
+        new EventDecoder(table.backend(), collection.fields(), collection.schemaKey() != null));
+  }
+
+  private static CollectionHandle getHandle(Table table) {
+    return (CollectionHandle) Objects.requireNonNull(table.handle());
+  }
+}

@@ -1,0 +1,169 @@
+package dev.shunter.connector.mongodb.stream;
+
+import dev.shunter.connector.mongodb.codec.RowDecoder;
+import dev.shunter.connector.mongodb.codec.RowIds;
+import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.core.connector.RowChange;
+import dev.shunter.core.connector.TableChanges;
+import dev.shunter.core.error.SqlException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonNull;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
+import dev.shunter.core.connector.RowChange.Marker;
+import org.bson.codecs.BsonDocumentCodec;
+
+/** Converts change events to rows of some fields, followed by {@link RowIds}. Immutable. */
+public final class EventDecoder {
+  private static final BsonDocumentCodec CODEC = new BsonDocumentCodec();
+
+  private final List<Field> fields;
+  private final boolean addsUnknownFields;
+  private final RowDecoder rowDecoder;
+  private final List<RowDecoder> fieldDecoders;
+
+  /**
+   * @param addsUnknownFields whether a read adds columns for other fields. A document with such a
+   *     field then has only unknown values, so that it is read again
+   */
+  public EventDecoder(String backend, List<Field> fields, boolean addsUnknownFields) {
+    this.fields = fields;
+    this.addsUnknownFields = addsUnknownFields;
+    rowDecoder = new RowDecoder(backend, fields);
+    fieldDecoders = fields.stream().map(field -> new RowDecoder(backend, List.of(field))).toList();
+  }
+
+  TableChanges decodeEvents(List<RawBsonDocument> events) {
+    List<RowChange> changes = new ArrayList<>(events.size());
+    for (RawBsonDocument event : events) {
+      if (!(event.get("documentKey") instanceof BsonDocument documentKey
+          && documentKey.get("_id") instanceof BsonValue id)) {
+        return TableChanges.Gap.RESET;
+      }
+      List<Object> key = RowIds.computeRowId(id);
+      String operation = event.getString("operationType").getValue();
+      List<@Nullable Object> row =
+          switch (operation) {
+            case "delete" -> null;
+            case "update" -> decodeUpdate(event);
+            default -> decodeDocument(event);
+          };
+      if (row != null) {
+        row.addAll(key);
+      }
+      changes.add(new RowChange(operation.equals("insert") ? null : key, row));
+    }
+    return new TableChanges.Rows(changes);
+  }
+
+  private List<@Nullable Object> decodeDocument(RawBsonDocument event) {
+    return event.get("fullDocument") instanceof RawBsonDocument document
+            && tryDecode(rowDecoder, document) instanceof List<@Nullable Object> row
+        ? row
+        : createRow(Marker.UNKNOWN);
+  }
+
+  private List<@Nullable Object> decodeUpdate(RawBsonDocument event) {
+    if (!(event.get("updateDescription") instanceof BsonDocument description)) {
+      return createRow(Marker.UNKNOWN);
+    }
+    Map<String, Optional<BsonValue>> valuesByPath = new HashMap<>();
+    BiConsumer<String, Optional<BsonValue>> addValue =
+        (path, value) -> valuesByPath.merge(path, value, (_, _) -> Optional.empty());
+    description.getDocument("updatedFields").forEach((path, value) -> addValue.accept(path, Optional.of(value)));
+    for (BsonValue path : description.getArray("removedFields")) {
+      addValue.accept(path.asString().getValue(), Optional.of(BsonNull.VALUE));
+    }
+    for (BsonValue array : description.getArray("truncatedArrays", new BsonArray())) {
+      addValue.accept(array.asDocument().getString("field").getValue(), Optional.empty());
+    }
+    // Before MongoDB 6.1, any dot may be part of a name.
+    boolean hasAmbiguousPaths =
+        !(description.get("disambiguatedPaths") instanceof BsonDocument paths && paths.isEmpty());
+    List<@Nullable Object> row = createRow(Marker.UNCHANGED);
+    for (Map.Entry<String, Optional<BsonValue>> entry : valuesByPath.entrySet()) {
+      String path = entry.getKey();
+      BsonValue value = hasAmbiguousPaths && path.contains(".") ? null : entry.getValue().orElse(null);
+      if (!applyValue(row, path, value) && addsUnknownFields) {
+        return createRow(Marker.UNKNOWN);
+      }
+    }
+    return row;
+  }
+
+  /**
+   * Sets the columns that overlap {@code path}, whose new {@code value} is null if it is not known.
+   * Returns false if the value may have a field that no column reads.
+   */
+  private boolean applyValue(List<@Nullable Object> row, String path, @Nullable BsonValue value) {
+    RawBsonDocument document =
+        value == null || hasReplacementCharacter(value) ? null : createDocument(path, value);
+    boolean isCovered = false;
+    for (int index = 0; index < fields.size(); index++) {
+      Field field = fields.get(index);
+      String fieldPath = field.hasLiteralName() ? field.splitPath().getFirst() : field.path();
+      if (isWithin(fieldPath, path)) {
+        isCovered |= fieldPath.equals(path) && !field.hasLiteralName();
+        List<@Nullable Object> values =
+            document == null || field.hasLiteralName() ? null : tryDecode(fieldDecoders.get(index), document);
+        row.set(index, values == null ? Marker.UNKNOWN : values.getFirst());
+      } else if (isWithin(path, fieldPath)) {
+        isCovered = true;
+        row.set(index, Marker.UNKNOWN);
+      }
+    }
+    return isCovered;
+  }
+
+  private static boolean isWithin(String path, String ancestor) {
+    return path.startsWith(ancestor)
+        && (path.length() == ancestor.length() || path.charAt(ancestor.length()) == '.');
+  }
+
+  /** The driver puts that character in place of invalid UTF-8, on which a scan can fail. */
+  private static boolean hasReplacementCharacter(BsonValue value) {
+    return switch (value) {
+      case BsonString text -> text.getValue().indexOf(0xFFFD) >= 0;
+      case BsonDocument document -> document.values().stream().anyMatch(EventDecoder::hasReplacementCharacter);
+      default -> false;
+    };
+  }
+
+  private static RawBsonDocument createDocument(String path, BsonValue value) {
+    BsonValue nested = value;
+    for (String name : List.of(path.split("\\.", -1)).reversed()) {
+      nested = new BsonDocument(name, nested);
+    }
+    return new RawBsonDocument(nested.asDocument(), CODEC);
+  }
+
+  /** Returns null if a scan of {@code document} would fail, or might add a column. */
+  private @Nullable List<@Nullable Object> tryDecode(RowDecoder decoder, RawBsonDocument document) {
+    List<@Nullable Object> row = new ArrayList<>();
+    RowDecoder.Writer writer =
+        decoder.createWriter(batch -> batch.columns().forEach(column -> row.add(column.getValue(0))));
+    try {
+      if (writer.writeDocument(document) && addsUnknownFields) {
+        return null;
+      }
+    } catch (SqlException _) {
+      return null;
+    }
+    writer.finish();
+    return row;
+  }
+
+  private List<@Nullable Object> createRow(Marker marker) {
+    return new ArrayList<>(Collections.nCopies(fields.size(), marker));
+  }
+}

@@ -1,18 +1,23 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.plan.Plans;
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.CopySource.Scope;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.RowChange;
+import dev.shunter.core.connector.RowChange.Marker;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableChanges;
+import dev.shunter.core.connector.TableState.Position;
 import dev.shunter.core.conversion.TextCodec;
-import dev.shunter.core.expression.Column;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -23,12 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import static dev.shunter.systemtest.support.Conditions.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.shunter.core.connector.CopySource.Scope;
-import dev.shunter.core.connector.RowChange.Marker;
-import dev.shunter.core.connector.TableState.Position;
 
 /** A copy of one table that applies a feed's changes, and that is compared with new loads. */
 final class FeedReplica {
@@ -68,7 +67,10 @@ final class FeedReplica {
   /** Returns null if the barrier omits the table. */
   Position readBarrier() {
     Scope scope = new Scope(table, null);
-    return source.readBarrier(Set.of(scope), computeDeadlineNanos()).get(scope) instanceof Position state ? state : null;
+    return source.readBarrier(Set.of(scope), computeDeadlineNanos()).get(scope)
+            instanceof Position state
+        ? state
+        : null;
   }
 
   /** Returns the changes up to a new barrier; a reset if the barrier omits the table. */
@@ -127,13 +129,21 @@ final class FeedReplica {
     try (StateSession session =
         source.openLoadSession(new SessionOptions(false, 1, computeDeadlineNanos()), table)) {
       session.executeFragment(
-          connector.prepareFragment(Plans.createScan(tracking.keyedTable(), IntStream.range(0, tracking.keyedTable().columns().size()).boxed().toList())),
-          new FragmentArguments(new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1),
+          connector.prepareFragment(
+              Plans.createScan(
+                  tracking.keyedTable(),
+                  IntStream.range(0, tracking.keyedTable().columns().size()).boxed().toList())),
+          new FragmentArguments(
+              new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1),
           batch ->
               IntStream.range(0, batch.rowCount())
-                  .mapToObj(index -> batch.columns().stream().map(column -> column.getValue(index)).toList())
-                  .forEach(row -> assertThat(loadedRows.put(getKey(row), formatRow(row))).isNull()));
-      return new Load(loadedRows, session.readStates().get(table) instanceof Position state ? state : null);
+                  .mapToObj(
+                      index ->
+                          batch.columns().stream().map(column -> column.getValue(index)).toList())
+                  .forEach(
+                      row -> assertThat(loadedRows.put(getKey(row), formatRow(row))).isNull()));
+      return new Load(
+          loadedRows, session.readStates().get(table) instanceof Position state ? state : null);
     }
   }
 
@@ -145,7 +155,10 @@ final class FeedReplica {
     List<Object> row = new ArrayList<>();
     for (Object value : values) {
       Type type = tracking.keyedTable().columns().get(row.size()).type();
-      row.add(value == null || value instanceof Marker ? value : TextCodec.format(type, value, ZoneOffset.UTC));
+      row.add(
+          value == null || value instanceof Marker
+              ? value
+              : TextCodec.format(type, value, ZoneOffset.UTC));
     }
     return row;
   }

@@ -1,5 +1,11 @@
 package dev.shunter.systemtest.conformance;
 
+import static dev.shunter.systemtest.conformance.MongoDeployment.TIMEOUT;
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import com.mongodb.TransactionOptions;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
@@ -7,6 +13,7 @@ import com.mongodb.client.MongoCollection;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.RowChange;
 import dev.shunter.core.connector.TableChanges;
+import dev.shunter.systemtest.conformance.MongoDeployment.Server;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,13 +32,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static dev.shunter.systemtest.conformance.MongoDeployment.TIMEOUT;
-import static dev.shunter.systemtest.support.Conditions.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-
-import dev.shunter.systemtest.conformance.MongoDeployment.Server;
 
 /** The barrier and the change feed of a replica set, for a user with the role {@code read}. */
 class MongoChangeStreamTest {
@@ -55,7 +55,8 @@ class MongoChangeStreamTest {
   @BeforeEach
   void createCollection() throws Exception {
     server.getDatabase().drop();
-    server.insertSeries("items", 10, "{_id: %1$d, n: %1$d, site: {city: 'a', zip: 1}, tags: ['x', 'y']}");
+    server.insertSeries(
+        "items", 10, "{_id: %1$d, n: %1$d, site: {city: 'a', zip: 1}, tags: ['x', 'y']}");
     server.runCommand("{createIndexes: 'items', indexes: [{key: {n: 1}, name: 'n'}]}");
     List<?> columns =
         List.of(
@@ -66,8 +67,15 @@ class MongoChangeStreamTest {
     harness =
         new ConnectorHarness(
                 "store",
-                Map.of("type", "mongodb", "uri", server.getUri("reader"), "database", "store",
-                    "tables", Map.of("items", Map.of("columns", columns))))
+                Map.of(
+                    "type",
+                    "mongodb",
+                    "uri",
+                    server.getUri("reader"),
+                    "database",
+                    "store",
+                    "tables",
+                    Map.of("items", Map.of("columns", columns))))
             .discoverTables();
     replica = new FeedReplica(harness, "items");
   }
@@ -114,8 +122,17 @@ class MongoChangeStreamTest {
   @Test
   void identifiesDocumentsByIdsOfAnyType() {
     List<String> ids =
-        List.of("{$oid: '65f000000000000000000001'}", "{$oid: '65f000000000000001000001'}", "'1'", "1.5",
-            "null", "{a: 1}", "{a: '1'}", "{$date: 1}", "{$numberLong: '-1'}", "{$numberDouble: 'NaN'}");
+        List.of(
+            "{$oid: '65f000000000000000000001'}",
+            "{$oid: '65f000000000000001000001'}",
+            "'1'",
+            "1.5",
+            "null",
+            "{a: 1}",
+            "{a: '1'}",
+            "{$date: 1}",
+            "{$numberLong: '-1'}",
+            "{$numberDouble: 'NaN'}");
     ids.forEach(id -> server.insertDocuments("items", "{_id: %s, n: 0}".formatted(id)));
     assertThat(replica.compareWithLoad()).isZero();
     for (String id : ids) {
@@ -133,7 +150,9 @@ class MongoChangeStreamTest {
     updateItem("1", "{$set: {n: 'one'}}");
     updateItem("2", "{$set: {site: 5}}");
     server.insertDocuments("items", "{n: 1.5}");
-    assertThat(replica.advanceToBarrier()).filteredOn(row -> row.contains(RowChange.Marker.UNKNOWN)).hasSize(3);
+    assertThat(replica.advanceToBarrier())
+        .filteredOn(row -> row.contains(RowChange.Marker.UNKNOWN))
+        .hasSize(3);
   }
 
   @Test
@@ -142,7 +161,9 @@ class MongoChangeStreamTest {
     FeedReplica inferred = new FeedReplica(harness.discoverTables(), "inferred");
     server.insertDocuments("inferred", "{_id: 2, n: 1}", "{_id: 3, late: 1}");
     server.runCommand("{update: 'inferred', updates: [{q: {_id: 1}, u: {$set: {later: 1}}}]}");
-    assertThat(inferred.advanceToBarrier()).filteredOn(row -> row.contains(RowChange.Marker.UNKNOWN)).hasSize(2);
+    assertThat(inferred.advanceToBarrier())
+        .filteredOn(row -> row.contains(RowChange.Marker.UNKNOWN))
+        .hasSize(2);
     assertThat(replica.compareWithLoad()).as("the collection that was watched first").isZero();
   }
 
@@ -158,7 +179,8 @@ class MongoChangeStreamTest {
         int minimumRowCount = 10 + commitCount.get();
         Collection<List<Object>> rows = replica.advanceToBarrier();
         assertThat(rows.size()).isGreaterThanOrEqualTo(minimumRowCount);
-        assertThat(rows.stream().mapToLong(row -> Long.parseLong((String) row.getFirst())).sum()).isEqualTo(45);
+        assertThat(rows.stream().mapToLong(row -> Long.parseLong((String) row.getFirst())).sum())
+            .isEqualTo(45);
         assertThat(replica.compareWithLoad()).isZero();
       }
       for (Future<?> writer : writers) {
@@ -191,7 +213,8 @@ class MongoChangeStreamTest {
   void resetsAfterDdl(String command) {
     server.client().getDatabase("other").getCollection("source").insertOne(new Document());
     assertThat(replica.compareWithLoad()).isZero();
-    var _ = command.contains("rename") ? server.runAdminCommand(command) : server.runCommand(command);
+    var _ =
+        command.contains("rename") ? server.runAdminCommand(command) : server.runCommand(command);
     replica.assertReset();
   }
 
@@ -269,7 +292,8 @@ class MongoChangeStreamTest {
         session.withTransaction(
             () -> {
               items.updateOne(session, new Document("_id", id), Document.parse("{$inc: {n: -1}}"));
-              items.updateOne(session, new Document("_id", id + 1), Document.parse("{$inc: {n: 1}}"));
+              items.updateOne(
+                  session, new Document("_id", id + 1), Document.parse("{$inc: {n: 1}}"));
               return items.insertOne(session, new Document("n", 0));
             },
             TransactionOptions.builder().writeConcern(concern).build());
@@ -281,15 +305,19 @@ class MongoChangeStreamTest {
 
   private static void insertInTransaction(int documentCount, int paddingLength) {
     List<Document> documents =
-        Stream.generate(() -> new Document("padding", "x".repeat(paddingLength))).limit(documentCount).toList();
+        Stream.generate(() -> new Document("padding", "x".repeat(paddingLength)))
+            .limit(documentCount)
+            .toList();
     try (ClientSession session = server.client().startSession()) {
-      session.withTransaction(() -> server.getDatabase().getCollection("items").insertMany(session, documents));
+      session.withTransaction(
+          () -> server.getDatabase().getCollection("items").insertMany(session, documents));
     }
   }
 
   private static void updateItem(String id, String update) {
     String command = "{update: 'items', updates: [{q: {_id: %s}, u: %s}], writeConcern: {w: 1}}";
-    assertThat(server.runCommand(command.formatted(id, update)).getNumber("nModified").intValue()).isOne();
+    assertThat(server.runCommand(command.formatted(id, update)).getNumber("nModified").intValue())
+        .isOne();
   }
 
   private static void failNextPoll(String action) {
@@ -302,7 +330,12 @@ class MongoChangeStreamTest {
   }
 
   private static long countCommands(String name) {
-    return server.runAdminCommand("{serverStatus: 1}").getDocument("metrics").getDocument("commands")
-        .getDocument(name).getNumber("total").longValue();
+    return server
+        .runAdminCommand("{serverStatus: 1}")
+        .getDocument("metrics")
+        .getDocument("commands")
+        .getDocument(name)
+        .getNumber("total")
+        .longValue();
   }
 }

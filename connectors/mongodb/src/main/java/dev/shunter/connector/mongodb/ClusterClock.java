@@ -1,10 +1,10 @@
 package dev.shunter.connector.mongodb;
 
-import dev.shunter.connector.mongodb.stream.ChangeFeed;
-import dev.shunter.connector.mongodb.stream.StreamPosition;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.connection.ClusterType;
+import dev.shunter.connector.mongodb.stream.ChangeFeed;
+import dev.shunter.connector.mongodb.stream.StreamPosition;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -62,14 +62,15 @@ final class ClusterClock {
     sharedRead.runUnlessCovered(
         new SharedCheck.Reading(null, startNanos),
         cancellationCheck,
-        () -> publishReading(
-              BoundedRead.runAttempts(
-                      backend,
-                      "the time of its latest write",
-                      cancellationCheck,
-                      () -> queryTime(client.get(), BoundedRead.TIMEOUT))
-                  // The server was restarted without its replica set, which a discovery detects.
-                  .orElseThrow(() -> new SnapshotChangedException(backend))));
+        () ->
+            publishReading(
+                BoundedRead.runAttempts(
+                        backend,
+                        "the time of its latest write",
+                        cancellationCheck,
+                        () -> queryTime(client.get(), BoundedRead.TIMEOUT))
+                    // The server was restarted without its replica set, which a discovery detects.
+                    .orElseThrow(() -> new SnapshotChangedException(backend))));
     return latestPosition;
   }
 
@@ -155,7 +156,8 @@ final class ClusterClock {
                     StreamPosition.getPrimaryId(response),
                     response.containsKey("setName"),
                     response.get("lastWrite") instanceof BsonDocument lastWrite
-                        && response.getInt32("maxWireVersion").getValue() >= JournalFlusher.MINIMUM_WIRE_VERSION
+                        && response.getInt32("maxWireVersion").getValue()
+                            >= JournalFlusher.MINIMUM_WIRE_VERSION
                         && getTimestamp(lastWrite, "majorityOpTime").compareTo(time) < 0));
   }
 }

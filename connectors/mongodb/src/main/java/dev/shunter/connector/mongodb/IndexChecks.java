@@ -1,11 +1,5 @@
 package dev.shunter.connector.mongodb;
 
-import dev.shunter.connector.mongodb.schema.Field;
-import dev.shunter.connector.mongodb.stream.ChangeFeed;
-import dev.shunter.connector.mongodb.stream.EventDecoder;
-import dev.shunter.connector.mongodb.stream.StreamPosition;
-import dev.shunter.core.connector.RowChange;
-import dev.shunter.core.connector.TableChanges;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -16,12 +10,18 @@ import dev.shunter.connector.mongodb.codec.MismatchException;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.CollectionIndexes;
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
+import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.IndexAssumption;
 import dev.shunter.connector.mongodb.schema.IndexAssumption.SearchedField;
 import dev.shunter.connector.mongodb.schema.IndexAssumption.SourceIdentities;
 import dev.shunter.connector.mongodb.schema.IndexAssumption.UniqueKey;
+import dev.shunter.connector.mongodb.stream.ChangeFeed;
+import dev.shunter.connector.mongodb.stream.EventDecoder;
+import dev.shunter.connector.mongodb.stream.StreamPosition;
+import dev.shunter.core.connector.RowChange;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.TableChanges;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.time.Duration;
@@ -41,8 +41,8 @@ import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies what fragments assume about collections and indexes, at most once per snapshot time.
- * On a watched collection, an assumption holds until an event can have broken it. Thread-safe.
+ * Verifies what fragments assume about collections and indexes, at most once per snapshot time. On
+ * a watched collection, an assumption holds until an event can have broken it. Thread-safe.
  */
 final class IndexChecks {
   /** A discovered table, whose sources have other UUIDs in {@code identities}. */
@@ -65,7 +65,8 @@ final class IndexChecks {
           .expireAfterWrite(Duration.ofHours(1))
           .build(_ -> new SharedCheck());
 
-  IndexChecks(String backend, ReplaceableClient client, CollectionSampler sampler, ChangeFeed feed) {
+  IndexChecks(
+      String backend, ReplaceableClient client, CollectionSampler sampler, ChangeFeed feed) {
     this.feed = feed;
     hasEqualFields =
         Caffeine.newBuilder()
@@ -89,7 +90,8 @@ final class IndexChecks {
     }
     return CompletableFuture.runAsync(
         () -> {
-          sharedCheck.runUnlessCovered(reading, () -> {}, () -> verifyAtPosition(assumption, position));
+          sharedCheck.runUnlessCovered(
+              reading, () -> {}, () -> verifyAtPosition(assumption, position));
           List<String> names = replacedNames.getIfPresent(assumption);
           if (position != null && names != null) {
             names.forEach(name -> verifyExistence(name, position.time()));

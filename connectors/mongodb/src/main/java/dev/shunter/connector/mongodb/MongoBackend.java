@@ -1,7 +1,7 @@
 package dev.shunter.connector.mongodb;
 
-import dev.shunter.connector.mongodb.stream.ChangeFeed;
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
+import dev.shunter.connector.mongodb.stream.ChangeFeed;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

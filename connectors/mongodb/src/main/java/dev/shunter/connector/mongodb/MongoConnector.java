@@ -1,8 +1,5 @@
 package dev.shunter.connector.mongodb;
 
-import dev.shunter.connector.mongodb.stream.ChangeFeed;
-import dev.shunter.connector.mongodb.stream.StreamPosition;
-import dev.shunter.core.connector.CopySource;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoException;
 import dev.shunter.connector.mongodb.pipeline.PlanTranslator;
@@ -10,10 +7,13 @@ import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
 import dev.shunter.connector.mongodb.schema.DocumentReader;
 import dev.shunter.connector.mongodb.schema.TableDeclaration;
+import dev.shunter.connector.mongodb.stream.ChangeFeed;
+import dev.shunter.connector.mongodb.stream.StreamPosition;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.InferredSchema;
@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.bson.BsonTimestamp;
 import org.bson.Document;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +103,8 @@ final class MongoConnector implements Connector {
     collections.stream()
         .flatMap(collection -> collection.sourceNames().stream())
         .distinct()
-        .forEach(name -> sharedState.indexChecks().waitForSnapshot(name, position.time(), () -> {}));
+        .forEach(
+            name -> sharedState.indexChecks().waitForSnapshot(name, position.time(), () -> {}));
     return new PinnedSnapshot(
         MongoSession.formatSnapshotId(position.time()),
         options -> new MongoSession(sharedState, options, position, List.of()));

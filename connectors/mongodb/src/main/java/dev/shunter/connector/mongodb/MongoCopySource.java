@@ -27,6 +27,7 @@ import java.util.Set;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Tracks the collections of a replica set by its change stream. A barrier is one reading of the
  * clock. DDL commands and revoked roles are writes too, which the stream then reports as a reset.
@@ -41,7 +42,10 @@ final class MongoCopySource implements CopySource {
   MongoCopySource(MongoBackend backend) {
     this.backend = backend;
     trackedCollections =
-        Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(MongoCopySource::createTracking);
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .weakKeys()
+            .build(MongoCopySource::createTracking);
   }
 
   @Override

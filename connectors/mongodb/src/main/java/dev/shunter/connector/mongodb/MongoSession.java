@@ -1,10 +1,6 @@
 package dev.shunter.connector.mongodb;
 
 import com.google.common.collect.Maps;
-import dev.shunter.connector.mongodb.stream.StreamPosition;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.core.connector.StateSession;
-import dev.shunter.core.connector.TableState;
 import com.google.common.collect.Sets;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
@@ -18,12 +14,15 @@ import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.IndexAssumption;
-import dev.shunter.core.connector.BackendSession;
+import dev.shunter.connector.mongodb.stream.StreamPosition;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PreparedFragment;
@@ -88,7 +87,10 @@ final class MongoSession implements StateSession {
    * @param copiedTables the keys of {@link #readStates}
    */
   MongoSession(
-      MongoBackend backend, SessionOptions options, @Nullable StreamPosition position, List<Table> copiedTables) {
+      MongoBackend backend,
+      SessionOptions options,
+      @Nullable StreamPosition position,
+      List<Table> copiedTables) {
     this.position = position;
     this.copiedTables = copiedTables;
     this.backend = backend;
@@ -412,7 +414,8 @@ final class MongoSession implements StateSession {
     statements.add(
         backend
             .client()
-            .openStatement(deadlineNanos, new MongoStatement.ReadMode(findSnapshotTime(), transaction)));
+            .openStatement(
+                deadlineNanos, new MongoStatement.ReadMode(findSnapshotTime(), transaction)));
     return statements.getLast();
   }
 

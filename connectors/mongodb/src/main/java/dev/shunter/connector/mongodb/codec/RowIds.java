@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb.codec;
 
+import com.google.common.hash.Hashing;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.core.type.Type;
 import java.math.BigDecimal;
@@ -14,13 +15,13 @@ import org.bson.BsonInt64;
 import org.bson.BsonObjectId;
 import org.bson.BsonString;
 import org.bson.BsonValue;
-import com.google.common.hash.Hashing;
 import org.bson.json.JsonMode;
 import org.bson.json.JsonWriterSettings;
 
 /**
  * Maps the {@code _id} of a document to two integers, by which a copy finds the row of a change
- * event. They hold an ObjectId or an integer exactly, and 127 bits of the SHA-256 of any other value.
+ * event. They hold an ObjectId or an integer exactly, and 127 bits of the SHA-256 of any other
+ * value.
  */
 public final class RowIds {
   private static final long INTEGER_HIGH_PART = -1;
@@ -34,7 +35,8 @@ public final class RowIds {
   public static List<Field> createFields(String table) {
     return List.of(
         new Field(table, "__shunter_id_low", "_id", Type.BIGINT, Field.Encoding.ROW_ID_LOW, true),
-        new Field(table, "__shunter_id_high", "_id", Type.BIGINT, Field.Encoding.ROW_ID_HIGH, true));
+        new Field(
+            table, "__shunter_id_high", "_id", Type.BIGINT, Field.Encoding.ROW_ID_HIGH, true));
   }
 
   /** Returns the low part, which is selective, and the high part. */
@@ -70,7 +72,9 @@ public final class RowIds {
       case BsonArray array -> new BsonArray(array.stream().map(RowIds::normalizeNumbers).toList());
       case BsonDocument document -> {
         BsonArray entries = new BsonArray();
-        document.forEach((name, field) -> entries.addAll(List.of(new BsonString(name), normalizeNumbers(field))));
+        document.forEach(
+            (name, field) ->
+                entries.addAll(List.of(new BsonString(name), normalizeNumbers(field))));
         yield new BsonDocument("fields", entries);
       }
       default -> value;

@@ -59,7 +59,8 @@ public record CollectionHandle(
     return withColumns(inferredColumns, newFields);
   }
 
-  private CollectionHandle withColumns(@Nullable InferredColumns newColumns, List<Field> newFields) {
+  private CollectionHandle withColumns(
+      @Nullable InferredColumns newColumns, List<Field> newFields) {
     return new CollectionHandle(
         name,
         newColumns,

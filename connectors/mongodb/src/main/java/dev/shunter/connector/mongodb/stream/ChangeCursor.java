@@ -28,9 +28,11 @@ import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
- * A change stream of some collections of a database. It sends its own commands, because the driver's
- * cursor has no {@code getMore} without a wait, and resumes on other servers. Not thread-safe.
+ * A change stream of some collections of a database. It sends its own commands, because the
+ * driver's cursor has no {@code getMore} without a wait, and resumes on other servers. Not
+ * thread-safe.
  */
 final class ChangeCursor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeCursor.class);
@@ -43,7 +45,9 @@ final class ChangeCursor implements AutoCloseable {
   private static final BsonDocument PROJECTION =
       BsonDocument.parse(
           Stream.of("documentKey", "fullDocument", "updateDescription")
-              .map("%1$s: {$cond: [{$gt: [{$bsonSize: '$%1$s'}, 32768]}, '$$REMOVE', '$%1$s']}"::formatted)
+              .map(
+                  "%1$s: {$cond: [{$gt: [{$bsonSize: '$%1$s'}, 32768]}, '$$REMOVE', '$%1$s']}"
+                      ::formatted)
               .collect(
                   Collectors.joining(
                       ", ",
@@ -71,7 +75,8 @@ final class ChangeCursor implements AutoCloseable {
   /** Returns the {@link StreamPosition#getPrimaryId} of a reading after the stream was opened. */
   BsonDocument openStream(Set<String> collectionNames) {
     BsonDocument isWatched =
-        new BsonDocument("$in", new BsonArray(collectionNames.stream().map(BsonString::new).toList()));
+        new BsonDocument(
+            "$in", new BsonArray(collectionNames.stream().map(BsonString::new).toList()));
     List<BsonDocument> alternatives =
         List.of(
             new BsonDocument("ns.coll", isWatched),
@@ -79,15 +84,18 @@ final class ChangeCursor implements AutoCloseable {
             BsonDocument.parse("{operationType: 'dropDatabase'}"));
     // The opening token excludes its own time, so the stream starts at a time that is not needed.
     BsonDocument options =
-        new BsonDocument("startAtOperationTime", startTime).append("showExpandedEvents", BsonBoolean.TRUE);
+        new BsonDocument("startAtOperationTime", startTime)
+            .append("showExpandedEvents", BsonBoolean.TRUE);
     List<BsonDocument> stages =
         List.of(
             new BsonDocument("$changeStream", options),
             new BsonDocument("$match", new BsonDocument("$or", new BsonArray(alternatives))),
-            new BsonDocument("$match", new BsonDocument("clusterTime", new BsonDocument("$gt", startTime))),
+            new BsonDocument(
+                "$match", new BsonDocument("clusterTime", new BsonDocument("$gt", startTime))),
             PROJECTION);
     BsonDocument command =
-        BsonDocument.parse("{aggregate: 1, cursor: {batchSize: 0}}").append("pipeline", new BsonArray(stages));
+        BsonDocument.parse("{aggregate: 1, cursor: {batchSize: 0}}")
+            .append("pipeline", new BsonArray(stages));
     cursorId = runCommand(command).getDocument("cursor").getInt64("id");
     return StreamPosition.getPrimaryId(runCommand(new BsonDocument("hello", new BsonInt32(1))));
   }

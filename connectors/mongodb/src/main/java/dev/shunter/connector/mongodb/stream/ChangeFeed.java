@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb.stream;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
@@ -15,12 +16,11 @@ import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.google.common.collect.Comparators;
 
 /**
  * Follows the watched collections of a replica set's database with one change stream. It polls when
- * a reading of the clock shows a new write, since a blocking poll would not report the progress over
- * other collections. After any failure, it starts again at the next reading. Thread-safe.
+ * a reading of the clock shows a new write, since a blocking poll would not report the progress
+ * over other collections. After any failure, it starts again at the next reading. Thread-safe.
  */
 public final class ChangeFeed implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeFeed.class);
@@ -48,8 +48,8 @@ public final class ChangeFeed implements AutoCloseable {
   private BsonTimestamp logEndTime = NO_TIME;
 
   /**
-   * The log has reached this time, and MongoDB has checked the user's privileges after it. A revoked
-   * role is a write without an event.
+   * The log has reached this time, and MongoDB has checked the user's privileges after it. A
+   * revoked role is a write without an event.
    */
   private BsonTimestamp verifiedTime = NO_TIME;
 
@@ -108,7 +108,11 @@ public final class ChangeFeed implements AutoCloseable {
 
   /** As {@link dev.shunter.core.connector.CopySource#readChanges}, for a watched collection. */
   public TableChanges readChanges(
-      String name, EventDecoder decoder, StreamPosition from, StreamPosition to, long timeoutNanos) {
+      String name,
+      EventDecoder decoder,
+      StreamPosition from,
+      StreamPosition to,
+      long timeoutNanos) {
     long deadlineNanos = System.nanoTime() + timeoutNanos;
     List<RawBsonDocument> events;
     synchronized (this) {
@@ -209,7 +213,10 @@ public final class ChangeFeed implements AutoCloseable {
           addEvents(poll, events);
         } catch (RuntimeException exception) {
           if (isAvailable) {
-            LOGGER.info("The change stream of database {} has stopped: {}", databaseName, exception.getMessage());
+            LOGGER.info(
+                "The change stream of database {} has stopped: {}",
+                databaseName,
+                exception.getMessage());
           }
           isAvailable = cursorGeneration == poll.generation;
           closeCursor();

@@ -4,6 +4,7 @@ import dev.shunter.connector.mongodb.codec.RowDecoder;
 import dev.shunter.connector.mongodb.codec.RowIds;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.core.connector.RowChange;
+import dev.shunter.core.connector.RowChange.Marker;
 import dev.shunter.core.connector.TableChanges;
 import dev.shunter.core.error.SqlException;
 import java.util.ArrayList;
@@ -19,9 +20,8 @@ import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.core.connector.RowChange.Marker;
 import org.bson.codecs.BsonDocumentCodec;
+import org.jspecify.annotations.Nullable;
 
 /** Converts change events to rows of some fields, followed by {@link RowIds}. Immutable. */
 public final class EventDecoder {
@@ -80,7 +80,9 @@ public final class EventDecoder {
     Map<String, Optional<BsonValue>> valuesByPath = new HashMap<>();
     BiConsumer<String, Optional<BsonValue>> addValue =
         (path, value) -> valuesByPath.merge(path, value, (_, _) -> Optional.empty());
-    description.getDocument("updatedFields").forEach((path, value) -> addValue.accept(path, Optional.of(value)));
+    description
+        .getDocument("updatedFields")
+        .forEach((path, value) -> addValue.accept(path, Optional.of(value)));
     for (BsonValue path : description.getArray("removedFields")) {
       addValue.accept(path.asString().getValue(), Optional.of(BsonNull.VALUE));
     }
@@ -93,7 +95,8 @@ public final class EventDecoder {
     List<@Nullable Object> row = createRow(Marker.UNCHANGED);
     for (Map.Entry<String, Optional<BsonValue>> entry : valuesByPath.entrySet()) {
       String path = entry.getKey();
-      BsonValue value = hasAmbiguousPaths && path.contains(".") ? null : entry.getValue().orElse(null);
+      BsonValue value =
+          hasAmbiguousPaths && path.contains(".") ? null : entry.getValue().orElse(null);
       if (!applyValue(row, path, value) && addsUnknownFields) {
         return createRow(Marker.UNKNOWN);
       }
@@ -115,7 +118,9 @@ public final class EventDecoder {
       if (isWithin(fieldPath, path)) {
         isCovered |= fieldPath.equals(path) && !field.hasLiteralName();
         List<@Nullable Object> values =
-            document == null || field.hasLiteralName() ? null : tryDecode(fieldDecoders.get(index), document);
+            document == null || field.hasLiteralName()
+                ? null
+                : tryDecode(fieldDecoders.get(index), document);
         row.set(index, values == null ? Marker.UNKNOWN : values.getFirst());
       } else if (isWithin(path, fieldPath)) {
         isCovered = true;
@@ -134,7 +139,8 @@ public final class EventDecoder {
   private static boolean hasReplacementCharacter(BsonValue value) {
     return switch (value) {
       case BsonString text -> text.getValue().indexOf(0xFFFD) >= 0;
-      case BsonDocument document -> document.values().stream().anyMatch(EventDecoder::hasReplacementCharacter);
+      case BsonDocument document ->
+          document.values().stream().anyMatch(EventDecoder::hasReplacementCharacter);
       default -> false;
     };
   }
@@ -151,7 +157,8 @@ public final class EventDecoder {
   private @Nullable List<@Nullable Object> tryDecode(RowDecoder decoder, RawBsonDocument document) {
     List<@Nullable Object> row = new ArrayList<>();
     RowDecoder.Writer writer =
-        decoder.createWriter(batch -> batch.columns().forEach(column -> row.add(column.getValue(0))));
+        decoder.createWriter(
+            batch -> batch.columns().forEach(column -> row.add(column.getValue(0))));
     try {
       if (writer.writeDocument(document) && addsUnknownFields) {
         return null;

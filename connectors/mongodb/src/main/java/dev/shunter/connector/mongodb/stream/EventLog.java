@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb.stream;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Comparators;
 
 /** The latest events of each watched collection. Not thread-safe. */
 final class EventLog {
@@ -121,7 +121,8 @@ final class EventLog {
   }
 
   private static @Nullable String findCollectionName(BsonDocument event, String key) {
-    return event.get(key) instanceof BsonDocument namespace && namespace.get("coll") instanceof BsonString name
+    return event.get(key) instanceof BsonDocument namespace
+            && namespace.get("coll") instanceof BsonString name
         ? name.getValue()
         : null;
   }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.BsonTimestamp;
+
 /**
  * The writes of a deployment up to and including {@code time}.
  *
@@ -19,7 +20,9 @@ public record StreamPosition(long historyIndex, BsonTimestamp time) implements T
     return new BsonDocument("election", hello.get("electionId", BsonNull.VALUE))
         .append(
             "process",
-            hello.getDocument("topologyVersion", new BsonDocument()).get("processId", BsonNull.VALUE));
+            hello
+                .getDocument("topologyVersion", new BsonDocument())
+                .get("processId", BsonNull.VALUE));
   }
 
   @Override

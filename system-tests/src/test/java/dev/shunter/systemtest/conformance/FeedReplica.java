@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.plan.Plans;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import dev.shunter.core.connector.TableChanges;
 import dev.shunter.core.connector.TableState.Position;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import java.time.Duration;
 import java.time.ZoneOffset;

@@ -159,7 +159,7 @@ final class ChangeCursor implements AutoCloseable {
         new FutureTask<>(() -> database.runCommand(session, command, RawBsonDocument.class));
     Thread.startVirtualThread(call);
     try {
-      return Uninterruptibles.getUninterruptibly(call, COMMAND_TIMEOUT);
+      return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(call, COMMAND_TIMEOUT));
     } catch (ExecutionException exception) {
       throw MongoException.fromThrowableNonNull(Objects.requireNonNull(exception.getCause()));
     } catch (TimeoutException exception) {

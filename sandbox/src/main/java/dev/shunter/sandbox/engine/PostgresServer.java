@@ -35,11 +35,15 @@ public final class PostgresServer extends BackendServer {
           "--dynamic_shared_memory_type=mmap",
           "--max_wal_size=4GB");
 
+  /** Planners use at most half of the slots. */
+  private static final List<String> FEED_SETTINGS =
+      List.of("--wal_level=logical", "--max_replication_slots=128", "--max_wal_senders=128");
+
   private final String version;
   private final List<String> addedSettings;
 
-  public PostgresServer(ServerAddress address, DatasetSchema schema) {
-    this(address, schema, VersionedEngine.POSTGRESQL.getSelectedVersion(), List.of());
+  public PostgresServer(ServerAddress address, DatasetSchema schema, boolean hasChangeFeed) {
+    this(address, schema, VersionedEngine.POSTGRESQL.getSelectedVersion(), hasChangeFeed ? FEED_SETTINGS : List.of());
   }
 
   public PostgresServer(
@@ -83,6 +87,9 @@ public final class PostgresServer extends BackendServer {
     }
     Tasks.runConcurrently(
         "load " + address.name(), dataset.getTables(), table -> createTable(dataset, table));
+    if (addedSettings.containsAll(FEED_SETTINGS)) {
+      createPublication(dataset);
+    }
   }
 
   @Override
@@ -164,6 +171,18 @@ public final class PostgresServer extends BackendServer {
   public void stop() {
     process.stop("INT");
     PostgresAccount.releaseDataDirectory(getDataDirectory());
+  }
+
+  /** PostgreSQL refuses to update a published table that has no key. */
+  private void createPublication(Dataset dataset) throws SQLException {
+    try (Connection connection = openConnection()) {
+      Sql.executeStatement(connection, "CREATE PUBLICATION shunter");
+      for (TableDefinition table : dataset.getTables()) {
+        if (!table.primaryKey().isEmpty()) {
+          Sql.executeStatement(connection, "ALTER PUBLICATION shunter ADD TABLE " + table.getQuotedName());
+        }
+      }
+    }
   }
 
   private Path getDataDirectory() {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.StatementCheck;
 import dev.shunter.connector.postgresql.wire.WireBackend;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class PostgresConnector extends WireConnector {
   private final @Nullable String schema;
   private final RoleReader roleReader;
+  private final PostgresCopySource copySource;
   private final SlowStatementDetector detector = new SlowStatementDetector();
 
   /** That of the latest discovery on any of the backend's hosts. */
@@ -36,6 +38,26 @@ final class PostgresConnector extends WireConnector {
     this.schema = schema;
     this.profile = profile;
     roleReader = new RoleReader(login.endpoint().toString(), backend);
+    copySource = new PostgresCopySource(this, this::getBackend, this::getMajorVersion);
+  }
+
+  WireBackend getBackend() {
+    return backend;
+  }
+
+  int getMajorVersion() {
+    return (int) Objects.requireNonNull(profile.get()).majorVersion();
+  }
+
+  @Override
+  public CopySource findCopySource() {
+    return copySource;
+  }
+
+  @Override
+  public void close() {
+    copySource.close();
+    super.close();
   }
 
   RoleReader getRoleReader() {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.connector.sql.network.FailoverConnector;
 import dev.shunter.core.catalog.Table;
@@ -30,6 +31,8 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
   private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryConnector.class);
 
   private final PrimaryRecord primaryRecord = new PrimaryRecord();
+  private final PostgresCopySource copySource =
+      new PostgresCopySource(this, () -> getConnector(getHost()).getBackend(), () -> getConnector(getHost()).getMajorVersion());
 
   /** The process that new sessions expect; null before the first discovery. */
   private volatile @Nullable Primary selectedPrimary;
@@ -39,6 +42,17 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
       List<Endpoint> endpoints,
       Function<Endpoint, PostgresConnector> connectorFactory) {
     super(backendName, endpoints, connectorFactory);
+  }
+
+  @Override
+  public CopySource findCopySource() {
+    return copySource;
+  }
+
+  @Override
+  public void close() {
+    copySource.close();
+    super.close();
   }
 
   @Override

@@ -1,5 +1,12 @@
 package dev.shunter.connector.postgresql;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import dev.shunter.core.connector.TableState;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.shunter.connector.postgresql.wire.WireSession;
@@ -27,7 +34,7 @@ final class TableVersions {
    */
   private static final String VERSION =
       """
-      (SELECT pg_catalog.concat_ws(' ', pg_catalog.encode(pg_catalog.sha256(
+      (SELECT pg_catalog.concat_ws(' ', pg_catalog.count(*), pg_catalog.encode(pg_catalog.sha256(
            pg_catalog.array_send(pg_catalog.array_agg(address))
            || pg_catalog.array_send(pg_catalog.array_agg(writer))
            || pg_catalog.array_send(pg_catalog.array_agg(pg_catalog.age(writer) > 0))), 'hex'),
@@ -42,7 +49,32 @@ final class TableVersions {
   private record VersionQuery(WireStatement statement, WireSession.RunOptions options) {}
 
   private final LoadingCache<List<Table>, VersionQuery> queries =
-      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(TableVersions::createQuery);
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(256).build(TableVersions::createQuery);
+
+  /** The tables that recently had too many rows for a version. */
+  private final Cache<TableDefinition, Boolean> largeTables =
+      Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(Duration.ofMinutes(10)).build();
+
+  boolean hasVersion(Table table) {
+    TableDefinition definition = PostgresTable.getHandle(table).definition();
+    return definition.isSelfContained() && largeTables.getIfPresent(definition) == null;
+  }
+
+  /** Omits each table with too many rows. */
+  Map<Table, TableState> readStates(WireSession session, List<Table> tables) {
+    List<Table> sorted = tables.stream().sorted(Comparator.comparing(Table::name)).toList();
+    Iterator<?> versions = readVersions(session, sorted).iterator();
+    Map<Table, TableState> states = new HashMap<>();
+    for (Table table : sorted) {
+      String version = (String) versions.next();
+      if (version.startsWith((BackendSession.MAXIMUM_VERSIONED_ROW_COUNT + 1) + " ")) {
+        largeTables.put(PostgresTable.getHandle(table).definition(), true);
+      } else {
+        states.put(table, new TableState.Version(version));
+      }
+    }
+    return states;
+  }
 
   /** The text of an opaque or composite value can change without a change of its row. */
   static boolean isSupported(Table table) {

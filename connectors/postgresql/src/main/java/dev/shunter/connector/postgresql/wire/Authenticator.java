@@ -1,5 +1,9 @@
 package dev.shunter.connector.postgresql.wire;
 
+import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the authentication requests of one connection: trust, password, MD5 and SCRAM. */
 final class Authenticator {
+  private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int SUCCESS = 0;
   private static final int CLEARTEXT_PASSWORD = 3;
   private static final int MD5_PASSWORD = 5;
@@ -36,8 +41,34 @@ final class Authenticator {
     this.writer = writer;
   }
 
+  /**
+   * Sends the startup message, and returns when the server is ready.
+   *
+   * @param messageHandler receives the type of each other message, while it is the current one
+   */
+  void logIn(OutputStream output, Map<String, String> addedParameters, IntConsumer messageHandler)
+      throws IOException {
+    Map<String, String> parameters = new HashMap<>(addedParameters);
+    parameters.put("user", login.user());
+    parameters.put("database", login.database());
+    parameters.put("client_encoding", "UTF8");
+    parameters.putIfAbsent("application_name", "shunter");
+    writer.beginUntypedMessage().writeInt(PROTOCOL_VERSION);
+    parameters.forEach((name, value) -> writer.writeString(name).writeString(value));
+    writer.writeByte(0).endMessage();
+    for (char type = 0; type != 'Z'; ) {
+      writer.flushTo(output);
+      type = reader.readMessage();
+      switch (type) {
+        case 'R' -> answerRequest();
+        case 'E' -> throw reader.readError();
+        default -> messageHandler.accept(type);
+      }
+    }
+  }
+
   /** Buffers the answer, if any, to the current Authentication message. */
-  void answerRequest() throws IOException {
+  private void answerRequest() throws IOException {
     int method = reader.getBody().getInt();
     try {
       switch (method) {

@@ -61,6 +61,10 @@ final class MessageReader {
     return bytes;
   }
 
+  ByteBuffer sliceRemainingBytes() {
+    return buffer.slice(buffer.position(), messageEnd - buffer.position());
+  }
+
   /** Parses the current message, which is an ErrorResponse. */
   ServerErrorException readError() {
     String code = "";

@@ -77,6 +77,10 @@ public final class WireBackend implements AutoCloseable {
     return name;
   }
 
+  public Login getLogin() {
+    return login;
+  }
+
   /** Runs a catalog query outside any session. */
   public List<RowCollector.Row> queryRows(WireStatement statement) {
     return queryAll(List.of(statement)).getFirst();

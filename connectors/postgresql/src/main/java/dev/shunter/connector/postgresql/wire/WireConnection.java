@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
  * therefore unnamed and its settings local, so the caller must begin a transaction first.
  */
 final class WireConnection extends BackendConnection {
-  private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int TLS_REQUEST = (1234 << 16) | 5679;
   private static final String CHECK_PORTAL = "check";
   private static final int TEXT_FORMAT = 0;
@@ -155,30 +154,17 @@ final class WireConnection extends BackendConnection {
     Socket channel = connectSocket(login.endpoint(), socket, connectTimeoutMillis);
     reader = new MessageReader(channel.getInputStream());
     output = channel.getOutputStream();
-    writer.beginUntypedMessage().writeInt(PROTOCOL_VERSION);
-    Map.of(
-            "user",
-            login.user(),
-            "database",
-            login.database(),
-            "client_encoding",
-            "UTF8",
-            "application_name",
-            "shunter")
-        .forEach((name, value) -> writer.writeString(name).writeString(value));
-    writer.writeByte(0).endMessage();
-    Authenticator authenticator = new Authenticator(login, reader, writer);
-    for (char type = 0; type != 'Z'; ) {
-      writer.flushTo(output);
-      type = reader.readMessage();
-      switch (type) {
-        case 'R' -> authenticator.answerRequest();
-        case 'K' -> cancelKey = reader.readRemainingBytes();
-        case 'S' -> readServerVersion();
-        case 'E' -> throw reader.readError();
-        default -> {}
-      }
-    }
+    new Authenticator(login, reader, writer)
+        .logIn(
+            output,
+            Map.of(),
+            type -> {
+              switch (type) {
+                case 'K' -> cancelKey = reader.readRemainingBytes();
+                case 'S' -> readServerVersion();
+                default -> {}
+              }
+            });
     isPooler = engine.isPostgres() && !isServerProcess(connectTimeoutMillis, onWait);
     loginNanos = System.nanoTime();
     isReady = true;

@@ -33,7 +33,7 @@ public abstract class WireConnector implements Connector {
   }
 
   @Override
-  public final void close() {
+  public void close() {
     backend.close();
   }
 }

@@ -1,0 +1,190 @@
+package dev.shunter.connector.postgresql;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.shunter.connector.postgresql.feed.ReplicationStream;
+import dev.shunter.connector.postgresql.feed.ServerStatus;
+import dev.shunter.connector.postgresql.wire.ReplicationConnection;
+import dev.shunter.connector.postgresql.wire.WireBackend;
+import dev.shunter.connector.sql.SqlText;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.Connector;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+/**
+ * Keeps a {@link ReplicationStream} open while the server allows one, and proves the tables that are
+ * asked for. Its thread starts with the first of them. The stream is confirmed only after a check of
+ * the server, so the server ends a stream that is not being checked. Thread-safe.
+ */
+final class PublicationFeed implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PublicationFeed.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
+  /** What is known about one table. */
+  private static final class Subscription {
+    final AtomicBoolean isQueued = new AtomicBoolean();
+    volatile @Nullable PublishedTable proof;
+    volatile long nextAttemptNanos = System.nanoTime();
+  }
+
+  private final Supplier<WireBackend> backend;
+  private final IntSupplier majorVersion;
+  private final LoadingCache<TableDefinition, Subscription> subscriptions =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterAccess(Duration.ofHours(1))
+          .build(_ -> new Subscription());
+  private final ScheduledExecutorService thread =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().name("postgresql-feed-monitor").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final AtomicBoolean isStarted = new AtomicBoolean();
+  private final AtomicBoolean isFlushQueued = new AtomicBoolean();
+
+  /** Unlike {@link #stream}, it may be waiting for its slot. */
+  private volatile @Nullable ReplicationStream latestStream;
+
+  private volatile @Nullable ReplicationStream stream;
+  private volatile boolean canFlush;
+  private @Nullable String loggedObstacle;
+
+  /** {@code backend} supplies the server that new sessions use. */
+  PublicationFeed(Supplier<WireBackend> backend, IntSupplier majorVersion) {
+    this.backend = backend;
+    this.majorVersion = majorVersion;
+  }
+
+  /** Does no I/O. If the result is null, a proof is attempted in the background. */
+  @Nullable PublishedTable findProof(Table table) {
+    ReplicationStream current = stream;
+    if (current == null) {
+      if (!isStarted.get() && !isStarted.getAndSet(true)) {
+        thread.execute(this::checkServer);
+      }
+      return null;
+    }
+    Subscription subscription = getSubscription(table);
+    if (subscription.proof instanceof PublishedTable proof && proof.stream().equals(current)) {
+      return proof;
+    }
+    if (System.nanoTime() - subscription.nextAttemptNanos >= 0 && !subscription.isQueued.getAndSet(true)) {
+      thread.execute(() -> proveTable(table, subscription, current));
+    }
+    return null;
+  }
+
+  /** Reports that the proof of {@code table} may no longer hold. */
+  void discardProof(Table table) {
+    getSubscription(table).proof = null;
+  }
+
+  /** Makes the server flush its WAL soon, if that is allowed. */
+  void requestFlush() {
+    if (canFlush && !isFlushQueued.getAndSet(true)) {
+      thread.execute(
+          () -> {
+            isFlushQueued.set(false);
+            ServerStatus.flushWal(backend.get());
+          });
+    }
+  }
+
+  /** Returns why there can be no stream, with the remedy, or null. Creates no slot. */
+  @Nullable String findObstacle() {
+    try (ReplicationStream unopened = new ReplicationStream();
+        ReplicationConnection connection = new ReplicationConnection()) {
+      String obstacle =
+          ServerStatus.readStatus(backend.get(), Objects.requireNonNullElse(stream, unopened)).obstacle();
+      if (obstacle == null) {
+        connection.openConnection(backend.get().getLogin(), Connector.HEALTH_TIMEOUT);
+      }
+      return obstacle;
+    } catch (IOException exception) {
+      return "a replication connection failed: %s. It needs a direct connection, and ALTER ROLE %s REPLICATION;"
+          .formatted(exception.getMessage(), SqlText.quoteIdentifier(backend.get().getLogin().user()));
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    closeStream();
+  }
+
+  private Subscription getSubscription(Table table) {
+    return subscriptions.get(PostgresTable.getHandle(table).definition());
+  }
+
+  private void proveTable(Table table, Subscription subscription, ReplicationStream current) {
+    PublishedTable proof = null;
+    try {
+      proof = PublishedTable.tryProve(backend.get(), majorVersion.getAsInt(), current, table);
+    } catch (RuntimeException exception) {
+      LOGGER.debug("Could not read how table {} is published", table, exception);
+    }
+    subscription.nextAttemptNanos = System.nanoTime() + (proof == null ? RETRY_DELAY.toNanos() : 0);
+    subscription.proof = proof;
+    subscription.isQueued.set(false);
+  }
+
+  private void checkServer() {
+    String obstacle;
+    try {
+      obstacle = maintainStream();
+    } catch (IOException | RuntimeException exception) {
+      obstacle = String.valueOf(exception.getMessage());
+    }
+    if (obstacle != null || thread.isShutdown()) {
+      closeStream();
+    }
+    if (!Objects.equals(obstacle, loggedObstacle) && !thread.isShutdown()) {
+      LOGGER.info(
+          "Backend {} has {}", backend.get().getName(), obstacle == null ? "a change feed" : "no change feed: " + obstacle);
+      loggedObstacle = obstacle;
+    }
+    Duration delay = obstacle == null ? CHECK_INTERVAL : RETRY_DELAY;
+    var _ = thread.schedule(this::checkServer, delay.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Starts or confirms the stream, or returns why it must not run. */
+  private @Nullable String maintainStream() throws IOException {
+    ReplicationStream current = stream instanceof ReplicationStream open ? open : new ReplicationStream();
+    latestStream = current;
+    long receivedLsn = current.getLog().getReceivedLsn();
+    ServerStatus status = ServerStatus.readStatus(backend.get(), current);
+    if (status.obstacle() != null) {
+      return status.obstacle();
+    }
+    canFlush = status.canFlush();
+    current.setRecentXid(status.recentXid());
+    if (stream == null) {
+      current.startStream(backend.get().getLogin());
+      stream = current;
+    } else if (status.hasSlot()) {
+      current.confirmLsn(receivedLsn);
+    } else {
+      return "the server no longer has its slot";
+    }
+    return null;
+  }
+
+  private void closeStream() {
+    stream = null;
+    if (latestStream instanceof ReplicationStream latest) {
+      latest.close();
+    }
+  }
+}

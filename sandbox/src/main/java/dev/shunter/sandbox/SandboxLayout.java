@@ -218,7 +218,8 @@ final class SandboxLayout {
           : new DuckDbStandinServer(address, schema, specification.profileSeed());
     }
     return switch (kind) {
-      case ROW_STORE -> new PostgresServer(address, schema, !specification.areChangeFeedsDisabled());
+      case ROW_STORE ->
+          new PostgresServer(address, schema, !specification.areChangeFeedsDisabled());
       case WAREHOUSE -> new ClickHouseServer(address, schema);
       case DOCUMENT_STORE -> new MongoDbServer(address, schema);
       case GRAPH_STORE -> new Neo4jServer(address, schema);

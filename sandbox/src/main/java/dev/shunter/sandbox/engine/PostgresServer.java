@@ -43,7 +43,11 @@ public final class PostgresServer extends BackendServer {
   private final List<String> addedSettings;
 
   public PostgresServer(ServerAddress address, DatasetSchema schema, boolean hasChangeFeed) {
-    this(address, schema, VersionedEngine.POSTGRESQL.getSelectedVersion(), hasChangeFeed ? FEED_SETTINGS : List.of());
+    this(
+        address,
+        schema,
+        VersionedEngine.POSTGRESQL.getSelectedVersion(),
+        hasChangeFeed ? FEED_SETTINGS : List.of());
   }
 
   public PostgresServer(
@@ -179,7 +183,8 @@ public final class PostgresServer extends BackendServer {
       Sql.executeStatement(connection, "CREATE PUBLICATION shunter");
       for (TableDefinition table : dataset.getTables()) {
         if (!table.primaryKey().isEmpty()) {
-          Sql.executeStatement(connection, "ALTER PUBLICATION shunter ADD TABLE " + table.getQuotedName());
+          Sql.executeStatement(
+              connection, "ALTER PUBLICATION shunter ADD TABLE " + table.getQuotedName());
         }
       }
     }

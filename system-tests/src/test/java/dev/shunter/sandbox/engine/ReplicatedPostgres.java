@@ -40,7 +40,17 @@ public final class ReplicatedPostgres implements AutoCloseable {
 
     public void start() {
       process.launch(
-          createCommand("postgres", "-p", port, "-h", "127.0.0.1", "-k", "", "--fsync=off", "--wal_level=logical", "--max_prepared_transactions=1"));
+          createCommand(
+              "postgres",
+              "-p",
+              port,
+              "-h",
+              "127.0.0.1",
+              "-k",
+              "",
+              "--fsync=off",
+              "--wal_level=logical",
+              "--max_prepared_transactions=1"));
       process.waitUntilReady(() -> openConnection().close());
     }
 

@@ -1,5 +1,10 @@
 package dev.shunter.systemtest.conformance;
 
+import static dev.shunter.systemtest.conformance.FeedReplica.TIMEOUT;
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.TableChanges;
 import dev.shunter.sandbox.data.Sql;
@@ -10,10 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static dev.shunter.systemtest.conformance.FeedReplica.TIMEOUT;
-import static dev.shunter.systemtest.support.Conditions.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 /** A publication's feed under faults, and its effects on the server. */
 final class PostgresFeedFaultTest extends PostgresFeedFixture {
@@ -22,7 +23,8 @@ final class PostgresFeedFaultTest extends PostgresFeedFixture {
 
   @Test
   void resetsOnlyTheTableOfAHugeTransactionAndSpillsNothing() throws Exception {
-    executeStatement("CREATE TABLE other (LIKE item INCLUDING ALL); ALTER PUBLICATION shunter ADD TABLE other");
+    executeStatement(
+        "CREATE TABLE other (LIKE item INCLUDING ALL); ALTER PUBLICATION shunter ADD TABLE other");
     executeStatement("BEGIN; %s; ROLLBACK".formatted(LARGE_INSERT.formatted("item", 150_000)));
     for (int rowCount : List.of(30_000, 150_000)) {
       executeStatement("TRUNCATE other");
@@ -40,7 +42,8 @@ final class PostgresFeedFaultTest extends PostgresFeedFixture {
 
   @Test
   void resetsOnlyTheTableWhoseChangesLeftTheLog() throws Exception {
-    executeStatement("CREATE TABLE other (LIKE item INCLUDING ALL); ALTER PUBLICATION shunter ADD TABLE other");
+    executeStatement(
+        "CREATE TABLE other (LIKE item INCLUDING ALL); ALTER PUBLICATION shunter ADD TABLE other");
     FeedReplica other = new FeedReplica(harness.discoverTables(), "other");
     for (int index = 0; index < 12; index++) {
       executeStatement("DELETE FROM other; " + LARGE_INSERT.formatted("other", 5_000));
@@ -81,7 +84,8 @@ final class PostgresFeedFaultTest extends PostgresFeedFixture {
     try (Connection other = openConnection()) {
       Sql.executeStatement(other, "BEGIN; " + UPDATE);
       executeStatement(LARGE_INSERT.formatted("other", 100_000));
-      String query = "SELECT count(*) FROM pg_replication_slots WHERE pg_current_wal_lsn() - restart_lsn > 2^25";
+      String query =
+          "SELECT count(*) FROM pg_replication_slots WHERE pg_current_wal_lsn() - restart_lsn > 2^25";
       waitUntil("no slot retains 32 MB", TIMEOUT, () -> queryLong(query) == 0);
     }
     assertThatFeedResumes();
@@ -102,12 +106,18 @@ final class PostgresFeedFaultTest extends PostgresFeedFixture {
 
   @Test
   void followsAFailover() throws Exception {
-    replaceHarness(Map.of("failover_hosts", List.of(Map.of("host", "127.0.0.1", "port", servers.standby.getPort()))));
+    replaceHarness(
+        Map.of(
+            "failover_hosts",
+            List.of(Map.of("host", "127.0.0.1", "port", servers.standby.getPort()))));
     assertThatFeedResumes();
     servers.primary.stop();
     servers.standby.executeStatement("SELECT pg_promote()");
     servers.standby.executeStatement("UPDATE app.item SET n = 5");
-    waitUntil("the standby is accepted", TIMEOUT, () -> catchThrowable(harness.getConnector()::checkHealth) == null);
+    waitUntil(
+        "the standby is accepted",
+        TIMEOUT,
+        () -> catchThrowable(harness.getConnector()::checkHealth) == null);
     replica.assertReset();
     replica = new FeedReplica(harness, "item");
     servers.standby.executeStatement("UPDATE app.item SET n = 6");
@@ -122,10 +132,15 @@ final class PostgresFeedFaultTest extends PostgresFeedFixture {
     executeStatement("CHECKPOINT");
     CompletableFuture<?> commit =
         CompletableFuture.runAsync(
-            () -> Tasks.runStep("delete", () -> servers.primary.executeStatement("DELETE FROM app.item")),
+            () ->
+                Tasks.runStep(
+                    "delete", () -> servers.primary.executeStatement("DELETE FROM app.item")),
             Thread::startVirtualThread);
     String waiters = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
-    waitUntil("the commit waits without a slot", TIMEOUT, () -> countSlots() == 0 && queryLong(waiters) == 1);
+    waitUntil(
+        "the commit waits without a slot",
+        TIMEOUT,
+        () -> countSlots() == 0 && queryLong(waiters) == 1);
     assertThat(commit).isNotDone();
     assertThat(source.describeFeed()).contains("synchronous_standby_names");
   }
@@ -150,7 +165,9 @@ final class PostgresFeedFaultTest extends PostgresFeedFixture {
       executeStatement(UPDATE);
       assertThat(replica.compareWithLoad()).isZero();
     }
-    assertThat(queryLong("SELECT count(*) FROM pg_logical_slot_peek_changes('other', NULL, NULL) WHERE data ~ '^message'"))
+    assertThat(
+            queryLong(
+                "SELECT count(*) FROM pg_logical_slot_peek_changes('other', NULL, NULL) WHERE data ~ '^message'"))
         .isZero();
   }
 
@@ -159,13 +176,15 @@ final class PostgresFeedFaultTest extends PostgresFeedFixture {
     assertThat(source.describeFeed()).startsWith("The publication \"shunter\" keeps");
     executeStatement("ALTER ROLE reader NOREPLICATION");
     assertThat(source.describeFeed()).containsPattern("ALTER ROLE \"?reader\"? REPLICATION");
-    executeStatement("SELECT pg_create_physical_replication_slot('s' || n) FROM generate_series(1, 9) n");
+    executeStatement(
+        "SELECT pg_create_physical_replication_slot('s' || n) FROM generate_series(1, 9) n");
     assertThat(source.describeFeed()).contains("Raise max_replication_slots");
     waitUntil("the last slot is free", TIMEOUT, () -> countSlots() == 9);
     executeStatement("DROP PUBLICATION shunter");
     assertThat(source.describeFeed()).contains("CREATE PUBLICATION shunter");
     replaceHarness(Map.of("port", servers.standby.getPort()));
     assertThat(source.describeFeed()).contains("standby");
-    assertThat(source.findTracking(harness.getTable("item"))).isEqualTo(ChangeTracking.Coarse.VERSION);
+    assertThat(source.findTracking(harness.getTable("item")))
+        .isEqualTo(ChangeTracking.Coarse.VERSION);
   }
 }

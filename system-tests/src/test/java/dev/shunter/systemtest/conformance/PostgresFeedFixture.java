@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.ReplicatedPostgres;
@@ -10,9 +12,10 @@ import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import static org.assertj.core.api.Assertions.assertThat;
 
-/** A primary with a standby, whose published table {@code app.item} the role {@code reader} copies. */
+/**
+ * A primary with a standby, whose published table {@code app.item} the role {@code reader} copies.
+ */
 abstract class PostgresFeedFixture {
   static final String UPDATE = "UPDATE item SET n = n + 1 WHERE id = 1";
 
@@ -69,7 +72,8 @@ abstract class PostgresFeedFixture {
   }
 
   final long queryLong(String query) {
-    return Long.parseLong(Outcome.queryReference(connection, "SET jit = off", query).rows().getFirst());
+    return Long.parseLong(
+        Outcome.queryReference(connection, "SET jit = off", query).rows().getFirst());
   }
 
   final long countSlots() {

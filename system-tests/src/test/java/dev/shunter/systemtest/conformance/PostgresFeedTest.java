@@ -1,6 +1,10 @@
 package dev.shunter.systemtest.conformance;
 
-import java.sql.SQLException;
+import static dev.shunter.systemtest.conformance.FeedReplica.TIMEOUT;
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.RowChange;
 import dev.shunter.core.connector.TableChanges;
@@ -8,6 +12,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -20,10 +25,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static dev.shunter.systemtest.conformance.FeedReplica.TIMEOUT;
-import static dev.shunter.systemtest.support.Conditions.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** The rows and the transactions that a publication's feed reports. */
 class PostgresFeedTest extends PostgresFeedFixture {
@@ -66,7 +67,8 @@ class PostgresFeedTest extends PostgresFeedFixture {
 
   @Test
   void reportsUnpublishedAndUnreadableValuesAsUnknown() throws Exception {
-    boolean hasColumnLists = queryLong("SELECT current_setting('server_version_num')::int") >= 150000;
+    boolean hasColumnLists =
+        queryLong("SELECT current_setting('server_version_num')::int") >= 150000;
     executeStatement(
         """
         CREATE TABLE partial (id int PRIMARY KEY, list int[], hidden int, twice int GENERATED ALWAYS AS (hidden * 2) STORED);
@@ -74,12 +76,14 @@ class PostgresFeedTest extends PostgresFeedFixture {
         """
             .formatted(hasColumnLists ? "(id, list)" : ""));
     FeedReplica partial = new FeedReplica(harness.discoverTables(), "partial");
-    for (String change : List.of("INSERT INTO partial VALUES (1, '{1}', 1)", "UPDATE partial SET hidden = 2")) {
+    for (String change :
+        List.of("INSERT INTO partial VALUES (1, '{1}', 1)", "UPDATE partial SET hidden = 2")) {
       executeStatement(change);
       assertThat(partial.compareWithLoad()).isEqualTo(hasColumnLists ? 2 : 1);
     }
     executeStatement("UPDATE partial SET list = '{{1}}'");
-    assertThat(partial.advanceToBarrier().iterator().next().get(1)).isEqualTo(RowChange.Marker.UNKNOWN);
+    assertThat(partial.advanceToBarrier().iterator().next().get(1))
+        .isEqualTo(RowChange.Marker.UNKNOWN);
   }
 
   @Test
@@ -95,7 +99,8 @@ class PostgresFeedTest extends PostgresFeedFixture {
         int minimumRowCount = 10 + commitCount.get();
         Collection<List<Object>> rows = replica.advanceToBarrier();
         assertThat(rows.size()).isGreaterThanOrEqualTo(minimumRowCount);
-        assertThat(rows.stream().mapToLong(row -> Long.parseLong((String) row.get(1))).sum()).isZero();
+        assertThat(rows.stream().mapToLong(row -> Long.parseLong((String) row.get(1))).sum())
+            .isZero();
         assertThat(replica.compareWithLoad()).isZero();
       }
       for (Future<?> writer : writers) {
@@ -113,7 +118,9 @@ class PostgresFeedTest extends PostgresFeedFixture {
     String waiters = " FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
     try (Connection other = openConnection();
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<?> commit = threads.submit(() -> Tasks.runStep("update", () -> Sql.executeStatement(other, "DELETE FROM item")));
+      Future<?> commit =
+          threads.submit(
+              () -> Tasks.runStep("update", () -> Sql.executeStatement(other, "DELETE FROM item")));
       try {
         waitUntil("the commit waits", TIMEOUT, () -> queryLong("SELECT count(*)" + waiters) == 1);
         executeStatement("INSERT INTO item VALUES (11)");
@@ -174,9 +181,11 @@ class PostgresFeedTest extends PostgresFeedFixture {
         """);
     FeedReplica whole = new FeedReplica(harness.discoverTables(), "whole");
     FeedReplica high = new FeedReplica(harness, "high");
-    executeStatement("INSERT INTO whole VALUES (1, 'a'), (2, 'b'), (11, 'c'); UPDATE whole SET id = 12 WHERE id = 2");
+    executeStatement(
+        "INSERT INTO whole VALUES (1, 'a'), (2, 'b'), (11, 'c'); UPDATE whole SET id = 12 WHERE id = 2");
     assertThat(whole.compareWithLoad() + high.compareWithLoad()).isZero();
-    for (String action : List.of("ATTACH PARTITION top FOR VALUES FROM (20) TO (30)", "DETACH PARTITION high")) {
+    for (String action :
+        List.of("ATTACH PARTITION top FOR VALUES FROM (20) TO (30)", "DETACH PARTITION high")) {
       whole = new FeedReplica(harness, "whole");
       executeStatement("ALTER TABLE whole " + action);
       whole.assertReset();
@@ -210,9 +219,18 @@ class PostgresFeedTest extends PostgresFeedFixture {
         """);
     harness.discoverTables();
     List<String> versioned =
-        List.of("unpublished", "unlogged", "keyless", "deferred", "anonymous", "filtered", "materialized", "leaf");
+        List.of(
+            "unpublished",
+            "unlogged",
+            "keyless",
+            "deferred",
+            "anonymous",
+            "filtered",
+            "materialized",
+            "leaf");
     List<String> uncopied = List.of("recent", "secured", "restricted", "parent", "root", "opaque");
-    Function<String, ChangeTracking> findTracking = name -> source.findTracking(harness.getTable(name));
+    Function<String, ChangeTracking> findTracking =
+        name -> source.findTracking(harness.getTable(name));
     var _ = Stream.concat(versioned.stream(), uncopied.stream()).map(findTracking).toList();
     // Tables are proved in the order of their first use.
     assertThat(new FeedReplica(harness, "sentinel").compareWithLoad()).isZero();

@@ -2,5 +2,6 @@ package dev.shunter.systemtest.conformance;
 
 import dev.shunter.systemtest.support.OldestEngines;
 import org.junit.jupiter.api.extension.ExtendWith;
+
 @ExtendWith(OldestEngines.class)
 final class PostgresOldestFeedTest extends PostgresFeedTest {}

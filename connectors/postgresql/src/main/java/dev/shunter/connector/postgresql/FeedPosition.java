@@ -5,6 +5,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.TableChanges;
 import dev.shunter.core.connector.TableState;
 import java.util.Comparator;
+
 /** A snapshot of the server of {@code table}'s stream, in which the table's proof holds. */
 record FeedPosition(PublishedTable table, Snapshot snapshot) implements TableState.Position {
   private static final Comparator<FeedPosition> ORDER =
@@ -22,7 +23,9 @@ record FeedPosition(PublishedTable table, Snapshot snapshot) implements TableSta
     return table.stream().equals(from.table.stream())
             && table.signature().equals(from.table.signature())
             && lowestXid >= from.table.firstXid()
-        ? table.stream().getLog().readChanges(discovered, table.relationOids(), from.snapshot, snapshot, timeoutNanos)
+        ? table.stream()
+            .getLog()
+            .readChanges(discovered, table.relationOids(), from.snapshot, snapshot, timeoutNanos)
         : TableChanges.Gap.RESET;
   }
 }

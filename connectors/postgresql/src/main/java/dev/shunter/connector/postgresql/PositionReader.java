@@ -1,7 +1,7 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.connector.postgresql.feed.Snapshot;
 import dev.shunter.connector.postgresql.feed.ReplicationStream;
+import dev.shunter.connector.postgresql.feed.Snapshot;
 import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.connector.sql.RowCollector;
@@ -18,9 +18,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+
 /** Reads the positions of published tables in a session's snapshot, with one statement. */
 final class PositionReader {
-  /** The subqueries hide the arrays' lengths, for which PostgreSQL would plan each execution anew. */
+  /**
+   * The subqueries hide the arrays' lengths, for which PostgreSQL would plan each execution anew.
+   */
   private static final String QUERY =
       """
       SELECT pg_catalog.pg_current_snapshot()::text, (pg_catalog.pg_current_wal_insert_lsn() - '0/0')::int8,
@@ -47,12 +50,14 @@ final class PositionReader {
     ReplicationStream stream = proofs.values().iterator().next().stream();
     List<@Nullable Object> arguments = new ArrayList<>(List.of(stream.getSlotName()));
     for (int index : List.of(0, 1, 2)) {
-      arguments.add(proofs.values().stream().map(proof -> proof.signatureArguments().get(index)).toList());
+      arguments.add(
+          proofs.values().stream().map(proof -> proof.signatureArguments().get(index)).toList());
     }
     WireStatement statement =
         new WireStatement(
             queriesByVersion.computeIfAbsent(
-                majorVersion.getAsInt(), version -> QUERY.formatted(PublishedTable.formatSignature(version))),
+                majorVersion.getAsInt(),
+                version -> QUERY.formatted(PublishedTable.formatSignature(version))),
             List.of(Type.TEXT, TEXT_ARRAY, TEXT_ARRAY, TEXT_ARRAY),
             arguments,
             List.of(Type.TEXT, Type.BIGINT, Type.BOOLEAN, TEXT_ARRAY),

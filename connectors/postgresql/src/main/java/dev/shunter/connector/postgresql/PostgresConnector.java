@@ -1,6 +1,5 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.connector.CopySource;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.StatementCheck;
 import dev.shunter.connector.postgresql.wire.WireBackend;
@@ -8,6 +7,7 @@ import dev.shunter.connector.postgresql.wire.WireConnector;
 import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.RelationFilter;

@@ -30,6 +30,7 @@ import java.util.concurrent.Future;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+
 /** Tracks a published table by the feed, and any other small table by its version. */
 final class PostgresCopySource implements CopySource, AutoCloseable {
   private final Connector connector;
@@ -55,11 +56,15 @@ final class PostgresCopySource implements CopySource, AutoCloseable {
   @Override
   public Map<Scope, TableState> readBarrier(Set<Scope> scopes, long deadlineNanos) {
     StateQuery query = new StateQuery(scopes.stream().map(Scope::table).toList());
-    try (BackendSession session = connector.openSession(new SessionOptions(false, 1, deadlineNanos))) {
-      Future<?> timeout = Timeouts.scheduleAction(session::cancel, deadlineNanos - System.nanoTime());
+    try (BackendSession session =
+        connector.openSession(new SessionOptions(false, 1, deadlineNanos))) {
+      Future<?> timeout =
+          Timeouts.scheduleAction(session::cancel, deadlineNanos - System.nanoTime());
       try {
         Map<Scope, TableState> states = new HashMap<>();
-        query.readStates(session).forEach((table, state) -> states.put(new Scope(table, null), state));
+        query
+            .readStates(session)
+            .forEach((table, state) -> states.put(new Scope(table, null), state));
         return states;
       } finally {
         timeout.cancel(false);
@@ -80,7 +85,8 @@ final class PostgresCopySource implements CopySource, AutoCloseable {
                 options.repeatBudget()));
     return new StateSession() {
       @Override
-      public void executeFragment(PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
+      public void executeFragment(
+          PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
         session.executeFragment(fragment, arguments, sink);
       }
 
@@ -116,7 +122,8 @@ final class PostgresCopySource implements CopySource, AutoCloseable {
   public String describeFeed() {
     return feed.findObstacle() instanceof String obstacle
         ? "No change feed: " + obstacle
-        : "The publication \"%s\" keeps copies of its tables current.".formatted(ReplicationStream.PUBLICATION_NAME);
+        : "The publication \"%s\" keeps copies of its tables current."
+            .formatted(ReplicationStream.PUBLICATION_NAME);
   }
 
   @Override
@@ -147,10 +154,13 @@ final class PostgresCopySource implements CopySource, AutoCloseable {
         && (!handle.isPartitioned() || handle.generatedColumnNames().isEmpty());
   }
 
-  /** Runs as a fragment, so that a session also verifies that its server is the accepted primary. */
+  /**
+   * Runs as a fragment, so that a session also verifies that its server is the accepted primary.
+   */
   private final class StateQuery implements WireSession.WireFragment {
     private static final FragmentArguments NO_ARGUMENTS =
-        new FragmentArguments(new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1);
+        new FragmentArguments(
+            new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1);
 
     private final Map<Table, PublishedTable> proofs = new LinkedHashMap<>();
     private final List<Table> versionedTables = new ArrayList<>();

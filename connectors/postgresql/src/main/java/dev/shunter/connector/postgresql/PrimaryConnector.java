@@ -1,12 +1,12 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.connector.CopySource;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.connector.sql.network.FailoverConnector;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
 import dev.shunter.core.connector.RelationFilter;
@@ -32,7 +32,10 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
 
   private final PrimaryRecord primaryRecord = new PrimaryRecord();
   private final PostgresCopySource copySource =
-      new PostgresCopySource(this, () -> getConnector(getHost()).getBackend(), () -> getConnector(getHost()).getMajorVersion());
+      new PostgresCopySource(
+          this,
+          () -> getConnector(getHost()).getBackend(),
+          () -> getConnector(getHost()).getMajorVersion());
 
   /** The process that new sessions expect; null before the first discovery. */
   private volatile @Nullable Primary selectedPrimary;

@@ -22,10 +22,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
- * Keeps a {@link ReplicationStream} open while the server allows one, and proves the tables that are
- * asked for. Its thread starts with the first of them. The stream is confirmed only after a check of
- * the server, so the server ends a stream that is not being checked. Thread-safe.
+ * Keeps a {@link ReplicationStream} open while the server allows one, and proves the tables that
+ * are asked for. Its thread starts with the first of them. The stream is confirmed only after a
+ * check of the server, so the server ends a stream that is not being checked. Thread-safe.
  */
 final class PublicationFeed implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PublicationFeed.class);
@@ -80,7 +81,8 @@ final class PublicationFeed implements AutoCloseable {
     if (subscription.proof instanceof PublishedTable proof && proof.stream().equals(current)) {
       return proof;
     }
-    if (System.nanoTime() - subscription.nextAttemptNanos >= 0 && !subscription.isQueued.getAndSet(true)) {
+    if (System.nanoTime() - subscription.nextAttemptNanos >= 0
+        && !subscription.isQueued.getAndSet(true)) {
       thread.execute(() -> proveTable(table, subscription, current));
     }
     return null;
@@ -107,14 +109,16 @@ final class PublicationFeed implements AutoCloseable {
     try (ReplicationStream unopened = new ReplicationStream();
         ReplicationConnection connection = new ReplicationConnection()) {
       String obstacle =
-          ServerStatus.readStatus(backend.get(), Objects.requireNonNullElse(stream, unopened)).obstacle();
+          ServerStatus.readStatus(backend.get(), Objects.requireNonNullElse(stream, unopened))
+              .obstacle();
       if (obstacle == null) {
         connection.openConnection(backend.get().getLogin(), Connector.HEALTH_TIMEOUT);
       }
       return obstacle;
     } catch (IOException exception) {
       return "a replication connection failed: %s. It needs a direct connection, and ALTER ROLE %s REPLICATION;"
-          .formatted(exception.getMessage(), SqlText.quoteIdentifier(backend.get().getLogin().user()));
+          .formatted(
+              exception.getMessage(), SqlText.quoteIdentifier(backend.get().getLogin().user()));
     }
   }
 
@@ -152,7 +156,9 @@ final class PublicationFeed implements AutoCloseable {
     }
     if (!Objects.equals(obstacle, loggedObstacle) && !thread.isShutdown()) {
       LOGGER.info(
-          "Backend {} has {}", backend.get().getName(), obstacle == null ? "a change feed" : "no change feed: " + obstacle);
+          "Backend {} has {}",
+          backend.get().getName(),
+          obstacle == null ? "a change feed" : "no change feed: " + obstacle);
       loggedObstacle = obstacle;
     }
     Duration delay = obstacle == null ? CHECK_INTERVAL : RETRY_DELAY;
@@ -161,7 +167,8 @@ final class PublicationFeed implements AutoCloseable {
 
   /** Starts or confirms the stream, or returns why it must not run. */
   private @Nullable String maintainStream() throws IOException {
-    ReplicationStream current = stream instanceof ReplicationStream open ? open : new ReplicationStream();
+    ReplicationStream current =
+        stream instanceof ReplicationStream open ? open : new ReplicationStream();
     latestStream = current;
     long receivedLsn = current.getLog().getReceivedLsn();
     ServerStatus status = ServerStatus.readStatus(backend.get(), current);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The proof that a stream reports each change of a table, for as long as the table's signature is
  * {@code signature}.
@@ -77,12 +78,16 @@ record PublishedTable(
         AND NOT EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhparent = ANY (relations) AND inhdetachpending)
       """;
 
-  /** Returns null unless {@code stream}, which has started, reports each change of {@code table}. */
+  /**
+   * Returns null unless {@code stream}, which has started, reports each change of {@code table}.
+   */
   static @Nullable PublishedTable tryProve(
       WireBackend backend, int majorVersion, ReplicationStream stream, Table table) {
     TableDefinition definition = PostgresTable.getHandle(table).definition();
     String enums =
-        definition.enumDigests().keySet().stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+        definition.enumDigests().keySet().stream()
+            .map(String::valueOf)
+            .collect(Collectors.joining(",", "{", "}"));
     List<RowCollector.Row> rows =
         backend.queryPreparedRows(
             new WireStatement(
@@ -102,11 +107,16 @@ record PublishedTable(
     Set<Long> oids = row.getStrings(1).stream().map(Long::valueOf).collect(Collectors.toSet());
     stream.trackRelations(oids);
     return new PublishedTable(
-        stream, oids, row.getLong(2), List.of(definition.sqlName(), row.getString(0), enums), row.getString(3));
+        stream,
+        oids,
+        row.getLong(2),
+        List.of(definition.sqlName(), row.getString(0), enums),
+        row.getString(3));
   }
 
   static String formatSignature(int majorVersion) {
-    return SIGNATURE.formatted(ReplicationStream.PUBLICATION_NAME, formatPublishedSchemas(majorVersion));
+    return SIGNATURE.formatted(
+        ReplicationStream.PUBLICATION_NAME, formatPublishedSchemas(majorVersion));
   }
 
   private static String formatPublishedSchemas(int majorVersion) {

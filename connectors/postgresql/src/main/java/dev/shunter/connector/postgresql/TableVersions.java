@@ -1,23 +1,23 @@
 package dev.shunter.connector.postgresql;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import dev.shunter.core.connector.TableState;
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.Map;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.TableState;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +49,17 @@ final class TableVersions {
   private record VersionQuery(WireStatement statement, WireSession.RunOptions options) {}
 
   private final LoadingCache<List<Table>, VersionQuery> queries =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(256).build(TableVersions::createQuery);
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(256)
+          .build(TableVersions::createQuery);
 
   /** The tables that recently had too many rows for a version. */
   private final Cache<TableDefinition, Boolean> largeTables =
-      Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(Duration.ofMinutes(10)).build();
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterWrite(Duration.ofMinutes(10))
+          .build();
 
   boolean hasVersion(Table table) {
     TableDefinition definition = PostgresTable.getHandle(table).definition();

@@ -1,5 +1,7 @@
 package dev.shunter.connector.postgresql.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,7 +11,6 @@ import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * Assembles the messages of pgoutput's protocol 2 into transactions. The server streams a large
@@ -20,7 +21,8 @@ final class PgoutputReader {
   private static final int WAL_DATA_HEADER_BYTE_COUNT = 3 * Long.BYTES;
 
   /** A running transaction, whose Relation messages take effect for others at its commit. */
-  private record StreamedTransaction(Transaction transaction, Map<Long, List<String>> columnNames) {}
+  private record StreamedTransaction(
+      Transaction transaction, Map<Long, List<String>> columnNames) {}
 
   private final TransactionLog log;
   private final LongPredicate isTrackedRelation;
@@ -62,12 +64,14 @@ final class PgoutputReader {
       case 'S' -> {
         currentStreamed =
             streamedTransactions.computeIfAbsent(
-                message.getInt(), xid -> new StreamedTransaction(createTransaction(xid), new HashMap<>()));
+                message.getInt(),
+                xid -> new StreamedTransaction(createTransaction(xid), new HashMap<>()));
         current = currentStreamed.transaction;
       }
       case 'E' -> currentStreamed = null;
       case 'c' -> {
-        StreamedTransaction streamed = Objects.requireNonNull(streamedTransactions.remove(message.getInt()));
+        StreamedTransaction streamed =
+            Objects.requireNonNull(streamedTransactions.remove(message.getInt()));
         columnNamesByRelation.putAll(streamed.columnNames);
         commitTransaction(streamed.transaction, message);
       }

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * One temporary slot, and the thread that reads it into a log. The server drops the slot with the
  * connection, which it ends if the planner is silent in any phase. Thread-safe.
@@ -32,7 +33,10 @@ public final class ReplicationStream implements AutoCloseable {
   private final long index = STREAM_COUNT.incrementAndGet();
   private final String slotName =
       "%s_%011x_%016x"
-          .formatted(ReplicationConnection.APPLICATION_NAME, System.currentTimeMillis(), new SecureRandom().nextLong());
+          .formatted(
+              ReplicationConnection.APPLICATION_NAME,
+              System.currentTimeMillis(),
+              new SecureRandom().nextLong());
   private final ReplicationConnection connection = new ReplicationConnection();
   private final TransactionLog log = new TransactionLog();
   private final Set<Long> trackedOids = ConcurrentHashMap.newKeySet();
@@ -43,7 +47,8 @@ public final class ReplicationStream implements AutoCloseable {
     connection.openConnection(login, COMMAND_TIMEOUT);
     connection.runCommand(SETTINGS);
     connection.runCommand(
-        "CREATE_REPLICATION_SLOT %s TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT".formatted(slotName));
+        "CREATE_REPLICATION_SLOT %s TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT"
+            .formatted(slotName));
     connection.runCommand(
         """
         START_REPLICATION SLOT %s LOGICAL 0/0

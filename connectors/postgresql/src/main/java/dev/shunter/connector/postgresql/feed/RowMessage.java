@@ -1,21 +1,19 @@
 package dev.shunter.connector.postgresql.feed;
 
-import dev.shunter.core.vector.VectorBuilder;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.RowChange;
+import dev.shunter.core.connector.RowChange.Marker;
 import dev.shunter.core.conversion.BinaryCodec;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.vector.VectorBuilder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.shunter.core.connector.RowChange.Marker;
 
 /**
  * An Insert, Update or Delete message of pgoutput.
@@ -40,7 +38,9 @@ record RowMessage(boolean isInsert, List<String> columnNames, ByteBuffer tuples)
     List<Object> oldKey = new ArrayList<>();
     for (int index : table.primaryKey()) {
       Object value = keyRow.get(index);
-      if (value == null || value instanceof Marker || (newRow != null && newRow.get(index) == Marker.UNKNOWN)) {
+      if (value == null
+          || value instanceof Marker
+          || (newRow != null && newRow.get(index) == Marker.UNKNOWN)) {
         return null;
       }
       if (newRow != null && newRow.get(index) == Marker.UNCHANGED) {
@@ -78,7 +78,8 @@ record RowMessage(boolean isInsert, List<String> columnNames, ByteBuffer tuples)
   private static Object decodeValue(Type type, byte[] bytes) {
     try {
       VectorBuilder builder = new VectorBuilder(type, 1);
-      BinaryCodec.read(type.kind().isSentAsText() ? Type.TEXT : type, bytes, 0, bytes.length, builder);
+      BinaryCodec.read(
+          type.kind().isSentAsText() ? Type.TEXT : type, bytes, 0, bytes.length, builder);
       return Objects.requireNonNull(builder.build().getValue(0));
     } catch (SqlException _) {
       return Marker.UNKNOWN;

@@ -7,13 +7,15 @@ import dev.shunter.connector.sql.RowCollector;
 import dev.shunter.core.type.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a server allows a {@link ReplicationStream} to do.
  *
  * @param obstacle why the stream must not run, with the remedy; null if it may
  * @param canFlush whether {@link #flushWal} works, and no other consumer would get its message
  */
-public record ServerStatus(@Nullable String obstacle, boolean hasSlot, boolean canFlush, long recentXid) {
+public record ServerStatus(
+    @Nullable String obstacle, boolean hasSlot, boolean canFlush, long recentXid) {
   /**
    * Before the listed minor releases, a stream could permanently miss a table that was added to its
    * publication. A confirmation of a stream that counts as a standby would acknowledge commits.
@@ -55,7 +57,8 @@ public record ServerStatus(@Nullable String obstacle, boolean hasSlot, boolean c
 
   private static final WireStatement FLUSH =
       WireStatement.createPrepared(
-          "SELECT pg_catalog.pg_logical_emit_message(false, 'shunter', ''::text, true)::text", Type.TEXT);
+          "SELECT pg_catalog.pg_logical_emit_message(false, 'shunter', ''::text, true)::text",
+          Type.TEXT);
 
   /** {@code stream} need not have started. */
   public static ServerStatus readStatus(WireBackend backend, ReplicationStream stream) {
@@ -70,7 +73,8 @@ public record ServerStatus(@Nullable String obstacle, boolean hasSlot, boolean c
                     true))
             .getFirst();
     String obstacle = row.getString(0);
-    return new ServerStatus(obstacle.isEmpty() ? null : obstacle, row.getBoolean(1), row.getBoolean(2), row.getLong(3));
+    return new ServerStatus(
+        obstacle.isEmpty() ? null : obstacle, row.getBoolean(1), row.getBoolean(2), row.getLong(3));
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+
 /**
  * A primary's snapshot, as the set of transaction ids that had finished. Of any two snapshots of a
  * server, one contains the other.

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+
 /** The published changes of one transaction. It does not change once it is in the log. */
 final class Transaction {
   private static final int MAXIMUM_BYTE_COUNT = 8 << 20;

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The latest transactions of a stream, by id. Transactions do not become visible in the order of
  * their commit records, so changes are selected by snapshots and not by positions in the WAL.
@@ -54,7 +55,8 @@ public final class TransactionLog {
       return true;
     }
     if (receivedLsn + PAGE_HEADER_BYTE_COUNT >= snapshot.insertLsn()
-        || (known != null && snapshot.streamXidsSince(known).allMatch(transactionsByXid::containsKey))) {
+        || (known != null
+            && snapshot.streamXidsSince(known).allMatch(transactionsByXid::containsKey))) {
       completeSnapshot = snapshot;
       return true;
     }
@@ -102,7 +104,9 @@ public final class TransactionLog {
     while (byteCount > MAXIMUM_BYTE_COUNT) {
       Transaction evicted = Objects.requireNonNull(transactionsByXid.pollFirstEntry()).getValue();
       byteCount -= evicted.byteCount;
-      Stream.concat(evicted.incompleteRelationOids.stream(), evicted.changes.stream().map(Transaction.Change::relationOid))
+      Stream.concat(
+              evicted.incompleteRelationOids.stream(),
+              evicted.changes.stream().map(Transaction.Change::relationOid))
           .forEach(oid -> evictedXidsByRelation.merge(oid, evicted.xid, Math::max));
     }
     advanceLsn(transaction.commitLsn);
@@ -144,15 +148,21 @@ public final class TransactionLog {
 
   private boolean mayLackTransactions(Set<Long> relationOids, Snapshot from, Snapshot to) {
     long evictedXid =
-        relationOids.stream().mapToLong(oid -> evictedXidsByRelation.getOrDefault(oid, 0L)).max().orElse(0);
-    return !to.streamXidsSince(from).takeWhile(xid -> xid <= evictedXid).allMatch(transactionsByXid::containsKey);
+        relationOids.stream()
+            .mapToLong(oid -> evictedXidsByRelation.getOrDefault(oid, 0L))
+            .max()
+            .orElse(0);
+    return !to.streamXidsSince(from)
+        .takeWhile(xid -> xid <= evictedXid)
+        .allMatch(transactionsByXid::containsKey);
   }
 
   /** The writers of a row wait for each other, so commit records order the changes of a key. */
   private List<Transaction> listTransactions(Snapshot from, Snapshot to) {
     Stream<Transaction> transactions =
         to.countFinishedXids() - from.countFinishedXids() > transactionsByXid.size()
-            ? transactionsByXid.values().stream().filter(one -> to.hasFinished(one.xid) && !from.hasFinished(one.xid))
+            ? transactionsByXid.values().stream()
+                .filter(one -> to.hasFinished(one.xid) && !from.hasFinished(one.xid))
             : to.streamXidsSince(from).mapToObj(transactionsByXid::get).filter(Objects::nonNull);
     return transactions.sorted(Comparator.comparingLong(one -> one.commitLsn)).toList();
   }

@@ -1,21 +1,21 @@
 package dev.shunter.connector.postgresql.wire;
 
-import java.io.OutputStream;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.IntConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.ongres.scram.client.ScramClient;
 import com.ongres.scram.common.exception.ScramException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the authentication requests of one connection: trust, password, MD5 and SCRAM. */

@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+
 /** A client of the replication protocol. One thread may read while another sends confirmations. */
 public final class ReplicationConnection extends BackendConnection {
   public static final String APPLICATION_NAME = "shunter_feed";
@@ -21,11 +22,15 @@ public final class ReplicationConnection extends BackendConnection {
   /** Connects and authenticates. A later command fails after {@code commandTimeout}. */
   public void openConnection(Login login, Duration commandTimeout) throws IOException {
     Socket channel =
-        WireConnection.connectSocket(login.endpoint(), socket, Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS);
+        WireConnection.connectSocket(
+            login.endpoint(), socket, Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS);
     reader = new MessageReader(channel.getInputStream());
     output = channel.getOutputStream();
     new Authenticator(login, reader, writer)
-        .logIn(output, Map.of("replication", "database", "application_name", APPLICATION_NAME), _ -> {});
+        .logIn(
+            output,
+            Map.of("replication", "database", "application_name", APPLICATION_NAME),
+            _ -> {});
     socket.setSoTimeout((int) commandTimeout.toMillis());
   }
 
@@ -49,7 +54,8 @@ public final class ReplicationConnection extends BackendConnection {
   /** Lets the server discard the WAL before {@code lsn}, and resets its timeout. */
   public void confirmLsn(long lsn) throws IOException {
     // The written, flushed and applied positions, the client's clock, and no request for a reply.
-    ByteBuffer status = ByteBuffer.allocate(4 * Long.BYTES + 1).putLong(lsn).putLong(lsn).putLong(lsn);
+    ByteBuffer status =
+        ByteBuffer.allocate(4 * Long.BYTES + 1).putLong(lsn).putLong(lsn).putLong(lsn);
     writer.beginMessage('d').writeByte('r').writeBytes(status.array()).endMessage();
     writer.flushTo(output);
   }

@@ -39,14 +39,7 @@ final class TemplateProfile {
 
   TemplateProfile(QueryTemplate template, long templateId) {
     query =
-        new LogicalQuery(
-            template.getPlan(),
-            template.getPerRowPlan(),
-            template.getParameterCount(),
-            template.getColumnCount(),
-            template.getTables(),
-            template.getBarrierVerdicts().filteringBackends(),
-            template.getBarrierVerdicts().viewFilters());
+LogicalQuery.createFrom(template);
     this.templateId = templateId;
     tableKeys =
         query.tables().stream().map(Table::getQualifiedName).mapToLong(Hashes::hashText).toArray();

@@ -35,6 +35,18 @@ class PlanSpaceTest {
       learned sends keys that can fail
       select * from b.small s join a.large l on l.id = s.kind::bigint
       Keys+large small
+      learned expands a disjunction over two tables
+      select * from a.large x join b.large y using (id) where x.parent = 5 or y.parent = 6
+      Keys+large Keys+large large large
+      learned expands a disjunction with a subquery
+      select * from a.large x where x.parent = 5 or x.id in (select id from b.small)
+      Keys+large large small
+      learned inlines a common table
+      with t as (select parent, day, sum(amount) from a.large group by 1, 2) select * from b.small s join t x on x.parent = s.id join t y on y.parent = s.parent
+      Aggregate+Keys+large Aggregate+Keys+large small
+      learned aggregates each branch of a union
+      select kind, avg(amount) from (select * from a.large union all select * from b.large) u group by 1
+      Aggregate+large Aggregate+large
       push declines a join that is nearly a cross product
       select 1 from b.small s, a.large x, a.large y where s.id = x.id and s.parent = y.id and x.kind = y.kind
       large large small
@@ -47,6 +59,7 @@ class PlanSpaceTest {
 
   PlanSpaceTest() {
     fixture.addTable("a", "large", 400_000_000, 40_000_000);
+    fixture.addTable("b", "large", 400_000_000, 40_000_000);
     fixture.addTable("b", "small", 200, 100);
     fixture.addTable("files", "marks", 1, 1);
   }

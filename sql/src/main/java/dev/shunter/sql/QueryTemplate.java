@@ -1,5 +1,6 @@
 package dev.shunter.sql;
 
+import dev.shunter.sql.rewrite.PlanForms;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression.Parameter;
@@ -36,8 +37,7 @@ public final class QueryTemplate {
       BarrierVerdicts barrierVerdicts) {}
 
   private final Description description;
-  private final PlanNode plan;
-  private final @Nullable PlanNode perRowPlan;
+  private final PlanForms forms;
   private final long fingerprint;
   private final int parameterCount;
   private final List<Type> outputTypes;
@@ -46,35 +46,29 @@ public final class QueryTemplate {
 
   public QueryTemplate(
       Description description,
-      PlanNode plan,
-      @Nullable PlanNode perRowPlan,
+PlanForms forms,
       long fingerprint,
       int parameterCount) {
     this.description = description;
-    this.plan = plan;
-    this.perRowPlan = perRowPlan;
+this.forms = forms;
     this.fingerprint = fingerprint;
     this.parameterCount = parameterCount;
-    outputTypes = plan.columns().stream().map(Column::type).toList();
+    outputTypes = forms.getDefaultPlan().columns().stream().map(Column::type).toList();
     byteCount =
         FIXED_BYTE_COUNT
             + 2L * description.normalizedText().length()
             + (long) PARAMETER_BYTE_COUNT * parameterCount
             + PlanSizes.estimateByteCount(
-                perRowPlan == null ? List.of(plan) : List.of(plan, perRowPlan));
+                List.copyOf(forms.plans().values()));
   }
 
   /** Returns the normalized plan, whose columns are the output columns in order. */
   public PlanNode getPlan() {
-    return plan;
+    return forms.getDefaultPlan();
   }
 
-  /**
-   * Returns an equivalent plan that searches an index for each outer row of a subquery, or null.
-   */
-  public @Nullable PlanNode getPerRowPlan() {
-    return perRowPlan;
-  }
+  public PlanForms getForms() {
+ return forms; }
 
   /** Returns the text without comments and with a placeholder for every literal. */
   public String getNormalizedText() {
@@ -144,8 +138,8 @@ public final class QueryTemplate {
   /** Returns the template that reads each table of {@code backend} once, or null if this does. */
   @Nullable QueryTemplate createSharedScanVariant(String backend) {
     ScanSharing sharing = new ScanSharing(backend, description.columnCount());
-    PlanNode shared = sharing.shareScans(plan);
-    if (shared.equals(plan)) {
+    PlanNode shared = sharing.shareScans(getPlan());
+    if (shared.equals(getPlan())) {
       return null;
     }
     Description extended =
@@ -161,8 +155,7 @@ public final class QueryTemplate {
             getBarrierVerdicts());
     return new QueryTemplate(
         extended,
-        shared,
-        null,
+PlanForms.createFrom(shared),
         Long.rotateLeft(fingerprint, 1) ^ backend.hashCode(),
         parameterCount);
   }
@@ -174,9 +167,7 @@ public final class QueryTemplate {
       limitedVariant =
           new QueryTemplate(
               description,
-              LimitPushdown.limitRows(plan, count),
-              perRowPlan == null ? null : LimitPushdown.limitRows(perRowPlan, count),
-              ~fingerprint,
+forms.mapPlans(plan -> LimitPushdown.limitRows(plan, count)),              ~fingerprint,
               parameterCount + 1);
     }
     return limitedVariant;

@@ -1,5 +1,7 @@
 package dev.shunter.planner.graph;
 
+import java.util.function.Function;
+import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -320,7 +322,7 @@ public final class PartialAggregation {
 
   /**
    * Merges a call whose argument the backend cannot compute: it groups by the argument's parts, and
-   * counts.
+   * counts. Of a product with a factor that it can compute, it sums that factor.
    */
   private @Nullable Expression weighByCount(AggregateCall call) {
     String name = call.function().getName();
@@ -328,34 +330,35 @@ public final class PartialAggregation {
     boolean isExactSum =
         (name.equals("sum") || name.equals("avg"))
             && (Types.isInteger(argument.type()) || argument.type().kind() == TypeKind.NUMERIC);
-    if (isNullPadded
-        || !(isExactSum || name.equals("count"))
-        || !Constants.hasColumns(argument)
-        || !Predicates.usesOnly(argument, inputColumns)) {
+    if (isNullPadded || !(isExactSum || name.equals("count")) || !Constants.hasColumns(argument) || ExpressionProperties.isVolatile(argument)) {
       return null;
     }
     if (call.filter() != null) {
       passColumn(call.filter());
     }
-    Expression value = extractKeys(argument);
-    Expression weight =
-        convert(new ColumnReference(addCall(partialCalls, "count", List.of(), null)), Type.NUMERIC);
+    NumericProduct product = isExactSum ? NumericProduct.trySplit(argument, this::isComputableInside) : null;
+    Expression value = extractKeys(product == null ? argument : product.outerFactor());
+    List<Column> factors = new ArrayList<>();
+    if (product != null) {
+      factors.add(new Column(columnIds.getAsInt(), "factor", product.innerFactor().type()));
+      partialInputs.put(factors.getFirst(), product.innerFactor());
+    }
+    Function<String, Expression> weigher =
+        function -> convert(new ColumnReference(addCall(partialCalls, function, factors, null)), Type.NUMERIC);
     UnaryOperator<Expression> summer =
         term -> {
           Column column = new Column(columnIds.getAsInt(), "term", Type.NUMERIC);
           mergeInputs.put(column, term);
           return new ColumnReference(addCall(mergeCalls, "sum", List.of(column), call.filter()));
         };
-    Expression countTerm = Predicates.createGuarded(Predicates.createIsNotNull(value), weight);
+    Supplier<Expression> counter =
+        () -> summer.apply(Predicates.createGuarded(Predicates.createIsNotNull(value), weigher.apply("count")));
     if (!isExactSum) {
-      return new Coalesce(
-          List.of(convert(summer.apply(countTerm), Type.BIGINT), Constants.createBigint(0)),
-          Type.BIGINT);
+      return new Coalesce(List.of(convert(counter.get(), Type.BIGINT), Constants.createBigint(0)), Type.BIGINT);
     }
+    Expression weight = weigher.apply(product == null ? "count" : "sum");
     Expression sum = summer.apply(createScalar("*", convert(value, Type.NUMERIC), weight));
-    return name.equals("avg")
-        ? createScalar("/", sum, summer.apply(countTerm))
-        : convert(sum, call.output().type());
+    return name.equals("avg") ? createScalar("/", sum, counter.get()) : convert(sum, call.output().type());
   }
 
   /** Adds a partial call and the call that merges it, and returns the merged value. */

@@ -1,5 +1,9 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.planner.graph.UnionAggregation;
+import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.rewrite.PlanForms;
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.sql.algebra.ViewFilters;
@@ -11,28 +15,35 @@ import org.jspecify.annotations.Nullable;
 /**
  * The input of the search.
  *
- * @param perRowPlan an equivalent plan that evaluates subqueries for each outer row, or null
  * @param parameterCount the first parameter index that the plan does not use
  * @param columnCount the first column id that the plan does not use
  * @param filteringBackends the backends that must get none of a reader's filters after a rejection
  */
 public record LogicalQuery(
-    PlanNode plan,
-    @Nullable PlanNode perRowPlan,
+PlanForms forms,
     int parameterCount,
     int columnCount,
     List<Table> tables,
     Set<String> filteringBackends,
     ViewFilters viewFilters) {
   public LogicalQuery(PlanNode plan, int parameterCount, int columnCount, List<Table> tables) {
-    this(plan, null, parameterCount, columnCount, tables, Set.of(), ViewFilters.NONE);
+    this(PlanForms.createFrom(plan), parameterCount, columnCount, tables, Set.of(), ViewFilters.NONE);
   }
 
-  /** Returns the query that has only one of the two plans. */
-  LogicalQuery selectForm(boolean isPerRow) {
+  public static LogicalQuery createFrom(QueryTemplate template) {
+    AtomicInteger columnCount = new AtomicInteger(template.getColumnCount());
+    PlanForms forms = template.getForms().withRewrite(PlanForms.AGGREGATED_BRANCHES, new UnionAggregation(columnCount::getAndIncrement)::splitAggregates);
+    return new LogicalQuery(forms, template.getParameterCount(), columnCount.get(), template.getTables(), template.getBarrierVerdicts().filteringBackends(), template.getBarrierVerdicts().viewFilters());
+  }
+
+  public PlanNode plan() {
+    return forms.getDefaultPlan();
+  }
+
+  /** Returns the query whose only plan is that of the form {@code formNumber}. */
+  LogicalQuery selectForm(int formNumber) {
     return new LogicalQuery(
-        isPerRow ? Objects.requireNonNull(perRowPlan) : plan,
-        null,
+        PlanForms.createFrom(Objects.requireNonNull(forms.plans().get(formNumber))),
         parameterCount,
         columnCount,
         tables,

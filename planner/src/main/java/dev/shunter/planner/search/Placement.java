@@ -1,5 +1,6 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.sql.rewrite.PlanForms;
 import dev.shunter.model.Hashes;
 import dev.shunter.planner.search.Step.Reduction;
 import java.nio.ByteBuffer;
@@ -14,19 +15,18 @@ import org.jspecify.annotations.Nullable;
  * no user's value, and any node rebuilds the plan from it. Rebuilding validates every step, so a
  * recipe that no longer fits its query is dropped and cannot give a wrong answer.
  *
- * @param isPerRow whether the steps place {@link LogicalQuery#perRowPlan}; encoded as a trailing
- *     byte
+ * @param formNumber the form of the query that the steps place; encoded as a trailing byte unless it is 0
  */
-public record Placement(List<Step> steps, boolean isPerRow) {
+public record Placement(List<Step> steps, int formNumber) {
   private static final byte FORMAT_VERSION = 2;
 
   public Placement(List<Step> steps) {
-    this(steps, false);
+    this(steps, PlanForms.DEFAULT);
   }
 
   /** Independent steps run concurrently, so their order is not part of a plan's identity. */
   public long getPlanId() {
-    long planId = isPerRow ? 2 : 0;
+    long planId = 2L * formNumber;
     for (Step step : steps) {
       long hash = Hashes.combine(step.groupSet(), step.keySourceSet(), step.sentSet());
       hash = Hashes.combine(hash, step.reduction().ordinal(), step.operatorCount());
@@ -50,8 +50,8 @@ public record Placement(List<Step> steps, boolean isPerRow) {
   public byte[] encodeRecipe() {
     LongStream.Builder builder = LongStream.builder();
     writeNumbers(builder);
-    if (isPerRow) {
-      builder.add(1);
+    if (formNumber != PlanForms.DEFAULT) {
+      builder.add(formNumber);
     }
     long[] numbers = builder.build().toArray();
     ByteBuffer output =
@@ -72,7 +72,7 @@ public record Placement(List<Step> steps, boolean isPerRow) {
   public static @Nullable Placement decodeRecipe(byte[] recipe) {
     ByteBuffer input = ByteBuffer.wrap(recipe);
     return input.get() == FORMAT_VERSION
-        ? new Placement(readPlacement(input).steps(), input.hasRemaining())
+        ? new Placement(readPlacement(input).steps(), input.hasRemaining() ? input.get() : PlanForms.DEFAULT)
         : null;
   }
 

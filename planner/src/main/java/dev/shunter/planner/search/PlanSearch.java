@@ -1,5 +1,7 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.sql.rewrite.PlanForms;
+import java.util.Set;
 import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
@@ -41,19 +43,19 @@ public final class PlanSearch {
         () -> {
           EstimationContext sampled = estimation.withSamplingSeed(samplingSeed);
           Map<Placement, Double> ranks = new LinkedHashMap<>();
-          boolean hasPerRowForm =
-              query.perRowPlan() != null && (preference.isCostBased() || preference.isRandom());
-          for (boolean isPerRow : hasPerRowForm ? List.of(false, true) : List.of(false)) {
-            LogicalQuery form = query.selectForm(isPerRow);
+          boolean comparesForms = preference.isCostBased() || preference.isRandom();
+          for (int formNumber : comparesForms ? query.forms().plans().keySet() : Set.of(PlanForms.DEFAULT)) {
+            boolean isPerRow = (formNumber & PlanForms.PER_ROW) != 0;
+            LogicalQuery form = query.selectForm(formNumber);
             SearchContext context =
                 new SearchContext(form, classKey, sampled, pushdowns, preference, false);
             for (BlockPlan plan :
                 new BlockSearch(context, createBuilder(context, form)).findPlans(count)) {
               ranks.put(
-                  new Placement(plan.placement().steps(), isPerRow),
+                  new Placement(plan.placement().steps(), formNumber),
                   plan.penalty()
                       + plan.getCostNanos()
-                      + (isPerRow ? preference.getPerRowPenalty(plan) : 0));
+                      + preference.getFormPenalty(plan, isPerRow));
             }
           }
           return ranks.entrySet().stream()
@@ -70,17 +72,17 @@ public final class PlanSearch {
   }
 
   private @Nullable PhysicalPlan rebuildPlan(Placement placement) {
-    if (placement.isPerRow() && query.perRowPlan() == null) {
+    if (!query.forms().plans().containsKey(placement.formNumber())) {
       return null;
     }
-    LogicalQuery form = query.selectForm(placement.isPerRow());
+    LogicalQuery form = query.selectForm(placement.formNumber());
     SearchContext context =
         new SearchContext(
             form, classKey, estimation, pushdowns, Preference.create(Policy.Kind.LEARNED), true);
     BlockPlan plan = createBuilder(context, form).rebuildPlan(placement);
     return plan == null
         ? null
-        : new PhysicalPlan(plan, new Placement(plan.placement().steps(), placement.isPerRow()));
+        : new PhysicalPlan(plan, new Placement(plan.placement().steps(), placement.formNumber()));
   }
 
   /** Returns the best plan under a preference. */

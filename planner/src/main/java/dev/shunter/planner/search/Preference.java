@@ -93,9 +93,15 @@ public final class Preference {
     return 2 * RULE_PENALTY * productCount;
   }
 
-  /** The row cap of a random plan does not bound the number of its statements. */
-  double getPerRowPenalty(BlockPlan plan) {
-    return isRandom() && plan.readyNanos() > RANDOM_PER_ROW_NANOS ? RULE_PENALTY * Long.SIZE : 0;
+  /**
+   * Gives each form the same chance to be drawn, whatever its number of steps. The row cap of a
+   * random plan does not bound the number of its statements.
+   */
+  double getFormPenalty(BlockPlan plan, boolean isPerRow) {
+    if (!isRandom()) {
+      return 0;
+    }
+    return RULE_PENALTY * (isPerRow && plan.readyNanos() > RANDOM_PER_ROW_NANOS ? Long.SIZE : random.nextDouble());
   }
 
   boolean isRandom() {

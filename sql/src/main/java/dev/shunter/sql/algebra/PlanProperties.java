@@ -1,5 +1,6 @@
 package dev.shunter.sql.algebra;
 
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
@@ -213,19 +214,42 @@ public final class PlanProperties {
               scan.table().handle() instanceof Table.Stored stored && stored.isStored();
           // A group's key or extremum is the first of several equal values that arrives.
           case Aggregate aggregate ->
-              Nodes.concatenate(aggregate.columns(), ColumnMapper.getInputColumns(aggregate))
-                      .stream()
-                      .noneMatch(column -> Types.hasSeveralSpellings(column.type()))
-                  && aggregate.calls().stream()
-                      .noneMatch(
-                          call ->
-                              isOrderSensitive(call)
-                                  || call.function().getName().equals("any_value"));
+hasOneSpelling(aggregate.keys()) && aggregate.calls().stream().allMatch(PlanProperties::isRepeatableCall);
           default ->
               PlanExpressions.getOwn(plan).stream().noneMatch(ExpressionProperties::isVolatile);
         };
     return isNodeRepeatable
         && Plans.getChildren(plan).stream().allMatch(PlanProperties::isRepeatable);
+  }
+
+  /** Tests whether no part of {@code plan} is volatile or fails on ordinary values. */
+  public static boolean isSafe(PlanNode plan) {
+    return !(plan instanceof Join join && join.kind() == JoinKind.SINGLE)
+        && !(plan instanceof PlanNode.Apply || plan instanceof PlanNode.Expand)
+        && PlanExpressions.getOwn(plan).stream().allMatch(ExpressionProperties::isSafe)
+        && Plans.getChildren(plan).stream().allMatch(PlanProperties::isSafe);
+  }
+
+  /** Tests whether differently filtered copies of {@code plan} give the same rows and errors as one. */
+  public static boolean canCopyAndFilter(PlanNode plan) {
+    return isRepeatable(plan) && isSafe(plan);
+  }
+
+  private static boolean isRepeatableCall(AggregateCall call) {
+    String name = call.function().getName();
+    boolean isExactSum =
+        (name.equals("sum") || name.equals("avg")) && !call.isDistinct() && call.output().type().kind() == TypeKind.NUMERIC;
+    return isExactSum
+        || name.equals("count")
+        || (!isOrderSensitive(call)
+            && !name.equals("any_value")
+            && hasOneSpelling(List.of(call.output()))
+            && hasOneSpelling(call.arguments())
+            && hasOneSpelling(Nodes.getKeyColumns(call.ordering())));
+  }
+
+  private static boolean hasOneSpelling(List<Column> columns) {
+    return columns.stream().noneMatch(column -> Types.hasSeveralSpellings(column.type()));
   }
 
   /** Tests whether the result of {@code call} shows the order of its input rows. */

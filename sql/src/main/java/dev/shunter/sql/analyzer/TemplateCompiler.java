@@ -56,14 +56,11 @@ final class TemplateCompiler {
         .anyMatch(table -> table.handle() instanceof Table.DerivedTypes)) {
       boundPlan = DivisionOperands.addTypeVerification(boundPlan, factory);
     }
-    PlanNormalizer.NormalForms forms =
+    PlanNormalizer.NormalForms normalized =
         PlanNormalizer.normalizePlan(
             boundPlan, factory, environment.hasFixedOffset(), environment.isUtc());
-    PlanNode plan = forms.plan();
-    List<Expression> expressions = PlanExpressions.getAll(plan);
-    if (forms.perRowPlan() != null) {
-      expressions.addAll(PlanExpressions.getAll(forms.perRowPlan()));
-    }
+    PlanNode plan = normalized.forms().getDefaultPlan();
+    List<Expression> expressions = normalized.forms().plans().values().stream().flatMap(form -> PlanExpressions.getAll(form).stream()).toList();
     ParameterProgram program = parameters.createProgram(expressions);
     LiteralDependencies dependencies = parameters.getDependencies();
     List<?> tableDefinitions =
@@ -80,7 +77,7 @@ final class TemplateCompiler {
                 ? DivisionOperands.findColumnIndexes(boundPlan, factory)
                 : Map.of(),
             List.of(tableDefinitions, binding.getViews()).toString().hashCode(),
-            forms.barrierVerdicts());
+            normalized.barrierVerdicts());
     // The catalog version is local to a node, so the tables' definitions take its place.
     List<Object> identity =
         List.of(
@@ -97,7 +94,7 @@ final class TemplateCompiler {
             ^ laziness.ordinal()
             ^ (ViewBarriers.containsBarrier(plan) ? Long.MIN_VALUE : 0);
     return new Compiled(
-        new QueryTemplate(description, plan, forms.perRowPlan(), hash, program.getParameterCount()),
+        new QueryTemplate(description, normalized.forms(), hash, program.getParameterCount()),
         dependencies);
   }
 }

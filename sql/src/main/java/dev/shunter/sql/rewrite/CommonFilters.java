@@ -46,7 +46,34 @@ final class CommonFilters {
         removeConjuncts(with.body(), common));
   }
 
+  /** Restricts each shared relation to the rows that at least one of its references accepts. */
+  static PlanNode addDisjunctions(PlanNode plan) {
+    PlanNode node = Plans.mapChildren(plan, CommonFilters::addDisjunctions);
+    if (!(node instanceof With with)) {
+      return node;
+    }
+    List<Set<Expression>> conjunctSets = new CommonFilters(with).listConjunctSets();
+    if (conjunctSets.isEmpty() || !PlanProperties.isSafe(with.definition())) {
+      return node;
+    }
+    InexactKeys inexactKeys = new InexactKeys(with.definition());
+    conjunctSets.forEach(conjuncts -> conjuncts.removeIf(inexactKeys::areDistinguishedBy));
+    if (conjunctSets.stream().anyMatch(Set::isEmpty)) {
+      return node;
+    }
+    Expression disjunction = Predicates.combineDisjuncts(conjunctSets.stream().map(Expressions::combineConjuncts).toList());
+    return new With(with.relationId(), Nodes.addFilter(with.definition(), List.of(disjunction)), with.body());
+  }
+
   private Set<Expression> findCommonConjuncts() {
+    List<Set<Expression>> conjunctSets = listConjunctSets();
+    Set<Expression> common = new LinkedHashSet<>(conjunctSets.isEmpty() ? Set.of() : conjunctSets.getFirst());
+    conjunctSets.forEach(common::retainAll);
+    return common;
+  }
+
+  /** Returns each reference's conjuncts over the definition's columns, or none if one is unfiltered. */
+  private List<Set<Expression>> listConjunctSets() {
     List<Set<Expression>> conjunctSets = new ArrayList<>();
     List<Apply> applies = new ArrayList<>();
     Plans.visitAll(
@@ -71,11 +98,9 @@ final class CommonFilters {
         || !applies.isEmpty()
         || conjunctSets.size()
             < CommonTables.findReferences(with.body(), with.relationId()).size()) {
-      return new HashSet<>();
+      return List.of();
     }
-    Set<Expression> common = new LinkedHashSet<>(conjunctSets.getFirst());
-    conjunctSets.forEach(common::retainAll);
-    return common;
+    return conjunctSets;
   }
 
   private PlanNode removeConjuncts(PlanNode node, Set<Expression> common) {

@@ -29,14 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Joins keep the order of the text; their order and placement are the planner's decisions.
  */
 public final class PlanNormalizer {
-  /**
-   * Two equivalent plans, between which the planner chooses.
-   *
-   * @param perRowPlan searches an index for each outer row of a subquery; null if no subquery
-   *     allows that
-   */
-  public record NormalForms(
-      PlanNode plan, @Nullable PlanNode perRowPlan, BarrierVerdicts barrierVerdicts) {}
+  /** The result of a normalization. */
+  public record NormalForms(PlanForms forms, BarrierVerdicts barrierVerdicts) {}
 
   private final PlanFactory factory;
   private final boolean hasFixedOffset;
@@ -100,12 +94,40 @@ public final class PlanNormalizer {
         verdicts.hazards().isEmpty()
             ? UnaryOperator.identity()
             : form -> ClosedViewReads.materializeViews(form, factory.getParameters());
-    return new NormalForms(
-        materializer.apply(markScans(finishPlan(plan, false))),
-        Decorrelator.hasIndexSearch(plan)
-            ? materializer.apply(markScans(finishPlan(plan, true)))
-            : null,
-        verdicts);
+    PlanForms forms = PlanForms.createFrom(finishPlan(plan, false));
+    if (Decorrelator.hasIndexSearch(plan)) {
+      forms = forms.withPlan(PlanForms.PER_ROW, finishPlan(plan, true));
+    }
+    // A lazy plan fixes its order of evaluation, and a barrier's proof covers its view as it is.
+    if (factory.getLaziness() == Laziness.NONE && !hasBarrier && !PlanProperties.hasSideEffects(plan)) {
+      forms = addRewrittenForms(forms);
+    }
+    return new NormalForms(forms.mapPlans(form -> materializer.apply(markScans(form))), verdicts);
+  }
+
+  private PlanForms addRewrittenForms(PlanForms forms) {
+    CopyBudget budget = new CopyBudget(forms.getDefaultPlan());
+    return forms
+        .withRewrite(PlanForms.INLINED_TABLES, withNormalization(plan -> CommonTableInliner.inlineTables(plan, factory, budget)))
+        .withRewrite(PlanForms.EXPANDED_DISJUNCTIONS, withNormalization(plan -> DisjunctionExpander.expandDisjunctions(plan, factory, budget)))
+        .mapPlans(withNormalization(plan -> CommonFilters.addDisjunctions(HavingFilters.deriveFilters(plan))))
+        .mapPlans(withNormalization(plan -> TimeRanges.deriveRanges(plan, factory.getParameters(), hasFixedOffset)));
+  }
+
+  /** Extends a rewrite of normalized plans so that its result is normalized too. */
+  private UnaryOperator<PlanNode> withNormalization(UnaryOperator<PlanNode> rewrite) {
+    return plan -> {
+      PlanNode rewritten = rewrite.apply(plan);
+      if (rewritten.equals(plan)) {
+        return plan;
+      }
+      PlanNode joins = JoinSimplifier.simplifyJoins(liftExpressions(rewritten, factory));
+      return pruneColumns(FilterPushdown.pushFilters(ProjectionLifter.liftProjections(joins)));
+    };
+  }
+
+  private PlanNode pruneColumns(PlanNode plan) {
+    return new ColumnPruner(true).pruneColumns(ConstantHoister.hoistMergedConstants(plan, factory));
   }
 
   private PlanNode markScans(PlanNode plan) {
@@ -130,7 +152,7 @@ public final class PlanNormalizer {
     plan = guardsHiddenRows ? TableFunctionLifter.liftTableFunctions(plan) : plan;
     plan = FilterPushdown.pushFilters(ProjectionLifter.liftProjections(plan));
     plan = WindowTopN.limitWindows(plan, factory.getParameters());
-    plan = new ColumnPruner(true).pruneColumns(ConstantHoister.hoistMergedConstants(plan, factory));
+    plan = pruneColumns(plan);
     return factory.getLaziness() == Laziness.NONE ? plan : LazyEvaluation.fixJoinOrder(plan);
   }
 

@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.sql;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,7 +27,7 @@ import org.junit.jupiter.api.Test;
 class SqlFileTest {
   private static final List<String> FILES =
       List.of(
-          "expressions", "joins", "subqueries", "aggregates", "queries", "fingerprints", "errors");
+          "expressions", "joins", "subqueries", "aggregates", "queries", "fingerprints", "errors", "rewrites");
 
   @Test
   void equalsPostgresOnStandinsUnderEveryPolicy() {
@@ -66,6 +68,44 @@ class SqlFileTest {
     }
     assertSameOutcomes(
         SharedFixtures.getStandinSandbox(), queries, List.of("learned"), "Europe/Berlin");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTC", "Europe/Berlin", "Pacific/Apia", "America/Havana"})
+  void derivesRangesThatKeepEveryMatchingTime(String zone) throws SQLException {
+    List<String> functions =
+        List.of(
+            "date_trunc('hour', #)",
+            "date_trunc('month', #::date)",
+            "date_trunc('day', #::timestamptz, 'America/Havana')",
+            "#::date",
+            "(# at time zone 'Europe/Berlin')",
+            "(# at time zone 'Pacific/Apia')::date",
+            "# + interval '1 month'",
+            "date '2026-01-01' - #::date",
+            "floor(extract(epoch from #))::bigint",
+            "extract(isoyear from #)",
+            "to_char(#, 'YYYY-MM-DD HH24')",
+            "date_bin('50 minutes', #, '2001-01-01')");
+    String template =
+        """
+        select count(*) from (select (c::timestamptz + n * interval '20 minutes')::%s as t
+        from unnest(array['2025-10-26', '2025-11-02', '2011-12-30', '2025-10-26 BC']) c, generate_series(-400, 400) n limit 9999) times
+        where %s""";
+    List<Query> queries = new ArrayList<>();
+    for (String type : List.of("date", "timestamp", "timestamptz")) {
+      for (String operator : List.of(" < ", " <= ", " = ", " >= ", " > ")) {
+        List<String> conditions = new ArrayList<>();
+        for (String instant : List.of("2025-10-26 00:40Z", "2025-10-30 12:00Z", "2025-11-02 04:20Z", "2011-12-30 10:00Z")) {
+          String constant = "timestamptz '%s'::%s".formatted(instant, type);
+          functions.forEach(function -> conditions.add(function.replace("#", "t") + operator + function.replace("#", constant)));
+        }
+        conditions.add("extract(year from t) = 2025 and date_part('month', t) = 10 and extract(day from t)" + operator + "26");
+        conditions.add("extract(isoyear from t) = 2011 and extract(week from t)" + operator + "52");
+        conditions.forEach(condition -> queries.add(Query.createAdHoc("range", template.formatted(type, condition))));
+      }
+    }
+    assertSameOutcomes(SharedFixtures.getStandinSandbox(), queries, List.of("learned"), zone);
   }
 
   @Test

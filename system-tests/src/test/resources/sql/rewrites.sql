@@ -1,0 +1,45 @@
+-- Disjunctions over several tables
+select o.status, count(*), sum(s.cost) from sales.orders o join warehouse.shipments s using (order_id) where o.total_amount > 9000 or s.cost > 2000 group by 1;
+select o.order_id, s.shipment_id from sales.orders o join warehouse.shipments s using (order_id) where o.order_id < 400 and (s.is_late or o.notes like '%a%' or o.priority = 1);
+select count(*), count(s.cost) from sales.orders o left join warehouse.shipments s using (order_id) where s.is_late is null or o.priority = 1;
+select count(*), count(s.cost) from sales.orders o left join warehouse.shipments s using (order_id) where not s.is_late or o.promised_date > '2026-06-01';
+select count(*) from sales.orders o join warehouse.shipments s using (order_id) join events.carrier_events e using (shipment_id) where e.delay_minutes > 200 or (s.is_late and o.priority = 2) or o.order_id in (3, 5, 8);
+select o.order_id from sales.orders o where o.customer_id = 7 or exists (select from warehouse.shipments s where s.order_id = o.order_id and s.cost > 2500);
+select count(*) from sales.orders o where not exists (select from lake.invoices i where i.order_id = o.order_id) or o.order_id in (select order_id from warehouse.shipments where is_late);
+select count(*) from routes.hubs h where h.hub_id not in (select hub_id from events.carrier_events where event_id < 300) or h.kind = 'port';
+select h.hub_id, h.hub_id in (select hub_id from events.carrier_events where event_id < 300) from routes.hubs h where h.hub_id in (select hub_id from events.carrier_events where event_id < 100) or h.hub_id < 20;
+select h.hub_id, (select count(*) from sales.orders o join warehouse.shipments s using (order_id) where o.origin_hub_id = h.hub_id and (o.priority = 1 or s.is_late)) from routes.hubs h where h.hub_id < 30;
+select count(*) from sales.carriers k left join (warehouse.shipments s join sales.orders o on o.order_id = s.order_id and (o.priority = 1 or s.cost > 2000)) on s.carrier_id = k.carrier_id;
+-- Common tables
+with quarterly as (select customer_id, date_trunc('quarter', ordered_at) as quarter, sum(total_amount) as amount from sales.orders group by 1, 2) select c.name, a.amount, b.amount from quarterly a join quarterly b on b.customer_id = a.customer_id and b.quarter = a.quarter - interval '3 months' join sales.customers c on c.customer_id = a.customer_id where c.country = 'NL' and a.quarter = '2026-07-01';
+with ranked as (select order_id, customer_id, row_number() over (partition by customer_id order by order_id) as n from sales.orders) select a.order_id, b.order_id from ranked a join ranked b using (n) where a.customer_id = 7 and b.customer_id = 11;
+with late as (select carrier_id, count(*) as n from warehouse.shipments where is_late group by 1) select * from late where n > (select avg(n) from late);
+with ratios as (select carrier_id, 10 / (carrier_id - 3) as ratio from sales.carriers) select a.ratio, b.ratio from ratios a, ratios b where a.carrier_id = 1 and b.carrier_id = 2;
+with a as (select hub_id, kind from routes.hubs), b as (select x.hub_id from a x join a y on y.hub_id = x.hub_id + 1 where y.kind = 'port') select count(*) from b p join b q on p.hub_id < q.hub_id where p.hub_id < 90 and q.hub_id < 200;
+-- Aggregates over unions
+select kind, count(*), sum(amount), avg(amount), min(day), count(distinct customer_id) from (select 'order' as kind, customer_id, total_amount as amount, promised_date as day from sales.orders union all select 'invoice', customer_id, amount, paid_on from lake.invoices union all select 'shipment', customer_id, weight_kg, ship_date from warehouse.shipments) u group by 1;
+select count(*), sum(n), avg(n), max(n) from (select delay_minutes as n from events.carrier_events where event_id < 0 union all select priority from sales.orders where order_id < 0) u;
+select count(*), count(n), sum(n) filter (where n > 2), stddev(n) from (select delay_minutes as n from events.carrier_events union all select priority from sales.orders union all select null) u;
+select c.segment, count(*), sum(u.amount), max(c.name) from (select customer_id, total_amount as amount from sales.orders union all select customer_id, -revenue from warehouse.shipments) u left join sales.customers c on c.customer_id = u.customer_id and c.country <> 'DE' group by 1;
+select count(*) from (select carrier_id from warehouse.shipments union select carrier_id from events.carrier_events) u;
+select count(*), sum(k.carrier_id) from (select 1 from warehouse.shipments where cost < 0 union all select 1 from sales.orders where order_id < 0) u, sales.carriers k;
+select origin_hub_id from sales.orders where order_id < 300 except all select hub_id from events.carrier_events;
+-- Sums over several tables
+select h.region, sum(s.weight_kg * f.price_per_litre), avg(s.cost * f.price_per_litre * s.weight_kg), count(f.price_per_litre) from warehouse.shipments s join routes.lanes l using (lane_id) join routes.hubs h on h.hub_id = l.from_hub_id join lake.fuel_prices f on f.price_date = s.ship_date and f.region = h.region where s.shipment_id < 3000 group by 1;
+select c.segment, sum(s.revenue * c.credit_limit), avg(s.revenue * c.credit_limit) filter (where s.is_late), sum(c.credit_limit), count(c.account_owner) from warehouse.shipments s left join sales.customers c on c.customer_id = s.customer_id and c.country <> 'DE' group by 1;
+select sum(e.delay_minutes * s.cost), avg(e.delay_minutes * s.cost), avg(s.lane_id) from events.carrier_events e join warehouse.shipments s using (shipment_id);
+-- HAVING as a filter
+select customer_id, max(total_amount) from sales.orders group by 1 having max(total_amount) > 9000 and max(total_amount) < 12000;
+select carrier_id from events.carrier_events group by 1 having min(delay_minutes) = 15;
+select carrier_id from events.carrier_events group by 1 having max(delay_minutes) < 100;
+select customer_id, count(*) from warehouse.shipments group by 1 having max(cost) >= 2000;
+select lane_id from warehouse.shipments where shipment_id < 500 group by 1 having bool_or(is_late);
+select max(cost) from warehouse.shipments having max(cost) > 1e9;
+-- Ranges from calendar functions
+select count(*) from events.carrier_events where extract(year from occurred_at) = 2026 and extract(month from occurred_at) = 2;
+select count(*) from warehouse.shipments where cast(trunc(extract(year from ship_date)) as integer) = 2025 and cast(trunc(extract(quarter from ship_date)) as integer) in (1, 3);
+select count(*) from warehouse.shipments where date_trunc('month', ship_date) = '2026-03-01' or date_trunc('week', delivered_at) < '2024-02-07';
+select count(*) from lake.invoices where to_char(paid_on, 'YYYY-MM') = '2025-11';
+select count(*) from routes.shipment_stops where timestamp '2026-12-01' - planned_at < interval '3 days';
+select count(*) from sales.orders where extract(year from ordered_at) > 99999 or extract(year from promised_date) < 1e20;
+select count(*) from warehouse.shipments where extract(year from ship_date) = null or extract(year from ship_date) >= '-Infinity';

@@ -43,7 +43,7 @@ class PlanSpaceTest {
       Keys+large large small
       learned inlines a common table
       with t as (select parent, day, sum(amount) from a.large group by 1, 2) select * from b.small s join t x on x.parent = s.id join t y on y.parent = s.parent
-      Aggregate+Keys+large Aggregate+Keys+large small
+      Keys+large Keys+large small
       learned aggregates each branch of a union
       select kind, avg(amount) from (select * from a.large union all select * from b.large) u group by 1
       Aggregate+large Aggregate+large

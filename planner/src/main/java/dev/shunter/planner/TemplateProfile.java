@@ -38,8 +38,7 @@ final class TemplateProfile {
   private volatile Sizes sizes = new Sizes(0, List.of());
 
   TemplateProfile(QueryTemplate template, long templateId) {
-    query =
-LogicalQuery.createFrom(template);
+    query = LogicalQuery.createFrom(template);
     this.templateId = templateId;
     tableKeys =
         query.tables().stream().map(Table::getQualifiedName).mapToLong(Hashes::hashText).toArray();

@@ -66,7 +66,15 @@ public final class PlannerFixture implements Catalog, Connector {
             new TableColumn("kind", Type.TEXT, true),
             new TableColumn("amount", Type.createNumeric(12, 2), true),
             new TableColumn("day", Type.DATE, false));
-    Table table = new Table(backend, backend, name, columns, List.of(0), List.of(List.of(1)), (Table.Stored) () -> true);
+    Table table =
+        new Table(
+            backend,
+            backend,
+            name,
+            columns,
+            List.of(0),
+            List.of(List.of(1)),
+            (Table.Stored) () -> true);
     tables.put(table.getQualifiedName(), table);
     List<ColumnStatistics> statistics =
         List.of(

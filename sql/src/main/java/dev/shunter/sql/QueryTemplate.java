@@ -1,6 +1,5 @@
 package dev.shunter.sql;
 
-import dev.shunter.sql.rewrite.PlanForms;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression.Parameter;
@@ -10,6 +9,7 @@ import dev.shunter.sql.algebra.PlanSizes;
 import dev.shunter.sql.parameter.ParameterProgram;
 import dev.shunter.sql.rewrite.BarrierVerdicts;
 import dev.shunter.sql.rewrite.LimitPushdown;
+import dev.shunter.sql.rewrite.PlanForms;
 import dev.shunter.sql.rewrite.ScanSharing;
 import java.util.List;
 import java.util.Map;
@@ -45,12 +45,9 @@ public final class QueryTemplate {
   private @Nullable QueryTemplate limitedVariant;
 
   public QueryTemplate(
-      Description description,
-PlanForms forms,
-      long fingerprint,
-      int parameterCount) {
+      Description description, PlanForms forms, long fingerprint, int parameterCount) {
     this.description = description;
-this.forms = forms;
+    this.forms = forms;
     this.fingerprint = fingerprint;
     this.parameterCount = parameterCount;
     outputTypes = forms.getDefaultPlan().columns().stream().map(Column::type).toList();
@@ -58,8 +55,7 @@ this.forms = forms;
         FIXED_BYTE_COUNT
             + 2L * description.normalizedText().length()
             + (long) PARAMETER_BYTE_COUNT * parameterCount
-            + PlanSizes.estimateByteCount(
-                List.copyOf(forms.plans().values()));
+            + PlanSizes.estimateByteCount(List.copyOf(forms.plans().values()));
   }
 
   /** Returns the normalized plan, whose columns are the output columns in order. */
@@ -68,7 +64,8 @@ this.forms = forms;
   }
 
   public PlanForms getForms() {
- return forms; }
+    return forms;
+  }
 
   /** Returns the text without comments and with a placeholder for every literal. */
   public String getNormalizedText() {
@@ -155,7 +152,7 @@ this.forms = forms;
             getBarrierVerdicts());
     return new QueryTemplate(
         extended,
-PlanForms.createFrom(shared),
+        PlanForms.createFrom(shared),
         Long.rotateLeft(fingerprint, 1) ^ backend.hashCode(),
         parameterCount);
   }
@@ -167,7 +164,8 @@ PlanForms.createFrom(shared),
       limitedVariant =
           new QueryTemplate(
               description,
-forms.mapPlans(plan -> LimitPushdown.limitRows(plan, count)),              ~fingerprint,
+              forms.mapPlans(plan -> LimitPushdown.limitRows(plan, count)),
+              ~fingerprint,
               parameterCount + 1);
     }
     return limitedVariant;

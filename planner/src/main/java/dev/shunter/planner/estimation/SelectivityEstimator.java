@@ -226,7 +226,9 @@ final class SelectivityEstimator {
           case Comparison(var operator, var left, _) when operator == ComparisonOperator.EQUAL ->
               1 / columns.getUnfilteredDistinctCount(left).getValue();
           case Comparison(var operator, _, _) when operator == ComparisonOperator.NOT_EQUAL -> 0.8;
-          case Comparison(var operator, var left, var right) when operator == ComparisonOperator.DISTINCT && right.equals(Literal.TRUE) -> 1 - guessSelectivity(left);
+          case Comparison(var operator, var left, var right)
+              when operator == ComparisonOperator.DISTINCT && right.equals(Literal.TRUE) ->
+              1 - guessSelectivity(left);
           case ArrayComparison comparison when comparison.isAll() -> 0.7;
           case ArrayComparison(var operator, _, ColumnReference value, ColumnReference _)
               when operator == ComparisonOperator.EQUAL ->

@@ -1,7 +1,5 @@
 package dev.shunter.planner.graph;
 
-import java.util.function.Function;
-import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -39,8 +37,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -330,13 +330,17 @@ public final class PartialAggregation {
     boolean isExactSum =
         (name.equals("sum") || name.equals("avg"))
             && (Types.isInteger(argument.type()) || argument.type().kind() == TypeKind.NUMERIC);
-    if (isNullPadded || !(isExactSum || name.equals("count")) || !Constants.hasColumns(argument) || ExpressionProperties.isVolatile(argument)) {
+    if (isNullPadded
+        || !(isExactSum || name.equals("count"))
+        || !Constants.hasColumns(argument)
+        || ExpressionProperties.isVolatile(argument)) {
       return null;
     }
     if (call.filter() != null) {
       passColumn(call.filter());
     }
-    NumericProduct product = isExactSum ? NumericProduct.trySplit(argument, this::isComputableInside) : null;
+    NumericProduct product =
+        isExactSum ? NumericProduct.trySplit(argument, this::isComputableInside) : null;
     Expression value = extractKeys(product == null ? argument : product.outerFactor());
     List<Column> factors = new ArrayList<>();
     if (product != null) {
@@ -344,7 +348,9 @@ public final class PartialAggregation {
       partialInputs.put(factors.getFirst(), product.innerFactor());
     }
     Function<String, Expression> weigher =
-        function -> convert(new ColumnReference(addCall(partialCalls, function, factors, null)), Type.NUMERIC);
+        function ->
+            convert(
+                new ColumnReference(addCall(partialCalls, function, factors, null)), Type.NUMERIC);
     UnaryOperator<Expression> summer =
         term -> {
           Column column = new Column(columnIds.getAsInt(), "term", Type.NUMERIC);
@@ -352,13 +358,19 @@ public final class PartialAggregation {
           return new ColumnReference(addCall(mergeCalls, "sum", List.of(column), call.filter()));
         };
     Supplier<Expression> counter =
-        () -> summer.apply(Predicates.createGuarded(Predicates.createIsNotNull(value), weigher.apply("count")));
+        () ->
+            summer.apply(
+                Predicates.createGuarded(
+                    Predicates.createIsNotNull(value), weigher.apply("count")));
     if (!isExactSum) {
-      return new Coalesce(List.of(convert(counter.get(), Type.BIGINT), Constants.createBigint(0)), Type.BIGINT);
+      return new Coalesce(
+          List.of(convert(counter.get(), Type.BIGINT), Constants.createBigint(0)), Type.BIGINT);
     }
     Expression weight = weigher.apply(product == null ? "count" : "sum");
     Expression sum = summer.apply(createScalar("*", convert(value, Type.NUMERIC), weight));
-    return name.equals("avg") ? createScalar("/", sum, counter.get()) : convert(sum, call.output().type());
+    return name.equals("avg")
+        ? createScalar("/", sum, counter.get())
+        : convert(sum, call.output().type());
   }
 
   /** Adds a partial call and the call that merges it, and returns the merged value. */

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Splits an aggregation over a UNION ALL, also one that is joined first, into a partial aggregation
  * of each branch and a merge. Each branch's backend can then return groups instead of rows.
@@ -43,7 +44,8 @@ public final class UnionAggregation {
     if (!(node instanceof Aggregate aggregate)) {
       return node;
     }
-    List<PlanNode> operators = aggregate.input() instanceof Project project ? List.of(project, node) : List.of(node);
+    List<PlanNode> operators =
+        aggregate.input() instanceof Project project ? List.of(project, node) : List.of(node);
     PlanNode joins = Plans.getChildren(operators.getFirst()).getFirst();
     List<Expression> conditions = new ArrayList<>();
     Union union = findUnion(joins, conditions);
@@ -57,12 +59,18 @@ public final class UnionAggregation {
             PlanExpressions.collectColumns(conditions),
             false,
             joins instanceof Union,
-            value -> joins instanceof Union || ExpressionProperties.getFailureMode(value) == FailureMode.NEVER || value.type().kind() == TypeKind.NUMERIC,
+            value ->
+                joins instanceof Union
+                    || ExpressionProperties.getFailureMode(value) == FailureMode.NEVER
+                    || value.type().kind() == TypeKind.NUMERIC,
             columnIds);
     if (split == null) {
       return node;
     }
-    List<PlanNode> branches = union.inputs().stream().map(branch -> aggregateBranch((Aggregate) split.partial(), union, branch)).toList();
+    List<PlanNode> branches =
+        union.inputs().stream()
+            .map(branch -> aggregateBranch((Aggregate) split.partial(), union, branch))
+            .toList();
     PlanNode result = replaceUnion(joins, union, new Union(branches, split.partial().columns()));
     for (PlanNode operator : split.operators()) {
       result = Operators.replaceInput(operator, result);
@@ -90,7 +98,8 @@ public final class UnionAggregation {
 
   /** Restates {@code partial}, which reads a projection of {@code union}, over one branch. */
   private PlanNode aggregateBranch(Aggregate partial, Union union, PlanNode branch) {
-    Map<Column, Expression> values = new HashMap<>(Nodes.pairColumns(union.columns(), branch.columns()));
+    Map<Column, Expression> values =
+        new HashMap<>(Nodes.pairColumns(union.columns(), branch.columns()));
     PlanNode input = branch;
     if (branch instanceof Project project) {
       Map<Column, Expression> definitions = Nodes.getDefinitions(project);
@@ -99,16 +108,25 @@ public final class UnionAggregation {
     }
     Map<Column, Column> copies = new HashMap<>();
     UnaryOperator<Column> copier =
-        column -> copies.computeIfAbsent(column, _ -> new Column(columnIds.getAsInt(), column.name(), column.type()));
+        column ->
+            copies.computeIfAbsent(
+                column, _ -> new Column(columnIds.getAsInt(), column.name(), column.type()));
     List<Assignment> assignments =
         ((Project) partial.input())
             .assignments().stream()
-                .map(each -> new Assignment(copier.apply(each.column()), Expressions.replaceColumns(each.expression(), values)))
+                .map(
+                    each ->
+                        new Assignment(
+                            copier.apply(each.column()),
+                            Expressions.replaceColumns(each.expression(), values)))
                 .toList();
-    return Operators.replaceInput(new ColumnMapper(copier, copier).mapNode(partial), new Project(input, assignments));
+    return Operators.replaceInput(
+        new ColumnMapper(copier, copier).mapNode(partial), new Project(input, assignments));
   }
 
   private static PlanNode replaceUnion(PlanNode node, Union union, Union replacement) {
-    return node.equals(union) ? replacement : Plans.mapChildren(node, child -> replaceUnion(child, union, replacement));
+    return node.equals(union)
+        ? replacement
+        : Plans.mapChildren(node, child -> replaceUnion(child, union, replacement));
   }
 }

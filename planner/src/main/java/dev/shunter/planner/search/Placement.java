@@ -1,8 +1,8 @@
 package dev.shunter.planner.search;
 
-import dev.shunter.sql.rewrite.PlanForms;
 import dev.shunter.model.Hashes;
 import dev.shunter.planner.search.Step.Reduction;
+import dev.shunter.sql.rewrite.PlanForms;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * no user's value, and any node rebuilds the plan from it. Rebuilding validates every step, so a
  * recipe that no longer fits its query is dropped and cannot give a wrong answer.
  *
- * @param formNumber the form of the query that the steps place; encoded as a trailing byte unless it is 0
+ * @param formNumber the form of the query that the steps place; encoded as a trailing byte unless
+ *     it is 0
  */
 public record Placement(List<Step> steps, int formNumber) {
   private static final byte FORMAT_VERSION = 2;
@@ -72,7 +73,8 @@ public record Placement(List<Step> steps, int formNumber) {
   public static @Nullable Placement decodeRecipe(byte[] recipe) {
     ByteBuffer input = ByteBuffer.wrap(recipe);
     return input.get() == FORMAT_VERSION
-        ? new Placement(readPlacement(input).steps(), input.hasRemaining() ? input.get() : PlanForms.DEFAULT)
+        ? new Placement(
+            readPlacement(input).steps(), input.hasRemaining() ? input.get() : PlanForms.DEFAULT)
         : null;
   }
 

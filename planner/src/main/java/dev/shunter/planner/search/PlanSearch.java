@@ -1,16 +1,16 @@
 package dev.shunter.planner.search;
 
-import dev.shunter.sql.rewrite.PlanForms;
-import java.util.Set;
 import dev.shunter.core.concurrent.PlanningBudget;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.graph.Block;
+import dev.shunter.sql.rewrite.PlanForms;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,8 @@ public final class PlanSearch {
           EstimationContext sampled = estimation.withSamplingSeed(samplingSeed);
           Map<Placement, Double> ranks = new LinkedHashMap<>();
           boolean comparesForms = preference.isCostBased() || preference.isRandom();
-          for (int formNumber : comparesForms ? query.forms().plans().keySet() : Set.of(PlanForms.DEFAULT)) {
+          for (int formNumber :
+              comparesForms ? query.forms().plans().keySet() : Set.of(PlanForms.DEFAULT)) {
             boolean isPerRow = (formNumber & PlanForms.PER_ROW) != 0;
             LogicalQuery form = query.selectForm(formNumber);
             SearchContext context =
@@ -53,9 +54,7 @@ public final class PlanSearch {
                 new BlockSearch(context, createBuilder(context, form)).findPlans(count)) {
               ranks.put(
                   new Placement(plan.placement().steps(), formNumber),
-                  plan.penalty()
-                      + plan.getCostNanos()
-                      + preference.getFormPenalty(plan, isPerRow));
+                  plan.penalty() + plan.getCostNanos() + preference.getFormPenalty(plan, isPerRow));
             }
           }
           return ranks.entrySet().stream()

@@ -101,7 +101,8 @@ public final class Preference {
     if (!isRandom()) {
       return 0;
     }
-    return RULE_PENALTY * (isPerRow && plan.readyNanos() > RANDOM_PER_ROW_NANOS ? Long.SIZE : random.nextDouble());
+    return RULE_PENALTY
+        * (isPerRow && plan.readyNanos() > RANDOM_PER_ROW_NANOS ? Long.SIZE : random.nextDouble());
   }
 
   boolean isRandom() {

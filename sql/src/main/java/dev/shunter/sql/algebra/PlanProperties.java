@@ -1,6 +1,5 @@
 package dev.shunter.sql.algebra;
 
-import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
@@ -27,6 +26,7 @@ import dev.shunter.core.plan.PlanNode.Values;
 import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -214,7 +214,8 @@ public final class PlanProperties {
               scan.table().handle() instanceof Table.Stored stored && stored.isStored();
           // A group's key or extremum is the first of several equal values that arrives.
           case Aggregate aggregate ->
-hasOneSpelling(aggregate.keys()) && aggregate.calls().stream().allMatch(PlanProperties::isRepeatableCall);
+              hasOneSpelling(aggregate.keys())
+                  && aggregate.calls().stream().allMatch(PlanProperties::isRepeatableCall);
           default ->
               PlanExpressions.getOwn(plan).stream().noneMatch(ExpressionProperties::isVolatile);
         };
@@ -230,7 +231,9 @@ hasOneSpelling(aggregate.keys()) && aggregate.calls().stream().allMatch(PlanProp
         && Plans.getChildren(plan).stream().allMatch(PlanProperties::isSafe);
   }
 
-  /** Tests whether differently filtered copies of {@code plan} give the same rows and errors as one. */
+  /**
+   * Tests whether differently filtered copies of {@code plan} give the same rows and errors as one.
+   */
   public static boolean canCopyAndFilter(PlanNode plan) {
     return isRepeatable(plan) && isSafe(plan);
   }
@@ -238,7 +241,9 @@ hasOneSpelling(aggregate.keys()) && aggregate.calls().stream().allMatch(PlanProp
   private static boolean isRepeatableCall(AggregateCall call) {
     String name = call.function().getName();
     boolean isExactSum =
-        (name.equals("sum") || name.equals("avg")) && !call.isDistinct() && call.output().type().kind() == TypeKind.NUMERIC;
+        (name.equals("sum") || name.equals("avg"))
+            && !call.isDistinct()
+            && call.output().type().kind() == TypeKind.NUMERIC;
     return isExactSum
         || name.equals("count")
         || (!isOrderSensitive(call)

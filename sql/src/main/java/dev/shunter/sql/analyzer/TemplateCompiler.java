@@ -60,7 +60,10 @@ final class TemplateCompiler {
         PlanNormalizer.normalizePlan(
             boundPlan, factory, environment.hasFixedOffset(), environment.isUtc());
     PlanNode plan = normalized.forms().getDefaultPlan();
-    List<Expression> expressions = normalized.forms().plans().values().stream().flatMap(form -> PlanExpressions.getAll(form).stream()).toList();
+    List<Expression> expressions =
+        normalized.forms().plans().values().stream()
+            .flatMap(form -> PlanExpressions.getAll(form).stream())
+            .toList();
     ParameterProgram program = parameters.createProgram(expressions);
     LiteralDependencies dependencies = parameters.getDependencies();
     List<?> tableDefinitions =

@@ -16,7 +16,6 @@ import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.Predicates;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,18 +60,24 @@ final class CommonFilters {
     if (conjunctSets.stream().anyMatch(Set::isEmpty)) {
       return node;
     }
-    Expression disjunction = Predicates.combineDisjuncts(conjunctSets.stream().map(Expressions::combineConjuncts).toList());
-    return new With(with.relationId(), Nodes.addFilter(with.definition(), List.of(disjunction)), with.body());
+    Expression disjunction =
+        Predicates.combineDisjuncts(
+            conjunctSets.stream().map(Expressions::combineConjuncts).toList());
+    return new With(
+        with.relationId(), Nodes.addFilter(with.definition(), List.of(disjunction)), with.body());
   }
 
   private Set<Expression> findCommonConjuncts() {
     List<Set<Expression>> conjunctSets = listConjunctSets();
-    Set<Expression> common = new LinkedHashSet<>(conjunctSets.isEmpty() ? Set.of() : conjunctSets.getFirst());
+    Set<Expression> common =
+        new LinkedHashSet<>(conjunctSets.isEmpty() ? Set.of() : conjunctSets.getFirst());
     conjunctSets.forEach(common::retainAll);
     return common;
   }
 
-  /** Returns each reference's conjuncts over the definition's columns, or none if one is unfiltered. */
+  /**
+   * Returns each reference's conjuncts over the definition's columns, or none if one is unfiltered.
+   */
   private List<Set<Expression>> listConjunctSets() {
     List<Set<Expression>> conjunctSets = new ArrayList<>();
     List<Apply> applies = new ArrayList<>();

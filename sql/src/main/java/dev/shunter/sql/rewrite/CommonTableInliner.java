@@ -6,6 +6,7 @@ import dev.shunter.core.plan.Plans;
 import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.PlanProperties;
+
 /**
  * Replaces the references to shared relations by copies, so that each copy gets its own filters and
  * keys, and can join other tables in its backend.

@@ -6,6 +6,7 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.Predicates;
+
 /**
  * Bounds the nodes that the optional rewrites of one template copy, so that they neither multiply
  * its planning time nor make it exceed a limit that its default plan observes.

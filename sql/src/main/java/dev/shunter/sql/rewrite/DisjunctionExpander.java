@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+
 /**
  * Restates joins with a condition {@code a OR b} on different tables as the UNION ALL of the joins
  * with {@code a}, and those with {@code b AND a IS NOT TRUE}. Each branch can then start at its
@@ -59,7 +60,8 @@ final class DisjunctionExpander {
         }
       }
     }
-    return mapTree(node, UnaryOperator.identity(), input -> expandDisjunctions(input, factory, budget));
+    return mapTree(
+        node, UnaryOperator.identity(), input -> expandDisjunctions(input, factory, budget));
   }
 
   private void collectInputs(PlanNode tree) {
@@ -68,7 +70,8 @@ final class DisjunctionExpander {
             tree,
             node -> {
               if (isFiltering(node)) {
-                PlanExpressions.getOwn(node).forEach(each -> conjuncts.addAll(Expressions.splitConjuncts(each)));
+                PlanExpressions.getOwn(node)
+                    .forEach(each -> conjuncts.addAll(Expressions.splitConjuncts(each)));
               } else if (node instanceof Join join && join.mark() instanceof Mark mark) {
                 relations.add(List.of(mark.column()));
               }
@@ -84,10 +87,18 @@ final class DisjunctionExpander {
   private static PlanNode mapTree(
       PlanNode node, UnaryOperator<PlanNode> nodeMapper, UnaryOperator<PlanNode> inputMapper) {
     if (isFiltering(node)) {
-      return nodeMapper.apply(Plans.mapChildren(node, child -> mapTree(child, nodeMapper, inputMapper)));
+      return nodeMapper.apply(
+          Plans.mapChildren(node, child -> mapTree(child, nodeMapper, inputMapper)));
     }
-    return node instanceof Join(var kind, var left, var right, var condition, var mark) && kind != JoinKind.FULL
-        ? nodeMapper.apply(new Join(kind, mapTree(left, nodeMapper, inputMapper), inputMapper.apply(right), condition, mark))
+    return node instanceof Join(var kind, var left, var right, var condition, var mark)
+            && kind != JoinKind.FULL
+        ? nodeMapper.apply(
+            new Join(
+                kind,
+                mapTree(left, nodeMapper, inputMapper),
+                inputMapper.apply(right),
+                condition,
+                mark))
         : inputMapper.apply(node);
   }
 
@@ -99,10 +110,12 @@ final class DisjunctionExpander {
   private List<Expression> groupArms(Or disjunction) {
     Map<List<List<Column>>, List<Expression>> groups = new LinkedHashMap<>();
     for (Expression arm : disjunction.operands()) {
-      List<Expression> parts = Expressions.splitConjuncts(arm).stream().filter(Constants::hasColumns).toList();
+      List<Expression> parts =
+          Expressions.splitConjuncts(arm).stream().filter(Constants::hasColumns).toList();
       List<List<Column>> filtered =
           relations.stream()
-              .filter(columns -> parts.stream().anyMatch(part -> Predicates.usesOnly(part, columns)))
+              .filter(
+                  columns -> parts.stream().anyMatch(part -> Predicates.usesOnly(part, columns)))
               .toList();
       if (filtered.isEmpty()) {
         return List.of();
@@ -112,7 +125,8 @@ final class DisjunctionExpander {
     return groups.values().stream().map(Predicates::combineDisjuncts).toList();
   }
 
-  private static PlanNode createUnion(PlanNode tree, Or disjunction, List<Expression> arms, PlanFactory factory) {
+  private static PlanNode createUnion(
+      PlanNode tree, Or disjunction, List<Expression> arms, PlanFactory factory) {
     List<PlanNode> branches = new ArrayList<>();
     List<Expression> exclusions = new ArrayList<>();
     for (Expression arm : arms) {
@@ -120,7 +134,10 @@ final class DisjunctionExpander {
       PlanNode joins =
           mapTree(
               tree,
-              node -> isFiltering(node) ? removeConjunct(node, disjunction) : resolveMark(node, required),
+              node ->
+                  isFiltering(node)
+                      ? removeConjunct(node, disjunction)
+                      : resolveMark(node, required),
               UnaryOperator.identity());
       PlanNode branch = Nodes.addFilter(joins, Nodes.concatenate(required, exclusions));
       branches.add(PlanCopier.copyPlan(branch, factory));
@@ -134,7 +151,9 @@ final class DisjunctionExpander {
         node,
         condition ->
             Expressions.combineConjuncts(
-                Expressions.splitConjuncts(condition).stream().filter(each -> !each.equals(conjunct)).toList()));
+                Expressions.splitConjuncts(condition).stream()
+                    .filter(each -> !each.equals(conjunct))
+                    .toList()));
   }
 
   /** Turns a subquery whose result {@code required} fixes into a semi or anti join. */
@@ -143,11 +162,17 @@ final class DisjunctionExpander {
       return node;
     }
     boolean isRequired = required.contains(new ColumnReference(column));
-    if (!isRequired && !(test.equals(Literal.TRUE) && required.contains(new Not(new ColumnReference(column))))) {
+    if (!isRequired
+        && !(test.equals(Literal.TRUE)
+            && required.contains(new Not(new ColumnReference(column))))) {
       return node;
     }
     return Nodes.addColumns(
-        new Join(isRequired ? JoinKind.SEMI : JoinKind.ANTI, join.left(), join.right(), Predicates.conjoin(join.condition(), test)),
+        new Join(
+            isRequired ? JoinKind.SEMI : JoinKind.ANTI,
+            join.left(),
+            join.right(),
+            Predicates.conjoin(join.condition(), test)),
         List.of(new Assignment(column, new Literal(isRequired, Type.BOOLEAN))));
   }
 }

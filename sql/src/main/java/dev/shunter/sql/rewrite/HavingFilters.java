@@ -16,6 +16,7 @@ import dev.shunter.sql.parameter.Constants;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Filters the input of a grouping by {@code x > c} if its only aggregate is {@code max(x)}, and it
  * keeps only groups with {@code max(x) > c}. Likewise for {@code min} and {@code bool_or}.
@@ -52,10 +53,15 @@ final class HavingFilters {
         || call.arguments().getFirst().type().kind() != column.type().kind()) {
       return null;
     }
-    ComparisonOperator inclusive = name.equals("max") ? ComparisonOperator.GREATER_OR_EQUAL : ComparisonOperator.LESS_OR_EQUAL;
-    ComparisonOperator exclusive = name.equals("max") ? ComparisonOperator.GREATER : ComparisonOperator.LESS;
+    ComparisonOperator inclusive =
+        name.equals("max") ? ComparisonOperator.GREATER_OR_EQUAL : ComparisonOperator.LESS_OR_EQUAL;
+    ComparisonOperator exclusive =
+        name.equals("max") ? ComparisonOperator.GREATER : ComparisonOperator.LESS;
     return operator == ComparisonOperator.EQUAL || operator == inclusive || operator == exclusive
-        ? new Comparison(operator == exclusive ? exclusive : inclusive, new ColumnReference(call.arguments().getFirst()), bound)
+        ? new Comparison(
+            operator == exclusive ? exclusive : inclusive,
+            new ColumnReference(call.arguments().getFirst()),
+            bound)
         : null;
   }
 }

@@ -15,6 +15,7 @@ import dev.shunter.sql.parameter.Constants;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The fact that an expression never decreases, or never increases, with one date or time column.
  *
@@ -39,7 +40,8 @@ record MonotonicTime(Column column, boolean isDecreasing, long marginDays) {
     Expression node = expression;
     while (!(node instanceof ColumnReference)) {
       List<Expression> operands = Expressions.getChildren(node);
-      List<Expression> variables = operands.stream().filter(each -> !Constants.isValue(each)).toList();
+      List<Expression> variables =
+          operands.stream().filter(each -> !Constants.isValue(each)).toList();
       Step step = variables.size() == 1 ? classifyStep(node, variables.getFirst()) : null;
       if (step == null || marginDays > MAXIMUM_MARGIN_DAYS) {
         return null;
@@ -47,9 +49,13 @@ record MonotonicTime(Column column, boolean isDecreasing, long marginDays) {
       Expression operand = variables.getFirst();
       isDecreasing ^= isCall(node, "-") && operand.equals(operands.getLast());
       boolean usesZone =
-          node instanceof Call call && (isCall(node, "timezone") || (isCall(node, "date_trunc") && operands.size() == 3))
+          node instanceof Call call
+                  && (isCall(node, "timezone")
+                      || (isCall(node, "date_trunc") && operands.size() == 3))
               ? !call.arguments().contains(new Literal("UTC", Type.TEXT))
-              : !hasFixedOffset && (node.type().kind() == TypeKind.TIMESTAMPTZ || operand.type().kind() == TypeKind.TIMESTAMPTZ);
+              : !hasFixedOffset
+                  && (node.type().kind() == TypeKind.TIMESTAMPTZ
+                      || operand.type().kind() == TypeKind.TIMESTAMPTZ);
       // A step converts to local time, back from it, or both.
       long zoneDays = usesZone ? ZONE_MARGIN_DAYS : 0;
       marginDays =
@@ -61,7 +67,9 @@ record MonotonicTime(Column column, boolean isDecreasing, long marginDays) {
           };
       node = operand;
     }
-    return isTime(node.type()) ? new MonotonicTime(((ColumnReference) node).column(), isDecreasing, marginDays) : null;
+    return isTime(node.type())
+        ? new MonotonicTime(((ColumnReference) node).column(), isDecreasing, marginDays)
+        : null;
   }
 
   private enum Step {
@@ -76,16 +84,24 @@ record MonotonicTime(Column column, boolean isDecreasing, long marginDays) {
       return Step.TRUNCATION;
     }
     if (node instanceof Cast && isTime(source) && isTime(node.type())) {
-      return node.type().kind() == TypeKind.DATE || node.type().precision() != Type.UNCONSTRAINED ? Step.TRUNCATION : Step.CONVERSION;
+      return node.type().kind() == TypeKind.DATE || node.type().precision() != Type.UNCONSTRAINED
+          ? Step.TRUNCATION
+          : Step.CONVERSION;
     }
     if (!(node instanceof Call(var function, var arguments, _)) || !isTime(source)) {
       return null;
     }
     return switch (function.getName()) {
       case "date_trunc", "date_bin" -> arguments.get(1).equals(operand) ? Step.TRUNCATION : null;
-      case "extract", "date_part" -> findField(node) instanceof DateTimeUnit field && MONOTONIC_FIELDS.contains(field) ? Step.CONVERSION : null;
+      case "extract", "date_part" ->
+          findField(node) instanceof DateTimeUnit field && MONOTONIC_FIELDS.contains(field)
+              ? Step.CONVERSION
+              : null;
       case "timezone" -> Step.CONVERSION;
-      case "+", "-" -> arguments.stream().anyMatch(each -> each.type().kind() == TypeKind.INTERVAL) ? Step.INTERVAL_ADDITION : Step.CONVERSION;
+      case "+", "-" ->
+          arguments.stream().anyMatch(each -> each.type().kind() == TypeKind.INTERVAL)
+              ? Step.INTERVAL_ADDITION
+              : Step.CONVERSION;
       default -> null;
     };
   }
@@ -94,9 +110,14 @@ record MonotonicTime(Column column, boolean isDecreasing, long marginDays) {
   static boolean isRounding(Expression node) {
     List<Expression> operands = Expressions.getChildren(node);
     return operands.size() == 1
-        && node.type().precision() == Type.UNCONSTRAINED && isNumber(node.type())
+        && node.type().precision() == Type.UNCONSTRAINED
+        && isNumber(node.type())
         && isNumber(operands.getFirst().type())
-        && (node instanceof Cast || isCall(node, "floor") || isCall(node, "ceil") || isCall(node, "trunc") || isCall(node, "round"));
+        && (node instanceof Cast
+            || isCall(node, "floor")
+            || isCall(node, "ceil")
+            || isCall(node, "trunc")
+            || isCall(node, "round"));
   }
 
   /** Returns the field that {@code node} extracts, or null. */
@@ -112,10 +133,14 @@ record MonotonicTime(Column column, boolean isDecreasing, long marginDays) {
   }
 
   private static boolean isTime(Type type) {
-    return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
+    return type.kind() == TypeKind.DATE
+        || type.kind() == TypeKind.TIMESTAMP
+        || type.kind() == TypeKind.TIMESTAMPTZ;
   }
 
   private static boolean isNumber(Type type) {
-    return Types.isInteger(type) || type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.DOUBLE;
+    return Types.isInteger(type)
+        || type.kind() == TypeKind.NUMERIC
+        || type.kind() == TypeKind.DOUBLE;
   }
 }

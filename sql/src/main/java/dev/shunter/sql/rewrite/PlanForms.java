@@ -6,8 +6,10 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+
 /**
- * Equivalent normalized plans with the same output columns, among which the planner chooses by cost.
+ * Equivalent normalized plans with the same output columns, among which the planner chooses by
+ * cost.
  *
  * @param plans keyed by form number, which is the sum of the flags of the plan's rewrites. Stored
  *     placements contain these numbers, so a flag never changes its meaning.

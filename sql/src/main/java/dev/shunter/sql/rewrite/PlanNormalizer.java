@@ -11,7 +11,6 @@ import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.lexer.SqlLimit;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a bound plan into the normal form that the planner relies on:
@@ -99,7 +98,9 @@ public final class PlanNormalizer {
       forms = forms.withPlan(PlanForms.PER_ROW, finishPlan(plan, true));
     }
     // A lazy plan fixes its order of evaluation, and a barrier's proof covers its view as it is.
-    if (factory.getLaziness() == Laziness.NONE && !hasBarrier && !PlanProperties.hasSideEffects(plan)) {
+    if (factory.getLaziness() == Laziness.NONE
+        && !hasBarrier
+        && !PlanProperties.hasSideEffects(plan)) {
       forms = addRewrittenForms(forms);
     }
     return new NormalForms(forms.mapPlans(form -> materializer.apply(markScans(form))), verdicts);
@@ -108,10 +109,19 @@ public final class PlanNormalizer {
   private PlanForms addRewrittenForms(PlanForms forms) {
     CopyBudget budget = new CopyBudget(forms.getDefaultPlan());
     return forms
-        .withRewrite(PlanForms.INLINED_TABLES, withNormalization(plan -> CommonTableInliner.inlineTables(plan, factory, budget)))
-        .withRewrite(PlanForms.EXPANDED_DISJUNCTIONS, withNormalization(plan -> DisjunctionExpander.expandDisjunctions(plan, factory, budget)))
-        .mapPlans(withNormalization(plan -> CommonFilters.addDisjunctions(HavingFilters.deriveFilters(plan))))
-        .mapPlans(withNormalization(plan -> TimeRanges.deriveRanges(plan, factory.getParameters(), hasFixedOffset)));
+        .withRewrite(
+            PlanForms.INLINED_TABLES,
+            withNormalization(plan -> CommonTableInliner.inlineTables(plan, factory, budget)))
+        .withRewrite(
+            PlanForms.EXPANDED_DISJUNCTIONS,
+            withNormalization(
+                plan -> DisjunctionExpander.expandDisjunctions(plan, factory, budget)))
+        .mapPlans(
+            withNormalization(
+                plan -> CommonFilters.addDisjunctions(HavingFilters.deriveFilters(plan))))
+        .mapPlans(
+            withNormalization(
+                plan -> TimeRanges.deriveRanges(plan, factory.getParameters(), hasFixedOffset)));
   }
 
   /** Extends a rewrite of normalized plans so that its result is normalized too. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the first or last date or time that satisfies a monotonic condition, by evaluating the
  * condition itself, so that no function needs an inverse. The result is NULL if no value does.
@@ -53,7 +54,10 @@ final class TimeBound implements ScalarFunction {
     direction = isLower ? 1 : -1;
   }
 
-  /** Returns a constant expression for the inclusive bound of the values that satisfy {@code condition}. */
+  /**
+   * Returns a constant expression for the inclusive bound of the values that satisfy {@code
+   * condition}.
+   */
   static Expression createCall(Expression condition, MonotonicTime time, boolean isLower) {
     List<Expression> arguments = new ArrayList<>();
     TimeBound function = new TimeBound(extractParameters(condition, arguments), time, isLower);
@@ -95,7 +99,8 @@ final class TimeBound implements ScalarFunction {
         value -> {
           VectorBuilder builder = new VectorBuilder(type, 1);
           builder.appendValue(value);
-          return Boolean.TRUE.equals(condition.evaluate(new Batch(List.of(builder.build()), 1), bound).getValue(0));
+          return Boolean.TRUE.equals(
+              condition.evaluate(new Batch(List.of(builder.build()), 1), bound).getValue(0));
         };
     // The first value of a day in the direction of the search; most bounds are one of those.
     LongUnaryOperator dayEdge = day -> day * unitsPerDay + (direction > 0 ? 0 : unitsPerDay - 1);
@@ -105,7 +110,10 @@ final class TimeBound implements ScalarFunction {
     for (long stepDays = FIRST_STEP_DAYS; stepDays <= LAST_STEP_DAYS; stepDays *= 2) {
       long otherDay = START_DAY + stepSign * stepDays;
       if (isDaySatisfied.test(otherDay) != startsInside) {
-        long day = startsInside ? bisectRange(START_DAY, otherDay, isDaySatisfied) : bisectRange(otherDay, START_DAY, isDaySatisfied);
+        long day =
+            startsInside
+                ? bisectRange(START_DAY, otherDay, isDaySatisfied)
+                : bisectRange(otherDay, START_DAY, isDaySatisfied);
         long value = dayEdge.applyAsLong(day);
         if (isSatisfied.test(value - direction)) {
           value = bisectRange(value, dayEdge.applyAsLong(day - direction), isSatisfied);
@@ -121,7 +129,9 @@ final class TimeBound implements ScalarFunction {
     throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "timestamp out of range");
   }
 
-  /** Returns a value that passes {@code test} and whose neighbour toward {@code outside} does not. */
+  /**
+   * Returns a value that passes {@code test} and whose neighbour toward {@code outside} does not.
+   */
   private static long bisectRange(long inside, long outside, LongPredicate test) {
     while (Math.abs(inside - outside) > 1) {
       long middle = inside + (outside - inside) / 2;

@@ -1,5 +1,11 @@
 package dev.shunter.sql.rewrite;
 
+import static dev.shunter.core.expression.ComparisonOperator.EQUAL;
+import static dev.shunter.core.expression.ComparisonOperator.GREATER;
+import static dev.shunter.core.expression.ComparisonOperator.GREATER_OR_EQUAL;
+import static dev.shunter.core.expression.ComparisonOperator.LESS;
+import static dev.shunter.core.expression.ComparisonOperator.LESS_OR_EQUAL;
+
 import dev.shunter.core.datetime.DateTimeUnit;
 import dev.shunter.core.datetime.DateTimes;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -30,11 +36,6 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import static dev.shunter.core.expression.ComparisonOperator.EQUAL;
-import static dev.shunter.core.expression.ComparisonOperator.GREATER;
-import static dev.shunter.core.expression.ComparisonOperator.GREATER_OR_EQUAL;
-import static dev.shunter.core.expression.ComparisonOperator.LESS;
-import static dev.shunter.core.expression.ComparisonOperator.LESS_OR_EQUAL;
 
 /**
  * Derives ranges of a bare column from conditions on its calendar functions, such as {@code
@@ -65,7 +66,8 @@ final class TimeRanges {
 
   /** Expects filters to be pushed down, so that the conditions on a column are in one node. */
   static PlanNode deriveRanges(PlanNode plan, ParameterTable parameters, boolean hasFixedOffset) {
-    PlanNode node = Plans.mapChildren(plan, child -> deriveRanges(child, parameters, hasFixedOffset));
+    PlanNode node =
+        Plans.mapChildren(plan, child -> deriveRanges(child, parameters, hasFixedOffset));
     return node instanceof Filter(var input, var predicate)
         ? new Filter(input, new TimeRanges(parameters, hasFixedOffset).rewriteCondition(predicate))
         : node;
@@ -76,7 +78,11 @@ final class TimeRanges {
     List<Expression> conjuncts = Expressions.splitConjuncts(condition);
     return Expressions.combineConjuncts(
         conjuncts.stream()
-            .map(each -> each instanceof Or ? Expressions.mapChildren(each, this::rewriteCondition) : rewriteConjunct(each, conjuncts))
+            .map(
+                each ->
+                    each instanceof Or
+                        ? Expressions.mapChildren(each, this::rewriteCondition)
+                        : rewriteConjunct(each, conjuncts))
             .flatMap(each -> Expressions.splitConjuncts(each).stream())
             .toList());
   }
@@ -88,19 +94,26 @@ final class TimeRanges {
     }
     Expression operand = Expressions.getChildren(conjunct).getFirst();
     List<Expression> enclosing = findEnclosingEqualities(operand, conjuncts);
-    Expression leading = enclosing.isEmpty() ? operand : Expressions.getChildren(enclosing.getLast()).getFirst();
+    Expression leading =
+        enclosing.isEmpty() ? operand : Expressions.getChildren(enclosing.getLast()).getFirst();
     boolean isText = isSortableText(leading);
     MonotonicTime time =
-        MonotonicTime.analyzeExpression(isText ? Expressions.getChildren(leading).getFirst() : leading, hasFixedOffset);
+        MonotonicTime.analyzeExpression(
+            isText ? Expressions.getChildren(leading).getFirst() : leading, hasFixedOffset);
     if (time == null) {
       return conjunct;
     }
     List<Expression> bounds = new ArrayList<>();
-    for (ComparisonOperator side : operator == EQUAL ? List.of(GREATER_OR_EQUAL, LESS_OR_EQUAL) : List.of(operator)) {
+    for (ComparisonOperator side :
+        operator == EQUAL ? List.of(GREATER_OR_EQUAL, LESS_OR_EQUAL) : List.of(operator)) {
       boolean isLower = side == GREATER || side == GREATER_OR_EQUAL;
       Expression condition = replaceOperator(conjunct, side);
       for (Expression equality : enclosing) {
-        condition = new Or(List.of(replaceOperator(equality, isLower ? GREATER : LESS), new And(List.of(equality, condition))));
+        condition =
+            new Or(
+                List.of(
+                    replaceOperator(equality, isLower ? GREATER : LESS),
+                    new And(List.of(equality, condition))));
       }
       bounds.add(createBound(condition, time, isLower));
     }
@@ -112,7 +125,9 @@ final class TimeRanges {
     boolean isExact =
         time.marginDays() == 0
             && conjunct instanceof Comparison
-            && (operator == EQUAL || !enclosing.isEmpty() || ExpressionProperties.getFailureMode(conjunct) == FailureMode.NEVER);
+            && (operator == EQUAL
+                || !enclosing.isEmpty()
+                || ExpressionProperties.getFailureMode(conjunct) == FailureMode.NEVER);
     return isExact ? range : new And(List.of(range, conjunct));
   }
 
@@ -163,7 +178,9 @@ final class TimeRanges {
   }
 
   private static Expression removeRounding(Expression node) {
-    return MonotonicTime.isRounding(node) ? removeRounding(Expressions.getChildren(node).getFirst()) : node;
+    return MonotonicTime.isRounding(node)
+        ? removeRounding(Expressions.getChildren(node).getFirst())
+        : node;
   }
 
   private static Expression replaceOperator(Expression conjunct, ComparisonOperator operator) {
@@ -173,7 +190,8 @@ final class TimeRanges {
         : new ArrayComparison(operator, false, operands.getFirst(), operands.getLast());
   }
 
-  private Expression createBound(Expression condition, MonotonicTime time, boolean boundsFromBelow) {
+  private Expression createBound(
+      Expression condition, MonotonicTime time, boolean boundsFromBelow) {
     boolean isLower = boundsFromBelow != time.isDecreasing();
     return new Comparison(
         isLower ? GREATER_OR_EQUAL : LESS_OR_EQUAL,
@@ -186,7 +204,8 @@ final class TimeRanges {
       return false;
     }
     List<Expression> arguments = Expressions.getChildren(node);
-    return (arguments.getFirst() instanceof ColumnReference || arguments.getFirst() instanceof Cast(ColumnReference _, _))
+    return (arguments.getFirst() instanceof ColumnReference
+            || arguments.getFirst() instanceof Cast(ColumnReference _, _))
         && arguments.getLast() instanceof Literal(String format, _)
         && SORTABLE_FORMAT.matcher(format).matches();
   }
@@ -195,9 +214,14 @@ final class TimeRanges {
   private static Expression includeUnsortableYears(Expression range, MonotonicTime time) {
     Type type = time.column().type().withoutModifiers();
     long unitsPerDay = type.kind() == TypeKind.DATE ? 1 : DateTimes.MICROSECONDS_PER_DAY;
-    IntFunction<Expression> yearStart = year -> new Literal(LocalDate.of(year, 1, 1).toEpochDay() * unitsPerDay, type);
+    IntFunction<Expression> yearStart =
+        year -> new Literal(LocalDate.of(year, 1, 1).toEpochDay() * unitsPerDay, type);
     Expression column = new ColumnReference(time.column());
     // These bounds are narrower than needed, so that every backend's types can hold them.
-    return new Or(List.of(range, new Comparison(LESS, column, yearStart.apply(1971)), new Comparison(GREATER, column, yearStart.apply(2100))));
+    return new Or(
+        List.of(
+            range,
+            new Comparison(LESS, column, yearStart.apply(1971)),
+            new Comparison(GREATER, column, yearStart.apply(2100))));
   }
 }

@@ -1,7 +1,5 @@
 package dev.shunter.systemtest.sql;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,12 +20,21 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the queries of resources/sql, whose expected outcomes a real PostgreSQL gives. */
 class SqlFileTest {
   private static final List<String> FILES =
       List.of(
-          "expressions", "joins", "subqueries", "aggregates", "queries", "fingerprints", "errors", "rewrites");
+          "expressions",
+          "joins",
+          "subqueries",
+          "aggregates",
+          "queries",
+          "fingerprints",
+          "errors",
+          "rewrites");
 
   @Test
   void equalsPostgresOnStandinsUnderEveryPolicy() {
@@ -96,13 +103,26 @@ class SqlFileTest {
     for (String type : List.of("date", "timestamp", "timestamptz")) {
       for (String operator : List.of(" < ", " <= ", " = ", " >= ", " > ")) {
         List<String> conditions = new ArrayList<>();
-        for (String instant : List.of("2025-10-26 00:40Z", "2025-10-30 12:00Z", "2025-11-02 04:20Z", "2011-12-30 10:00Z")) {
+        for (String instant :
+            List.of(
+                "2025-10-26 00:40Z",
+                "2025-10-30 12:00Z",
+                "2025-11-02 04:20Z",
+                "2011-12-30 10:00Z")) {
           String constant = "timestamptz '%s'::%s".formatted(instant, type);
-          functions.forEach(function -> conditions.add(function.replace("#", "t") + operator + function.replace("#", constant)));
+          functions.forEach(
+              function ->
+                  conditions.add(
+                      function.replace("#", "t") + operator + function.replace("#", constant)));
         }
-        conditions.add("extract(year from t) = 2025 and date_part('month', t) = 10 and extract(day from t)" + operator + "26");
+        conditions.add(
+            "extract(year from t) = 2025 and date_part('month', t) = 10 and extract(day from t)"
+                + operator
+                + "26");
         conditions.add("extract(isoyear from t) = 2011 and extract(week from t)" + operator + "52");
-        conditions.forEach(condition -> queries.add(Query.createAdHoc("range", template.formatted(type, condition))));
+        conditions.forEach(
+            condition ->
+                queries.add(Query.createAdHoc("range", template.formatted(type, condition))));
       }
     }
     assertSameOutcomes(SharedFixtures.getStandinSandbox(), queries, List.of("learned"), zone);

@@ -48,16 +48,8 @@ record MonotonicTime(Column column, boolean isDecreasing, long marginDays) {
       }
       Expression operand = variables.getFirst();
       isDecreasing ^= isCall(node, "-") && operand.equals(operands.getLast());
-      boolean usesZone =
-          node instanceof Call call
-                  && (isCall(node, "timezone")
-                      || (isCall(node, "date_trunc") && operands.size() == 3))
-              ? !call.arguments().contains(new Literal("UTC", Type.TEXT))
-              : !hasFixedOffset
-                  && (node.type().kind() == TypeKind.TIMESTAMPTZ
-                      || operand.type().kind() == TypeKind.TIMESTAMPTZ);
       // A step converts to local time, back from it, or both.
-      long zoneDays = usesZone ? ZONE_MARGIN_DAYS : 0;
+      long zoneDays = usesVaryingOffset(node, operand, hasFixedOffset) ? ZONE_MARGIN_DAYS : 0;
       marginDays =
           switch (step) {
             case CONVERSION -> marginDays + zoneDays;
@@ -70,6 +62,14 @@ record MonotonicTime(Column column, boolean isDecreasing, long marginDays) {
     return isTime(node.type())
         ? new MonotonicTime(((ColumnReference) node).column(), isDecreasing, marginDays)
         : null;
+  }
+
+  private static boolean usesVaryingOffset(Expression node, Expression operand, boolean hasFixedOffset) {
+    List<Expression> operands = Expressions.getChildren(node);
+    if (isCall(node, "timezone") || (isCall(node, "date_trunc") && operands.size() == 3)) {
+      return !operands.contains(new Literal("UTC", Type.TEXT));
+    }
+    return !hasFixedOffset && (node.type().kind() == TypeKind.TIMESTAMPTZ || operand.type().kind() == TypeKind.TIMESTAMPTZ);
   }
 
   private enum Step {

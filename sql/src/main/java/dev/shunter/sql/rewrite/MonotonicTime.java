@@ -64,12 +64,15 @@ record MonotonicTime(Column column, boolean isDecreasing, long marginDays) {
         : null;
   }
 
-  private static boolean usesVaryingOffset(Expression node, Expression operand, boolean hasFixedOffset) {
+  private static boolean usesVaryingOffset(
+      Expression node, Expression operand, boolean hasFixedOffset) {
     List<Expression> operands = Expressions.getChildren(node);
     if (isCall(node, "timezone") || (isCall(node, "date_trunc") && operands.size() == 3)) {
       return !operands.contains(new Literal("UTC", Type.TEXT));
     }
-    return !hasFixedOffset && (node.type().kind() == TypeKind.TIMESTAMPTZ || operand.type().kind() == TypeKind.TIMESTAMPTZ);
+    return !hasFixedOffset
+        && (node.type().kind() == TypeKind.TIMESTAMPTZ
+            || operand.type().kind() == TypeKind.TIMESTAMPTZ);
   }
 
   private enum Step {

@@ -14,7 +14,7 @@ const INDENT_PIXELS = 22;
 const REASON_TEXTS = {
   predicted: "It had the lowest predicted cost, and no plan of its class had been measured",
   best_known: "It is the fastest measured plan of its class",
-  hedge: "The best-known plan ran too long, and this one finished before it",
+  fallback: "The best-known plan timed out, and this one ran instead",
   forced: "The session's shunter.policy forced it",
   experiment: "It ran as an experiment within the exploration budget, beside the best-known plan",
 };

@@ -4,11 +4,11 @@ import dev.shunter.cluster.ClusterNode;
 import dev.shunter.engine.execution.PlanRunner;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.probe.ProbeScheduler;
-import dev.shunter.engine.race.RaceRunner;
 import dev.shunter.engine.report.QueryLog;
 import dev.shunter.model.Model;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
+import dev.shunter.engine.run.QueryRunner;
 import dev.shunter.planner.estimation.ValueHasher;
 import java.util.function.Supplier;
 
@@ -18,7 +18,7 @@ record EngineServices(
     Supplier<ValueHasher> hasher,
     Planner planner,
     PlanRunner runner,
-    RaceRunner races,
+    QueryRunner queries,
     ProbeScheduler probes,
     QueryLog log) {
 

@@ -10,7 +10,6 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.engine.execution.PlanRunner;
 import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.engine.probe.ProbeScheduler;
-import dev.shunter.engine.race.RaceRunner;
 import dev.shunter.engine.report.AdviceRow;
 import dev.shunter.engine.report.BackendMetrics;
 import dev.shunter.engine.report.BackendUsage;
@@ -30,6 +29,7 @@ import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
+import dev.shunter.engine.run.QueryRunner;
 import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.planner.search.PhysicalPlan;
 import java.util.HashMap;
@@ -74,7 +74,7 @@ public final class QueryEngine implements AutoCloseable {
             Suppliers.memoize(() -> new ValueHasher(cluster.getHashKey())),
             new Planner(name -> backends.getBackend(name).getConnector(), backgroundSearch),
             runner,
-            new RaceRunner(cluster, runner, log, metrics, options.experimentRowCap()),
+            new QueryRunner(cluster, runner, log, metrics, options.experimentRowCap()),
             new ProbeScheduler(cluster, runner),
             log);
     maintenance = new MaintenanceScheduler(cluster, runner.getBackends());
@@ -176,7 +176,7 @@ public final class QueryEngine implements AutoCloseable {
   public void close() {
     maintenance.close();
     services.probes().close();
-    services.races().close();
+    services.queries().close();
     backgroundSearch.shutdownNow();
   }
 

@@ -1,5 +1,6 @@
 package dev.shunter.engine;
 
+import dev.shunter.engine.run.RunOutcome;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.cluster.CommitResult;
 import dev.shunter.cluster.NoQuorumException;
@@ -13,7 +14,6 @@ import dev.shunter.engine.execution.Attempt;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.engine.probe.ResultSizeCheck;
-import dev.shunter.engine.race.RaceOutcome;
 import dev.shunter.engine.report.QueryLog;
 import dev.shunter.engine.report.QueryProgress;
 import dev.shunter.model.Model;
@@ -22,7 +22,6 @@ import dev.shunter.model.PlanHistory;
 import dev.shunter.model.codec.ObservationCodec;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Decision.Reason;
-import dev.shunter.planner.race.Run.Role;
 import dev.shunter.planner.search.PhysicalPlan;
 import java.util.Locale;
 import java.util.Set;
@@ -79,15 +78,7 @@ final class QueryLifecycle {
     services.probes().markUsed(decision.subject().query().tables());
     ResultSizeCheck.refuseIfKnownTooLarge(
         decision.subject(), services.runner().getResultByteLimit());
-    RaceOutcome outcome =
-        services
-            .races()
-            .runRace(
-                request,
-                decision,
-                repeatBudget,
-                admittedBackends,
-                attempt -> {
+    RunOutcome outcome = services.queries().runQuery(request, decision, createLimits(request), attempt -> {
                   attempt.setPinnedSnapshots(request.pinnedSnapshots());
                   requests.getProgress().startAttempt(attempt);
                 });
@@ -98,7 +89,7 @@ final class QueryLifecycle {
   }
 
   private @Nullable Answer commitResult(
-      QueryRequest request, Decision decision, RaceOutcome outcome) {
+      QueryRequest request, Decision decision, RunOutcome outcome) {
     BatchSource rows = outcome.getRowsOrThrow();
     long commitStartNanos = System.nanoTime();
     Observation observation =
@@ -106,7 +97,7 @@ final class QueryLifecycle {
     byte[] record =
         ObservationCodec.encodeObservation(observation, services.cluster().getWriteFormat());
     CommitResult<Model> commit = awaitQuorum(rows, () -> ticket.commit(record));
-    PhysicalPlan plan = outcome.run().getPlan();
+    PhysicalPlan plan = outcome.sequence().getStep().plan();
     boolean wasValid = isValidPlan(decision, plan);
     model = commit.model();
     if (wasValid && !isValidPlan(decision, plan)) {
@@ -134,7 +125,18 @@ final class QueryLifecycle {
     return plan.getBackends().size() > systemCount;
   }
 
-  private Answer runUnobserved(QueryRequest request, Decision decision) {
+  private Attempt.Limits createLimits(QueryRequest request) {
+return new Attempt.Limits(
+                request.deadlineNanos(),
+                request.cancellation(),
+                0,
+                Attempt.Kind.QUERY,
+                request.user(),
+                repeatBudget,
+                admittedBackends);
+}
+
+private Answer runUnobserved(QueryRequest request, Decision decision) {
     Attempt attempt =
         new Attempt(
             services.runner(),
@@ -142,14 +144,7 @@ final class QueryLifecycle {
             decision.plan(),
             request.context(),
             request.policy(),
-            new Attempt.Limits(
-                request.deadlineNanos(),
-                request.cancellation(),
-                0,
-                Attempt.Kind.QUERY,
-                request.user(),
-                repeatBudget,
-                admittedBackends));
+            createLimits(request));
     requests.getProgress().startAttempt(attempt);
     BatchSource rows = attempt.run();
     long version = awaitQuorum(rows, ticket::finish).version();
@@ -170,14 +165,14 @@ final class QueryLifecycle {
   private void logQuery(
       QueryRequest request,
       Decision decision,
-      RaceOutcome outcome,
+      RunOutcome outcome,
       @Nullable String observationId,
       long durabilityNanos,
       @Nullable SqlState error) {
-    Role role = outcome.run().getRole();
+    
     QueryLog.Completion completion =
         new QueryLog.Completion(
-            (role == Role.INCUMBENT ? decision.reason() : role).name().toLowerCase(Locale.ROOT),
+            outcome.sequence().getStep().isFallback() ? "fallback" : decision.reason().name().toLowerCase(Locale.ROOT),
             model.version(),
             observationId,
             System.nanoTime() - startNanos,

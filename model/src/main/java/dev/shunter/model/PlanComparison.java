@@ -71,9 +71,9 @@ public record PlanComparison(
         pairCount, pairedMean, (float) (unpairedMean - logRatio), score, squaredDeviation);
   }
 
-  /** Returns the ratio of two runs. Their work can outweigh at most 1.5 times the latency. */
+  /** Returns the ratio of two runs. Whatever its work, a plan that is 1.5 times faster wins by the 1.25 of the test. */
   public static double combineRatios(double costLogRatio, double elapsedLogRatio) {
-    double limit = Math.log(PlanHistory.TOLERATED_RATIO);
+    double limit = Math.log(PlanHistory.TOLERATED_RATIO) - 2 * HYSTERESIS;
     return Math.clamp(costLogRatio, elapsedLogRatio - limit, elapsedLogRatio + limit);
   }
 
@@ -85,7 +85,7 @@ public record PlanComparison(
   public boolean isAccepted() {
     // The score assumes RUN_DEVIATION, but under overload equal plans differ by any factor.
     boolean isSignificant = score + pairCount * HYSTERESIS > 3 * Math.sqrt(squaredDeviation);
-    // The two runs of a pair compete, so both take longer than the incumbent does alone.
+    // A challenger rarely runs, so its caches are colder than those of the incumbent.
     return score >= PROMOTION_SCORE && isSignificant && unpairedMean < 2 * HYSTERESIS;
   }
 

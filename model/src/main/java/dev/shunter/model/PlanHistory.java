@@ -28,7 +28,7 @@ public record PlanHistory(
   public static final double DRIFT_RATIO = 2;
 
   /** The ratio by which a challenger may be cheaper than the incumbent, apart from drift. */
-  public static final double TOLERATED_RATIO = SLOWDOWN_BOUND / DRIFT_RATIO;
+  public static final double TOLERATED_RATIO = 1.5;
 
   /** The promotion invariant covers the challengers with this many pairs. */
   public static final int SUFFICIENT_PAIR_COUNT = 5;
@@ -50,7 +50,26 @@ public record PlanHistory(
     return plans.getFirst();
   }
 
-  public List<PlanRecord> getChallengers() {
+  /** Returns the plan with the lowest latency, which may do more work than the incumbent. */
+public PlanRecord getFastestPlan() {
+  PlanRecord fastest = getBestPlan();
+  for (PlanRecord plan : getChallengers()) {
+    fastest = computeLogSpeedup(plan) > computeLogSpeedup(fastest) ? plan : fastest;
+  }
+  return fastest;
+}
+
+/** Returns the incumbent's latency over the fastest plan's, up to {@link #TOLERATED_RATIO}. */
+public double getLatencyRatio() {
+  return Math.min(TOLERATED_RATIO, Math.exp(computeLogSpeedup(getFastestPlan())));
+}
+
+private static double computeLogSpeedup(PlanRecord plan) {
+  return plan.comparison().pairCount() < SUFFICIENT_PAIR_COUNT || plan.isStale()
+      ? 0 : plan.rivalLogElapsed() - plan.logElapsed();
+}
+
+public List<PlanRecord> getChallengers() {
     return plans.subList(1, plans.size());
   }
 
@@ -70,8 +89,7 @@ public record PlanHistory(
 
   /**
    * Returns a challenger that violates the promotion invariant, or null. The invariant is that the
-   * incumbent costs at most 1.5 times as much as every sufficiently measured plan. Undetected drift
-   * stays below {@link #DRIFT_RATIO}, and the product of the two is {@link #SLOWDOWN_BOUND}.
+   * incumbent costs at most 1.5 times as much as every sufficiently measured plan.
    */
   public @Nullable PlanRecord findInvariantViolation() {
     double lowestLogCost = getUsualLogCost() - Math.log(TOLERATED_RATIO);

@@ -33,8 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. A lost update costs at most a repeated search or experiment.
  */
 public final class QueryClass {
-  /** A query of this duration repays a search for challengers within its first run. */
-  private static final long LONG_QUERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SHORTEST_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long LONGEST_SEARCH_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
 
@@ -47,7 +46,7 @@ public final class QueryClass {
   private final Consumer<QueryClass> changeListener;
   private final SingleFlight<Object> computations = new SingleFlight<>();
   private final Map<Long, Optional<PhysicalPlan>> measuredPlans = new ConcurrentHashMap<>();
-  private final Map<StallSet, Optional<PhysicalPlan>> hedgePlans = new ConcurrentHashMap<>();
+  private final Map<StallSet, Optional<PhysicalPlan>> fallbackPlans = new ConcurrentHashMap<>();
 
   /** The result of the latest search, in ascending order of predicted cost. */
   private volatile List<PhysicalPlan> candidates = List.of();
@@ -81,16 +80,15 @@ public final class QueryClass {
     if (plan == null) {
       return null;
     }
-    double expectedNanos = history == null ? plan.getLatencyNanos() : history.getCostNanos();
+    
     long previousRunCount = runCount;
     runCount = previousRunCount + 1;
-    boolean isWorthSearching =
-        previousRunCount > 0 || history != null || expectedNanos >= LONG_QUERY_NANOS;
+    boolean shouldSearch = previousRunCount > 0 || history != null;
     CompletionStage<?> search =
-        isWorthSearching ? searchIfDue(subject, plan, history, nowNanos, background) : null;
+        shouldSearch ? searchIfDue(subject, plan, history, nowNanos, background) : null;
     return history == null
         ? new Decision(subject, plan, Reason.PREDICTED, Double.NaN, this, search)
-        : new Decision(subject, plan, Reason.BEST_KNOWN, expectedNanos, this, search);
+        : new Decision(subject, plan, Reason.BEST_KNOWN, history.getCostNanos(), this, search);
   }
 
   private PhysicalPlan searchFirstPlan(PlanningSubject subject) {
@@ -100,8 +98,16 @@ public final class QueryClass {
     return plan;
   }
 
-  /** Lists the candidates and those measured plans that this node has built. */
-  public List<PhysicalPlan> listPlans() {
+  /** Lists the candidates and all measured plans, after building those that are missing. */
+public List<PhysicalPlan> buildKnownPlans(PlanningSubject subject) {
+  if (subject.findHistory() instanceof PlanHistory history) {
+    history.plans().forEach(record -> findOrBuildPlan(subject, record));
+  }
+  return listPlans();
+}
+
+/** Lists the candidates and those measured plans that this node has built. */
+List<PhysicalPlan> listPlans() {
     List<PhysicalPlan> plans = new ArrayList<>(candidates);
     measuredPlans.values().forEach(plan -> plan.ifPresent(plans::add));
     return plans;
@@ -109,20 +115,17 @@ public final class QueryClass {
 
   List<PhysicalPlan> listRetainedPlans() {
     List<PhysicalPlan> plans = listPlans();
-    hedgePlans.values().forEach(plan -> plan.ifPresent(plans::add));
+    fallbackPlans.values().forEach(plan -> plan.ifPresent(plans::add));
     return plans;
   }
 
   /** Returns the plan with the lowest predicted cost, or null before the first search. */
-  public @Nullable PhysicalPlan findCheapestPlan() {
+  private @Nullable PhysicalPlan findCheapestPlan() {
     List<PhysicalPlan> plans = candidates;
     return plans.isEmpty() ? null : plans.getFirst();
   }
 
-  /** Tests whether {@link #findOrBuildPlan} would return without building. */
-  public boolean isBuilt(PlanRecord record) {
-    return measuredPlans.containsKey(record.planId()) || findCandidate(record.planId()) != null;
-  }
+  
 
   /** Returns the plan of a record, or null if its placement is not valid for the query. */
   public @Nullable PhysicalPlan findOrBuildPlan(PlanningSubject subject, PlanRecord record) {
@@ -134,7 +137,7 @@ public final class QueryClass {
 
   /** Returns the best plan without {@code stalls}, or null if there is none. */
   public @Nullable PhysicalPlan findPlanWithout(PlanningSubject subject, StallSet stalls) {
-    return getOrCompute(hedgePlans, stalls, () -> subject.findPlanWithout(stalls));
+    return getOrCompute(fallbackPlans, stalls, () -> subject.findPlanWithout(stalls));
   }
 
   private <K> @Nullable PhysicalPlan getOrCompute(
@@ -154,7 +157,7 @@ public final class QueryClass {
 
   /** Returns this node's executions per nanosecond. */
   public double getRunRate(long nowNanos) {
-    return (double) runCount / (nowNanos - creationNanos + LONG_QUERY_NANOS);
+    return (double) runCount / (nowNanos - creationNanos + SHORTEST_SEARCH_INTERVAL_NANOS);
   }
 
   public boolean isExperimentDue(long nowNanos) {
@@ -185,7 +188,7 @@ public final class QueryClass {
     long idleNanos = nowNanos - searchNanos;
     long intervalNanos =
         Math.clamp(
-            2 * (searchNanos - creationNanos), LONG_QUERY_NANOS, LONGEST_SEARCH_INTERVAL_NANOS);
+            2 * (searchNanos - creationNanos), SHORTEST_SEARCH_INTERVAL_NANOS, LONGEST_SEARCH_INTERVAL_NANOS);
     if (driftCount == searchedDriftCount
         && idleNanos < intervalNanos
         && (idleNanos < DRIFT_SEARCH_INTERVAL_NANOS
@@ -210,7 +213,7 @@ public final class QueryClass {
     try {
       candidates = CandidateSearch.searchCandidates(subject, seed);
       measuredPlans.clear();
-      hedgePlans.clear();
+      fallbackPlans.clear();
       changeListener.accept(this);
     } catch (SqlException _) {
       // A backend was removed since the query ran, so the class will not be used again.

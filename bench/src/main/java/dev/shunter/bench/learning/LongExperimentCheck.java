@@ -1,5 +1,6 @@
 package dev.shunter.bench.learning;
 
+import java.util.concurrent.TimeUnit;
 import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.LoadDriver;
@@ -51,14 +52,15 @@ final class LongExperimentCheck {
       int runCount = 0;
       double experimentSeconds = Double.NaN;
       while (Double.isNaN(experimentSeconds) && ++runCount <= MAXIMUM_RUN_COUNT) {
-        Answer.executeQuery(connection, LongQuery.QUERY);
-        endNanos.add(System.nanoTime());
-        // The observation must reach the model before it can cause an experiment.
-        LockSupport.parkNanos(QUERY_DURATION.toNanos());
-        query.setDuration(Duration.ofHours(1));
-        experimentSeconds = runStalledQuery(connection);
-        query.setDuration(QUERY_DURATION);
-      }
+        runQueryBeforeStall(connection, query);
+        LockSupport.parkNanos(EXPERIMENT_WAIT.toNanos());
+if (isExperimentActive()) {
+experimentSeconds = timeOrphanedExperiment(endNanos.getLast());
+}
+query.setDuration(QUERY_DURATION);
+// The observation must reach the model before it can cause an experiment.
+LockSupport.parkNanos(QUERY_DURATION.toNanos());
+}
       checks.requireAtMost(
           "runs of a two-second query until its experiment", runCount, MAXIMUM_RUN_COUNT);
       checks.requireAtMost(
@@ -69,27 +71,16 @@ final class LongExperimentCheck {
     return endNanos;
   }
 
-  /**
-   * Starts and later cancels the query. Returns how long its experiment ran, or NaN without one.
-   */
-  private double runStalledQuery(Connection connection) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      long startNanos = System.nanoTime();
-      CompletableFuture<Boolean> result =
-          CompletableFuture.supplyAsync(
-              () ->
-                  Tasks.callStep(
-                      "run the long query", () -> statement.execute(LongQuery.QUERY.text())));
-      LockSupport.parkNanos(EXPERIMENT_WAIT.toNanos());
-      double seconds = isExperimentActive() ? timeOrphanedExperiment(startNanos) : Double.NaN;
-      statement.cancel();
-      result.exceptionally(_ -> false).join();
-      endNanos.add(System.nanoTime());
-      return seconds;
-    }
-  }
+  /** Runs the query. A statement that starts after its scan, as its experiment does, takes an hour. */
+private void runQueryBeforeStall(Connection connection, LongQuery query) throws SQLException {
+  CompletableFuture<Void> stall = CompletableFuture.runAsync(() -> query.setDuration(Duration.ofHours(1)),
+     CompletableFuture.delayedExecutor(QUERY_DURATION.toMillis() / 2, TimeUnit.MILLISECONDS));
+  Answer.executeQuery(connection, LongQuery.QUERY);
+  endNanos.add(System.nanoTime());
+  stall.join();
+}
 
-  private double timeOrphanedExperiment(long startNanos) {
+private double timeOrphanedExperiment(long startNanos) {
     String planner = cluster.getPlannerNames().getFirst();
     sandbox.pause(planner);
     try {

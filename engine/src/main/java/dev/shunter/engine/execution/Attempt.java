@@ -1,5 +1,8 @@
 package dev.shunter.engine.execution;
 
+import dev.shunter.planner.fallback.PlanSequence;
+import dev.shunter.planner.RunResult;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PinnedSnapshot;
@@ -60,7 +63,7 @@ public final class Attempt {
    * The limits of an attempt.
    *
    * @param rowCap the most rows that one statement of an experiment may move
-   * @param user whose share of the queues it takes; challengers share the empty name
+   * @param user whose share of the queues it takes; experiments share the empty name
    * @param admittedBackends the backends that have admitted the query, shared by all its attempts
    */
   public record Limits(
@@ -72,7 +75,7 @@ public final class Attempt {
       RepeatTimeBudget repeatBudget,
       Set<String> admittedBackends) {}
 
-  public record RunningPlan(PhysicalPlan plan, Execution execution) {}
+  public record RunningPlan(PhysicalPlan plan, Execution execution, long startNanos) {}
 
   /** A run that {@code backend} ended, with the cause {@code snapshot} or {@code rejection}. */
   public record Retry(String backend, String cause) {}
@@ -91,7 +94,8 @@ public final class Attempt {
   private MeasuredRows measured;
   private volatile @Nullable RunningPlan running;
   private Restrictions restrictions = Restrictions.NONE;
-  private int adaptationCount;
+  private @Nullable PlanSequence sequence;
+private int adaptationCount;
   private int snapshotRetryCount;
 
   public Attempt(
@@ -124,10 +128,18 @@ public final class Attempt {
     return running;
   }
 
-  /** Keeps the plans that replace the first one from using {@code stalls}. */
-  public void avoidStalls(StallSet stalls) {
-    restrictions = restrictions.withStalls(stalls);
+  /** Makes the attempt follow the steps of {@code planSequence}, whose first plan it has. */
+public void setPlanSequence(PlanSequence planSequence) {
+  sequence = planSequence;
+  restrictions = restrictions.withStalls(planSequence.getFirstStep().stalls());
+}
+
+/** Stops the running plan, whose finished statements the next can reuse. Callable from any thread. */
+public void abandonRun() {
+  if (running instanceof RunningPlan current) {
+    current.execution().abandonRun(current.plan().getStatements().getFirst().remote().fragmentId());
   }
+}
 
   /** Makes the attempt read {@code snapshots}, by backend name, each until it is lost. */
   public void setPinnedSnapshots(Map<String, PinnedSnapshot> snapshots) {
@@ -173,8 +185,28 @@ public final class Attempt {
       Start start = createStages().countInputs(new Start(plan, measured), restrictions);
       plan = start.plan();
       measured = start.measured();
+}
+while (true) {
+  try {
+    return runWithRetries();
+  } catch (SqlException error) {
+    if (error.getState() == SqlState.QUERY_CANCELED || sequence == null || !sequence.tryRecoverFromFailure()) {
+      throw error;
     }
-    while (true) {
+    startNextStep(sequence);
+  }
+}
+}
+
+private void startNextStep(PlanSequence planSequence) {
+  PlanSequence.Step step = planSequence.startNextStep(trace.createResult(RunResult.Status.CUT_OFF, subject.estimation().model()));
+  retainedSnapshots.clear();
+  restrictions = restrictions.withStalls(step.stalls());
+  plan = step.plan();
+}
+
+private BatchSource runWithRetries() {
+while (true) {
       try {
         BatchSource rows = runWithSnapshots();
         if (rows != null) {
@@ -255,8 +287,8 @@ public final class Attempt {
   /** Returns null if a fragment exceeded its cap, after planning again with what was measured. */
   private @Nullable BatchSource runPlan(Execution execution) {
     PlanRunner.CompiledPlan compiled = runner.compilePlan(plan);
-    running = new RunningPlan(plan, execution);
     long startNanos = System.nanoTime();
+running = new RunningPlan(plan, execution, startNanos);
     BatchSource rows = null;
     List<RowSample> samples;
     String changedBackend = null;
@@ -284,16 +316,28 @@ public final class Attempt {
               statistics,
               subject.estimation(),
               System.nanoTime() - startNanos,
-              rows != null,
-              changedBackend);
+              rows != null, changedBackend);
+recordCompletions(statistics);
     }
     if (rows == null) {
       adaptationCount++;
       measured = measured.addSamples(samples);
-      replan();
+if (sequence != null && sequence.hasNextStep()) {
+startNextStep(sequence);
+} else {
+replan();
+}
+}
+return rows;
+}
+
+private void recordCompletions(ExecutionStatistics statistics) {
+  for (FragmentStatistics fragment : statistics.fragments()) {
+    if (sequence != null && fragment.isComplete() && fragment.statementCount() > 0) {
+      sequence.recordCompletion(plan.getStatement(fragment.fragmentId()), fragment.backendNanos());
     }
-    return rows;
   }
+}
 
   /** A copy has no ordered index, which a lateral join needs. */
   private boolean allowsCopy(Table table) {

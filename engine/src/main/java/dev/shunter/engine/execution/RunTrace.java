@@ -1,5 +1,6 @@
 package dev.shunter.engine.execution;
 
+import dev.shunter.planner.RunResult;
 import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.model.Hashes;
@@ -10,8 +11,6 @@ import dev.shunter.model.RowSample;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkSample;
 import dev.shunter.planner.estimation.EstimationContext;
-import dev.shunter.planner.race.Run.Result;
-import dev.shunter.planner.race.Run.Status;
 import dev.shunter.planner.search.BlockPlan;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
@@ -165,9 +164,9 @@ public final class RunTrace {
   }
 
   /** Summarizes the whole attempt, so that a plan's cost includes its retries. */
-  public Result createResult(Status status, Model model) {
+  public RunResult createResult(RunResult.Status status, Model model) {
     long costNanos = (long) BlockPlan.combineCost(elapsedNanos, pricedWorkNanos);
-    return new Result(status, lastRun.plan(), costNanos, elapsedNanos, getLogLoad(model));
+    return new RunResult(status, lastRun.plan(), costNanos, elapsedNanos, getLogLoad(model));
   }
 
   /** Returns the logarithm of the factor by which load and prices raise the cost of any plan. */

@@ -1,5 +1,6 @@
 package dev.shunter.model.training;
 
+import static java.util.Objects.requireNonNull;
 import dev.shunter.model.PlanComparison;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanHistory.Baseline;
@@ -20,7 +21,7 @@ final class PlanHistoryUpdate {
 
   private static final double BASELINE_GAIN = 0.03;
 
-  /** A slowdown is drift after this many rounds, or races lost to hedges. A pause lasts fewer. */
+  /** A slowdown is drift after this many rounds, or timeouts. A pause lasts fewer. */
   private static final int DRIFT_ROUND_COUNT = 3;
 
   /** A class counts as in use for this long after a run, so a rare class ages by its runs. */
@@ -29,7 +30,10 @@ final class PlanHistoryUpdate {
   /** This many runs of the incumbent pay off one lost experiment. */
   private static final double RUNS_PER_LOSS = 500;
 
-  private final List<PlanRecordBuilder> plans = new ArrayList<>();
+  /** No pause or cold start explains this difference, so one pair with a threefold gain decides. */
+private static final double DECISIVE_SAVING_NANOS = 10e9;
+
+private final List<PlanRecordBuilder> plans = new ArrayList<>();
   private final long templateId;
   private final long time;
   private double baselineLogCost;
@@ -75,7 +79,10 @@ final class PlanHistoryUpdate {
         update.addChallengerRun(sample);
       }
     }
-    update.promoteAcceptedChallenger();
+    if (!update.tryReplaceTimedOutPlan(samples, update.driftCount > history.driftCount())
+ && !update.tryRestoreTimedOutPlan(history, samples)) {
+update.promoteAcceptedChallenger();
+}
     return update.restoreInvariant();
   }
 
@@ -148,7 +155,7 @@ final class PlanHistoryUpdate {
     recordIncumbentBaseline();
     for (PlanRecordBuilder plan : getChallengers()) {
       if (plan.comparison.isWinning() && !plan.comparison.isRejected() && !plan.isStale()) {
-        // Hedges win pairs before the drift is detected, and a stall can drift several times.
+        // A challenger wins pairs before the drift is detected, and a stall can drift several times.
         plan.comparison = plan.comparison.rescaleIncumbent(logRatio);
         continue;
       }
@@ -192,8 +199,6 @@ final class PlanHistoryUpdate {
     plan.countRun(sample, time);
     if (sample.pairedPlanId() == incumbent.planId) {
       addPairedRun(plan, sample, warmUpNanos);
-    } else if (!sample.isLowerBound()) {
-      addUnpairedRun(plan, sample);
     }
     if (plan.comparison.pairCount() == 0
         && (!sample.isLowerBound() || sample.getLogCost() > plan.logCost)) {
@@ -215,20 +220,60 @@ final class PlanHistoryUpdate {
     plan.setStale(false);
   }
 
-  /**
-   * Adds a run, such as a hedge, that has no rival with the same parameters and load. Only a large
-   * difference counts. A hedge runs at a slow moment, so its loss can only offset wins.
-   */
-  private void addUnpairedRun(PlanRecordBuilder plan, PlanSample sample) {
-    double logRatio = compareWithUsualRun(sample);
-    if (Math.abs(logRatio) > Math.log(PlanHistory.DRIFT_RATIO)
-        && (logRatio < 0 || (plan.comparison.score() > 0 && !plan.isStale()))) {
-      addPair(plan, sample, logRatio);
-      plan.setStale(false);
+  /** Promotes a fallback at once if the timeout of the incumbent was conclusive, or shows drift. */
+private boolean tryReplaceTimedOutPlan(List<PlanSample> samples, boolean hasDrifted) {
+  PlanRecordBuilder incumbent = plans.getFirst();
+  // The two samples of a query that a fallback answered are adjacent.
+  for (int index = 1; index < samples.size(); index++) {
+    PlanSample timeout = samples.get(index - 1);
+    PlanSample fallback = samples.get(index);
+    if (timeout.planId() == incumbent.planId
+        && (timeout.isTimeout() || (hasDrifted && timeout.isLowerBound()))
+        && fallback.planId() != incumbent.planId
+        && fallback.pairedCostNanos() == timeout.costNanos()
+        && !fallback.isLowerBound()) {
+      if (!hasDrifted) {
+        recordDrift(timeout.getLogCost() - baselineLogCost);
+      }
+      incumbent.runCount = 0;
+      incumbent.moveMeans(timeout, 1);
+      replaceIncumbent(fallback);
+      incumbent.setStale(true);
+      return true;
     }
   }
+  return false;
+}
 
-  /** One pair confirms a stale comparison, unless it is a win, which starts a new test. */
+/** Restores a former incumbent that had timed out, once a run of it beats its replacement. */
+private boolean tryRestoreTimedOutPlan(PlanHistory history, List<PlanSample> samples) {
+  PlanRecordBuilder incumbent = plans.getFirst();
+  for (PlanSample sample : samples) {
+    if (!sample.isLowerBound()
+        && sample.planId() != incumbent.planId
+        && history.findPlan(sample.planId()) instanceof PlanRecord record
+        && record.runCount() == 0
+        && Float.isFinite(record.formerLogCost())
+        && (sample.pairedPlanId() == incumbent.planId
+            ? sample.costNanos() < sample.pairedCostNanos()
+            : compareWithUsualRun(sample) < 0)) {
+      replaceIncumbent(sample);
+      return true;
+    }
+  }
+  return false;
+}
+
+/** Promotes the plan of {@code sample} without a test, which voids every comparison. */
+private void replaceIncumbent(PlanSample sample) {
+  PlanRecordBuilder winner = requireNonNull(findPlan(sample.planId()));
+  getChallengers().forEach(plan -> plan.setStale(true));
+  winner.comparison = PlanComparison.NONE;
+  winner.moveMeans(sample, 1);
+  promoteChallenger(winner);
+}
+
+/** One pair confirms a stale comparison, unless it is a win, which starts a new test. */
   private void addPair(PlanRecordBuilder plan, PlanSample sample, double logRatio) {
     if (plan.isStale() && logRatio < -PlanComparison.HYSTERESIS) {
       plan.comparison = PlanComparison.NONE;
@@ -264,7 +309,12 @@ final class PlanHistoryUpdate {
   }
 
   private boolean isAccepted(PlanRecordBuilder plan, double classRunCount) {
-    return plan.comparison.isAccepted()
+if (!plan.isStale() && plan.runCount > 0
+    && plan.comparison.getLogRatio() < -Math.log(PlanHistory.SLOWDOWN_BOUND)
+    && -Math.expm1(plan.comparison.getLogRatio()) * Math.exp(getUsualLogCost()) > DECISIVE_SAVING_NANOS) {
+  return true;
+}
+return plan.comparison.isAccepted()
         && !plan.isStale()
         && plan.comparison.pairCount()
             >= Math.min(

@@ -36,7 +36,7 @@ class ExperimentTest {
     String configuration =
         TestNode.BASE_CONFIGURATION + "  store: {type: stalling}\nexploration: {query_share: 1}\n";
     var backend = new StallingBackend(directory, 16);
-    // A query must outlast the search for a challenger and the request for a permit.
+    // A slow statement makes other plans worth an experiment.
     backend.shouldStall =
         _ -> {
           LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
@@ -45,8 +45,8 @@ class ExperimentTest {
     try (var node = new TestNode(directory, configuration, new MemoryBackend(), backend);
         Connection connection = node.connect("admin")) {
       waitUntil(() -> runSql(connection, "EXPLAIN SELECT id FROM store.a"));
-      for (int index = 0; index < 18; index++) {
-        String tail = ", b.id".repeat(index / 3) + JOIN;
+      for (int index = 0; index < 72; index++) {
+        String tail = ", b.id".repeat(index % 6) + JOIN;
         runSql(connection, "SELECT set_config('application_name', b.parent::text, false)" + tail);
         runSql(connection, "SELECT upper(b.parent::text)" + tail);
       }

@@ -1,4 +1,4 @@
-package dev.shunter.planner.race;
+package dev.shunter.planner.experiment;
 
 import dev.shunter.model.PlanComparison;
 import dev.shunter.model.PlanHistory;
@@ -23,17 +23,17 @@ final class ExperimentSelector {
   private static final double MINIMUM_SAVED_SHARE = 0.004;
 
   /** A challenger, and the share of the incumbent's cost that measuring it is expected to save. */
-  record Experiment(Challenger challenger, double savedShare) {}
+  record Selection(Challenger challenger, double savedShare) {}
 
   private ExperimentSelector() {}
 
-  static @Nullable Experiment selectExperiment(
+  static @Nullable Selection selectChallenger(
       Decision decision, List<PhysicalPlan> plans, long rowCap) {
     // A prediction above the row cap may be an overestimate, which matters if the incumbent's is
     // too.
     double transferLimit =
         decision.plan().getLargestTransfer() > rowCap ? Double.POSITIVE_INFINITY : rowCap;
-    Experiment chosen = null;
+    Selection chosen = null;
     for (PhysicalPlan plan : plans) {
       if (plan.getPlanId() != decision.plan().getPlanId()
           && plan.getLargestTransfer() <= transferLimit) {
@@ -41,7 +41,7 @@ final class ExperimentSelector {
         double share = estimateSavedShare(decision, challenger);
         if (share > (chosen == null ? 0 : chosen.savedShare())
             && decision.subject().canReplace(decision.plan(), plan)) {
-          chosen = new Experiment(challenger, share);
+          chosen = new Selection(challenger, share);
         }
       }
     }

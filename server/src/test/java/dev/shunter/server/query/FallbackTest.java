@@ -1,5 +1,8 @@
 package dev.shunter.server.query;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
@@ -27,10 +30,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A stalled statement never ends by itself, so an answer proves that a hedge has won. Without an
+ * A stalled statement never ends by itself, so an answer proves that a fallback has run. Without an
  * exploration budget no table is probed, so the plans do not depend on timing.
  */
-class RaceTest {
+class FallbackTest {
   private static final String JOIN =
       "SELECT b.parent FROM store.a JOIN store.b ON b.id = a.parent WHERE a.id = 5";
   private static final String AGGREGATE = "SELECT max(parent) FROM store.a WHERE id < 6";
@@ -57,27 +60,27 @@ class RaceTest {
   }
 
   @Test
-  void hedgeThatStallsGetsAFurtherHedge() throws Exception {
+  void fallbackThatStallsIsReplacedByAnother() throws Exception {
     startNode(16, 32);
     // The join in the backend and the bind join stall, which leaves a scan of the whole table.
-    backend.shouldStall = RaceTest::readsPartOfB;
+    backend.shouldStall = FallbackTest::readsPartOfB;
     assertThat(runQuery(JOIN)).isEqualTo(EXPECTED);
     assertThat(backend.stallCount).hasValueGreaterThan(1);
-    assertThat(getLastReason()).isEqualTo("hedge");
+    assertThat(getLastReason()).isEqualTo("fallback");
   }
 
   @Test
-  void stalledAggregateIsAnsweredByAHedge() throws Exception {
+  void stalledAggregateIsAnsweredByAFallback() throws Exception {
     startNode(16, 32);
     backend.shouldStall = fragment -> containsNode(fragment, PlanNode.Aggregate.class);
     assertThat(runQuery(AGGREGATE)).isEqualTo(EXPECTED);
-    assertThat(getLastReason()).isEqualTo("hedge");
+    assertThat(getLastReason()).isEqualTo("fallback");
   }
 
-  /** KC2: the hedges wait for the only worker, which a stalled incumbent has. */
+  /** KC2: the fallbacks wait for the only worker, which a stalled incumbent has. */
   @ParameterizedTest
   @CsvSource({"1, 32, 1", "1, 32, 8", "1, 32, 30", "4, 16, 12"})
-  void aggregatesThatOccupyEveryWorkerYieldToTheirHedges(
+  void aggregatesThatOccupyEveryWorkerYieldToTheirFallbacks(
       int workerCount, int connectionCount, int clientCount) throws Exception {
     startNode(workerCount, connectionCount);
     backend.shouldStall = fragment -> containsNode(fragment, PlanNode.Aggregate.class);
@@ -92,12 +95,13 @@ class RaceTest {
   }
 
   @Test
-  void lateIncumbentAnswersIfItsHedgeStallsToo() throws Exception {
+  void lateIncumbentAnswersIfItsFallbackStallsToo() throws Exception {
     startNode(16, 2);
     backend.shouldStall = _ -> true;
     try (ExecutorService client = Executors.newVirtualThreadPerTaskExecutor()) {
       Future<List<String>> result = client.submit(() -> runQuery(AGGREGATE));
-      waitUntil(() -> assertThat(backend.getBusyWorkerCount()).isEqualTo(2));
+      waitUntil(() -> assertThat(backend.stallCount).hasValueGreaterThan(1));
+assertThat(backend.getBusyWorkerCount()).isLessThanOrEqualTo(1);
       backend.resumeStatementsUnless(fragment -> !containsNode(fragment, PlanNode.Aggregate.class));
       assertThat(result.get()).isEqualTo(EXPECTED);
     }
@@ -105,7 +109,7 @@ class RaceTest {
   }
 
   @Test
-  void queryWithAVolatileFunctionGetsNoChallenger() throws Exception {
+  void queryWithAVolatileFunctionGetsNoFallback() throws Exception {
     startNode(16, 32);
     backend.shouldStall = fragment -> containsNode(fragment, PlanNode.Aggregate.class);
     String text =
@@ -124,7 +128,21 @@ class RaceTest {
   }
 
   @Test
-  void cancellationEndsEveryRun() throws Exception {
+void errorOfAFallbackDoesNotFailTheQuery() throws Exception {
+  startNode(16, 32);
+  var hasFailed = new AtomicBoolean();
+  backend.shouldStall = fragment -> {
+    if (containsNode(fragment, PlanNode.Aggregate.class)) {
+      return !hasFailed.get();
+    }
+    hasFailed.set(true);
+    throw new SqlException(SqlState.OUT_OF_MEMORY, "out of memory");
+  };
+  assertThat(runQuery(AGGREGATE)).isEqualTo(EXPECTED);
+  assertThat(hasFailed).isTrue();
+}
+
+@Test void cancellationEndsEveryRun() throws Exception {
     startNode(16, 32);
     backend.shouldStall = _ -> true;
     try (Connection connection = node.connect("admin");

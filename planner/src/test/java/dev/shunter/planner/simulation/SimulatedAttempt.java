@@ -1,15 +1,16 @@
-package dev.shunter.planner.race;
+package dev.shunter.planner.simulation;
 
+import dev.shunter.planner.fallback.PlanSequence;
 import dev.shunter.executor.queue.SiteQueue;
 import dev.shunter.executor.queue.Slot;
 import dev.shunter.executor.queue.SlotRequest;
 import dev.shunter.model.WorkSample;
 import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.Work;
-import dev.shunter.planner.race.Run.Result;
-import dev.shunter.planner.race.Run.Status;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.planner.RunResult;
+import dev.shunter.planner.RunResult.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +28,7 @@ final class SimulatedAttempt {
   private final Simulation simulation;
   private final PhysicalPlan plan;
   private final EstimationContext estimation;
-  private final Consumer<Result> endListener;
+  private final Consumer<RunResult> endListener;
   private final List<Work> works;
   private final Runnable waiter = this::startWork;
   private final Function<String, SiteQueue> queues;
@@ -44,7 +45,7 @@ final class SimulatedAttempt {
       EstimationContext estimation,
       Function<String, SiteQueue> queues,
       String user,
-      Consumer<Result> endListener) {
+      Consumer<RunResult> endListener) {
     this.queues = queues;
     this.user = user;
     this.simulation = simulation;
@@ -61,9 +62,16 @@ final class SimulatedAttempt {
     return works;
   }
 
-  List<Statement> listPendingStatements() {
-    return plan.getStatements().stream().skip(workSamples.size()).limit(1).toList();
-  }
+  boolean hasEnded() {
+return hasEnded;
+}
+
+PlanSequence.Progress getProgress() {
+  boolean isQueued = slot != null && !hasStatement;
+  return new PlanSequence.Progress(plan,
+   isQueued ? 0 : workSamples.stream().mapToLong(WorkSample::nanos).sum() + simulation.loop.getNanoTime() - workStartNanos,
+   hasStatement ? plan.getStatements().get(workSamples.size()) : null);
+}
 
   void cancelAttempt() {
     if (!hasEnded) {
@@ -75,8 +83,7 @@ final class SimulatedAttempt {
   private void enqueueWork(boolean isRequeued) {
     int index = workSamples.size();
     if (index == plan.getStatements().size()) {
-      slot = null;
-      getBackend().acquireWorker(waiter);
+      slot = null; sendWork();
       return;
     }
     boolean isLong = isRequeued || plan.getStatements().get(index).nanos() > HEAVY_NANOS;
@@ -87,8 +94,7 @@ final class SimulatedAttempt {
         bindToSlot(
             () -> {
               getQueue().startStatement(slot, requeue);
-              hasStatement = true;
-              getBackend().acquireWorker(waiter);
+              hasStatement = true; sendWork();
             });
     grant.thenRun(() -> simulation.loop.scheduleTask(0, start));
     simulation.scheduleQueueTick();
@@ -113,8 +119,13 @@ final class SimulatedAttempt {
     enqueueWork(true);
   }
 
-  private void startWork() {
-    workStartNanos = simulation.loop.getNanoTime();
+  /** A planner cannot tell a wait for a worker from execution. */
+private void sendWork() {
+workStartNanos = simulation.loop.getNanoTime();
+getBackend().acquireWorker(waiter);
+}
+
+private void startWork() {
     double nanos = getBackend().computeNanos(works.get(workSamples.size()), estimation);
     simulation.loop.scheduleTask(simulation.addNoise(nanos), bindToSlot(this::completeWork));
   }
@@ -154,7 +165,7 @@ final class SimulatedAttempt {
       nanos += sample.nanos();
       weightedLogLoad += sample.nanos() * estimation.model().getLogLoad(sample.site());
     }
-    endListener.accept(new Result(status, plan, nanos, nanos, (float) (weightedLogLoad / nanos)));
+    endListener.accept(new RunResult(status, plan, nanos, nanos, (float) (weightedLogLoad / nanos)));
   }
 
   private SimulatedBackend getBackend() {

@@ -1,5 +1,6 @@
-package dev.shunter.planner.race;
+package dev.shunter.planner.simulation;
 
+import java.util.function.ToDoubleFunction;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,8 +13,7 @@ import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.PlannerFixture;
 import dev.shunter.planner.estimation.Work;
-import dev.shunter.planner.race.Run.Role;
-import dev.shunter.planner.race.Simulation.Traffic;
+import dev.shunter.planner.simulation.Simulation.Traffic;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
 import dev.shunter.planner.search.Policy;
 import dev.shunter.testing.KnownBug;
@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are simulated. The system property {@code seedCount} sets the number of seeds. */
-class RaceSimulationTest {
+class PlanSimulationTest {
   private static final List<Traffic> MIX =
       List.of(
           new Traffic("SELECT amount FROM rows.orders WHERE id = 5", 40),
@@ -71,13 +71,7 @@ class RaceSimulationTest {
     return LongStream.rangeClosed(1, Long.getLong("seedCount", 16));
   }
 
-  static LongStream listSeedsExcept7() {
-    return listSeeds().filter(seed -> seed != 7);
-  }
-
-  static LongStream listSeedsExcept8() {
-    return listSeeds().filter(seed -> seed != 8);
-  }
+  
 
   @Test
   @KnownBug(id = "KC5", symptom = "queries above the bound")
@@ -100,23 +94,7 @@ class RaceSimulationTest {
         .isZero();
   }
 
-  @Test
-  @KnownBug(id = "KC17", symptom = "regret after factor")
-  void plansFollowAnOperatorWithSeed7() {
-    plansFollowAnOperatorThatSlowsDownAndRecovers(7);
-  }
-
-  @Test
-  @KnownBug(id = "KC17", symptom = "JOIN files.invoices.*to be less than")
-  void stalledOperatorDelaysNoQueryForLongWithSeed7() {
-    stalledOperatorDelaysNoQueryForLong(7);
-  }
-
-  @Test
-  @KnownBug(id = "KC17", symptom = "runs of the burst have ended")
-  void burstCausesFewHedgesWithSeed8() {
-    burstCausesFewHedgesAndLeavesThePlansAsGood(8);
-  }
+  
 
   @ParameterizedTest
   @MethodSource("listSeeds")
@@ -128,16 +106,14 @@ class RaceSimulationTest {
 
     runMix(10);
     assertThat(queries).allMatch(SimulatedQuery::hasEndedAllRuns);
-    assertThat(queries.stream().filter(query -> query.wasIncumbentSuspended).count())
-        .as("suspended incumbents without a stall")
-        .isZero();
+    assertThat(computeBusyShare(queries, query -> query.discardedBusyNanos)).as("discarded runs without a stall").isLessThan(0.001);
     assertThat(computeRegret(queries)).as("regret").isLessThan(1.5);
     assertThat(countPlanChanges() - changeCount).as("plan changes").isLessThanOrEqualTo(2);
-    assertThat(computeBusyShare(queries, Role.EXPERIMENT)).as("experiments").isLessThan(0.02);
+    assertThat(computeBusyShare(queries, query -> query.experimentBusyNanos)).as("experiments").isLessThan(0.02);
   }
 
   @ParameterizedTest
-  @MethodSource("listSeedsExcept7")
+  @MethodSource("listSeeds")
   void plansFollowAnOperatorThatSlowsDownAndRecovers(long seed) {
     simulation = new Simulation(FIXTURE, seed);
     runMix(60);
@@ -149,7 +125,7 @@ class RaceSimulationTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listSeedsExcept7")
+  @MethodSource("listSeeds")
   void stalledOperatorDelaysNoQueryForLong(long seed) {
     simulation = new Simulation(FIXTURE, seed);
     runMix(60);
@@ -158,7 +134,7 @@ class RaceSimulationTest {
     List<SimulatedQuery> laterQueries = runMix(20);
     Map<String, Double> fastestNanos = new HashMap<>();
     for (SimulatedQuery query : queries) {
-      assertThat(query.winner).as(query.text).isNotNull();
+      assertThat(query.isAnswered).as(query.text).isTrue();
       assertThat((double) query.latencyNanos)
           .as(query.text)
           .isLessThan(
@@ -182,18 +158,18 @@ class RaceSimulationTest {
     List<SimulatedQuery> queries = simulation.runTraffic(mix, ofSeconds(20));
     simulation.runTraffic(mix, ofSeconds(1));
 
-    assertThat(queries).anyMatch(query -> query.getBusyNanos(Role.HEDGE) > 0);
+    assertThat(queries).anyMatch(query -> query.hasUsedFallback);
     assertThat(
             queries.stream()
-                .filter(query -> query.winner == null || query.latencyNanos > 1e9)
+                .filter(query -> !query.isAnswered || query.latencyNanos > 1e9)
                 .count())
         .as("queries over 1 s")
         .isZero();
   }
 
   @ParameterizedTest
-  @MethodSource("listSeedsExcept8")
-  void burstCausesFewHedgesAndLeavesThePlansAsGood(long seed) {
+  @MethodSource("listSeeds")
+  void burstCausesFewTimeoutsAndLeavesThePlansAsGood(long seed) {
     simulation = new Simulation(FIXTURE, seed);
     runMix(60);
     double regret = computeRegret(runMix(20));
@@ -202,7 +178,7 @@ class RaceSimulationTest {
     assertThat(queries.stream().allMatch(SimulatedQuery::hasEndedAllRuns))
         .as("all runs of the burst have ended")
         .isTrue();
-    assertThat(computeBusyShare(queries, Role.HEDGE)).as("hedges").isLessThan(0.05);
+    assertThat(computeBusyShare(queries, query -> query.discardedBusyNanos)).as("discarded runs").isLessThan(0.05);
     assertThat(computeRegret(runMix(20))).as("regret").isLessThan(1.25 * regret);
   }
 
@@ -231,23 +207,17 @@ class RaceSimulationTest {
     assertThat(runDaily(text, 3).latencyNanos).isLessThan((long) (3 * computeFastestNanos(text)));
   }
 
-  /** The first plan runs as predicted, so it is never late. */
   @ParameterizedTest
-  @MethodSource("listSeeds")
-  void firstRunThatIsPredictedToBeLongRacesAnOptimisticPlan(long seed) {
-    simulation = new Simulation(FIXTURE, seed);
-    String text =
-        "SELECT s.kind, sum(s.amount) FROM rows.orders o JOIN cols.shipments s ON s.parent = o.id GROUP BY 1";
-    Decision predicted =
-        FIXTURE.choosePlan(
-            new Planner(_ -> FIXTURE, _ -> {}), FIXTURE.getModel(), text, Policy.LEARNED, 0);
-    SimulatedQuery query = runDaily(text, 1);
-    assertThat(predicted.getExpectedNanos()).isGreaterThan(1e9);
-    assertThat(query.getBusyNanos(Role.EXPERIMENT)).isPositive();
+@MethodSource("listSeeds")
+void queryGetsAnExperimentFromItsSecondRun(long seed) {
+simulation = new Simulation(FIXTURE, seed);
+String text = MIX.get(5).text();
+assertThat(runDaily(text, 1).experimentBusyNanos).isZero();
+assertThat(runDaily(text, 1).experimentBusyNanos).isPositive();
 
     simulation = new Simulation(FIXTURE, seed);
-    SimulatedQuery volatileQuery = runDaily(text.replace(" FROM", ", random() FROM"), 1);
-    assertThat(volatileQuery.getBusyNanos(Role.EXPERIMENT)).as("with a volatile function").isZero();
+    SimulatedQuery volatileQuery = runDaily(text.replace(" FROM", ", random() FROM"), 2);
+    assertThat(volatileQuery.experimentBusyNanos).as("with a volatile function").isZero();
   }
 
   /** Returns the last of {@code runCount} daily runs. */
@@ -255,7 +225,7 @@ class RaceSimulationTest {
     SimulatedQuery query = null;
     for (int day = 1; day <= runCount; day++) {
       query = simulation.startQuery(text);
-      simulation.loop.runUntil(Duration.ofDays(day).toNanos());
+      simulation.loop.runUntil(simulation.loop.getNanoTime() + Duration.ofDays(1).toNanos());
       assertThat(query.hasEndedAllRuns()).isTrue();
     }
     return query;
@@ -284,7 +254,7 @@ class RaceSimulationTest {
   }
 
   private double computeFastestNanos(String text) {
-    return ENUMERATIONS.computeIfAbsent(text, RaceSimulationTest::enumeratePlans).stream()
+    return ENUMERATIONS.computeIfAbsent(text, PlanSimulationTest::enumeratePlans).stream()
         .mapToDouble(decision -> simulation.computeNanos(decision, decision.plan()))
         .min()
         .orElseThrow();
@@ -303,10 +273,9 @@ class RaceSimulationTest {
     }
   }
 
-  private static double computeBusyShare(List<SimulatedQuery> queries, Role role) {
-    return queries.stream().mapToDouble(query -> query.getBusyNanos(role)).sum()
-        / queries.stream().mapToDouble(query -> query.getBusyNanos(Role.INCUMBENT)).sum();
-  }
+  private static double computeBusyShare(List<SimulatedQuery> queries, ToDoubleFunction<SimulatedQuery> selector) {
+return queries.stream().mapToDouble(selector).sum() / queries.stream().mapToDouble(query -> query.busyNanos).sum();
+}
 
   private int countPlanChanges() {
     return simulation.getModel().histories().toMap().values().stream()

@@ -1,4 +1,4 @@
-package dev.shunter.planner.race;
+package dev.shunter.planner.simulation;
 
 import dev.shunter.model.Hashes;
 import dev.shunter.model.WorkFeature;

@@ -1,4 +1,4 @@
-package dev.shunter.planner.race;
+package dev.shunter.planner.simulation;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;

@@ -1,5 +1,7 @@
-package dev.shunter.planner.race;
+package dev.shunter.planner.simulation;
 
+import dev.shunter.planner.experiment.ExperimentSampler;
+import dev.shunter.planner.fallback.StatementTimeouts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.executor.queue.SiteQueue;
@@ -26,7 +28,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /**
- * Runs the planners, races, queues and trainer of a cluster over simulated backends, from one seed.
+ * Runs the planners,  queues and trainer of a cluster over simulated backends, from one seed.
  */
 final class Simulation {
   private static final int PLANNER_COUNT = 3;
@@ -40,7 +42,7 @@ final class Simulation {
   /** A query that arrives {@code rate} times per second on average. */
   record Traffic(String text, double rate) {}
 
-  private record Node(Planner planner, RaceLimits limits, Map<String, SiteQueue> queues) {}
+  record Node(Planner planner, StatementTimeouts timeouts, ExperimentSampler sampler, Map<String, SiteQueue> queues) {}
 
   final EventLoop loop = new EventLoop();
   private final PlannerFixture fixture;
@@ -68,12 +70,12 @@ final class Simulation {
     random = new SplittableRandom(seed);
     model = fixture.getModel();
     while (nodes.size() < PLANNER_COUNT) {
-      ExperimentSampler sampler = new ExperimentSampler(random::nextDouble);
+      ExperimentSampler sampler = new ExperimentSampler(random::nextDouble, 2_000_000);
       sampler.setNodeCount(PLANNER_COUNT);
       nodes.add(
           new Node(
               new Planner(_ -> fixture, task -> loop.scheduleTask(SEARCH_NANOS, task)),
-              new RaceLimits(new HedgeLimiter(), new StallRetests(), sampler, 2_000_000),
+              new StatementTimeouts(), sampler,
               new TreeMap<>()));
     }
   }
@@ -109,12 +111,12 @@ final class Simulation {
     return new SimulatedQuery(
         this,
         text,
-        decision,
-        node.limits(),
-        site ->
-            node.queues()
-                .computeIfAbsent(site, _ -> new SiteQueue(site, slotLimits, loop::getNanoTime)));
-  }
+        decision, node);
+}
+
+SiteQueue getQueue(Node node, String site) {
+return node.queues().computeIfAbsent(site, _ -> new SiteQueue(site, slotLimits, loop::getNanoTime));
+}
 
   /** Returns a plan's present time on idle backends, without noise. */
   double computeNanos(Decision decision, PhysicalPlan plan) {

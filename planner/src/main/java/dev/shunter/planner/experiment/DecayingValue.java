@@ -1,4 +1,4 @@
-package dev.shunter.planner.race;
+package dev.shunter.planner.experiment;
 
 import java.util.concurrent.TimeUnit;
 
@@ -13,9 +13,7 @@ final class DecayingValue {
     return value * Math.exp(Math.min(0, updateNanos - nowNanos) / LIFETIME_NANOS);
   }
 
-  synchronized void addUpTo(double difference, double maximum, long nowNanos) {
-    addValue(Math.clamp(maximum - getValue(nowNanos), 0, difference), nowNanos);
-  }
+  
 
   synchronized void addValue(double difference, long nowNanos) {
     value = Math.max(0, getValue(nowNanos) + difference);

@@ -1,4 +1,4 @@
-package dev.shunter.planner.race;
+package dev.shunter.planner.experiment;
 
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
@@ -30,7 +30,12 @@ record Challenger(
     if (record == null) {
       return new Challenger(plan, null, predicted, predicted);
     }
-    double measured = history.estimateLogRatio(record);
+    if (record.runCount() == 0 && record.isStale() && record.comparison().pairCount() == 0) {
+// Its only measurement is a timeout, whose cause may have ended.
+double former = record.formerLogCost() - history.getUsualLogCost();
+return new Challenger(plan, record, predicted, Math.min(predicted, former));
+}
+double measured = history.estimateLogRatio(record);
     return new Challenger(
         plan,
         record,

@@ -1,0 +1,68 @@
+package dev.shunter.engine.run;
+
+import dev.shunter.engine.execution.Attempt;
+import dev.shunter.engine.report.BackendMetrics;
+import dev.shunter.core.vector.BatchSource;
+import dev.shunter.executor.CapExceededException;
+import dev.shunter.cluster.ClusterNode;
+import dev.shunter.planner.Decision;
+import java.util.List;
+import dev.shunter.model.Model;
+import org.jspecify.annotations.Nullable;
+import dev.shunter.model.codec.ObservationCodec;
+import dev.shunter.engine.execution.PlanRunner;
+import dev.shunter.model.PlanSample;
+import dev.shunter.planner.search.Policy;
+import dev.shunter.engine.report.QueryLog;
+import dev.shunter.engine.execution.QueryRequest;
+import dev.shunter.engine.execution.RunTrace;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.planner.RunResult;
+import dev.shunter.planner.RunResult.Status;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.planner.experiment.Experiment;
+
+/** Runs attempts within their user's limits, and records their usage and observations. Thread-safe. */
+record RunRecorder(ClusterNode<Model> cluster, PlanRunner runner, QueryLog log, BackendMetrics metrics) {
+  /** An attempt that has ended, with either its rows or its failure. */
+  record EndedAttempt(RunResult result, @Nullable BatchSource rows, @Nullable Throwable failure) {}
+
+  EndedAttempt runAttempt(QueryRequest request, Decision decision, Attempt attempt, Attempt.Limits limits) {
+    BatchSource rows = null;
+    Throwable failure = null;
+    try {
+      rows = runner.getExecutor().runMetered(request.user(), limits.cancellation(), limits.deadlineNanos(), attempt::run);
+    } catch (RuntimeException | Error thrown) {
+      failure = thrown;
+    }
+    log.addUsage(attempt.getTrace());
+    metrics.recordAttempt(attempt);
+    Status status = classifyEnd(limits.kind(), failure);
+    return new EndedAttempt(attempt.getTrace().createResult(status, decision.subject().estimation().model()), rows, failure);
+  }
+
+  /** Logs the observation of an attempt that answers no client. */
+  void appendObservation(QueryRequest request, RunTrace trace, Status status, List<PlanSample> samples) {
+    boolean hasFailed = status == Status.FAILED;
+    // Observation ids are consecutive, so a gap would reveal a run that failed on a hidden row.
+    if (!hasFailed || request.isPlanVisible()) {
+      boolean isDiagnostic = hasFailed || request.policy().kind() != Policy.Kind.LEARNED;
+      cluster.appendAsync(ObservationCodec.encodeObservation(trace.createObservation(isDiagnostic, samples), cluster.getWriteFormat()));
+    }
+  }
+
+  private static Status classifyEnd(Attempt.Kind kind, @Nullable Throwable failure) {
+    return switch (failure) {
+      case null -> Status.COMPLETED;
+      case CapExceededException _, SnapshotChangedException _ -> Status.PLAN_FAILED;
+      case SqlException error ->
+          switch (error.getState()) {
+            case QUERY_CANCELED -> Status.CUT_OFF;
+            case FDW_UNABLE_TO_ESTABLISH_CONNECTION, INSUFFICIENT_RESOURCES -> Status.FAILED;
+            default -> kind == Attempt.Kind.EXPERIMENT ? Status.PLAN_FAILED : Status.FAILED;
+          };
+      default -> Status.FAILED;
+    };
+  }
+}

@@ -1,0 +1,103 @@
+package dev.shunter.engine.run;
+
+import dev.shunter.engine.execution.Attempt;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import dev.shunter.executor.FragmentStatistics;
+import dev.shunter.planner.fallback.PlanSequence;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import dev.shunter.planner.RunResult;
+import dev.shunter.planner.RunResult.Status;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.planner.experiment.Experiment;
+
+/** Checks the timeouts of running queries. One scan per tick costs less than one timer per query. */
+final class TimeoutMonitor implements AutoCloseable {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final Set<Registration> registrations = ConcurrentHashMap.newKeySet();
+  private final ScheduledExecutorService ticker =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("plan-timeouts").daemon().factory());
+
+  /** One query, which is monitored until this is closed. */
+  final class Registration implements AutoCloseable {
+    private final PlanSequence sequence;
+    private final Attempt attempt;
+    private volatile long checkNanos;
+    private volatile boolean isChecking;
+
+    private Registration(PlanSequence sequence, Attempt attempt) {
+      this.sequence = sequence;
+      this.attempt = attempt;
+      checkNanos = System.nanoTime() + sequence.getRemainingNanos(measureProgress());
+    }
+
+    @Override
+    public void close() {
+      registrations.remove(this);
+    }
+
+    private void checkTimeout() {
+      PlanSequence.Progress progress = measureProgress();
+      sequence.checkTimeout(progress);
+      // A stop has no effect between two runs of an attempt, so it is repeated at every tick.
+      boolean isStopping = sequence.stopIfReplaced(attempt::abandonRun);
+      checkNanos = System.nanoTime() + (isStopping ? 0 : sequence.getRemainingNanos(progress));
+      isChecking = false;
+    }
+
+    /** The execution time is 0 while the run only waits in queues. */
+    private PlanSequence.Progress measureProgress() {
+      if (!(attempt.getRunningPlan() instanceof Attempt.RunningPlan running)) {
+        return new PlanSequence.Progress(sequence.getStep().plan(), 0, null);
+      }
+      FragmentStatistics slowest = null;
+      long statementNanos = 0;
+      long waitNanos = 0;
+      boolean isPending = false;
+      for (FragmentStatistics fragment : running.execution().getStatistics().fragments()) {
+        statementNanos += sumExecutionNanos(fragment);
+        waitNanos += fragment.slotWaitNanos();
+        isPending |= !fragment.isComplete();
+        if (fragment.runningNanos() > 0 && (slowest == null || sumExecutionNanos(fragment) > sumExecutionNanos(slowest))) {
+          slowest = fragment;
+        }
+      }
+      long elapsedNanos = System.nanoTime() - running.startNanos();
+      return slowest == null
+          ? new PlanSequence.Progress(running.plan(), isPending ? 0 : elapsedNanos - waitNanos, null)
+          : new PlanSequence.Progress(running.plan(), Math.min(elapsedNanos, statementNanos), running.plan().getStatement(slowest.fragmentId()));
+    }
+  }
+
+  TimeoutMonitor() {
+    var _ = ticker.scheduleWithFixedDelay(this::startDueChecks, TICK_NANOS, TICK_NANOS, TimeUnit.NANOSECONDS);
+  }
+
+  Registration registerQuery(PlanSequence sequence, Attempt attempt) {
+    var registration = new Registration(sequence, attempt);
+    registrations.add(registration);
+    return registration;
+  }
+
+  @Override
+  public void close() {
+    ticker.shutdownNow();
+  }
+
+  private void startDueChecks() {
+    long nowNanos = System.nanoTime();
+    for (Registration registration : registrations) {
+      if (!registration.isChecking && nowNanos - registration.checkNanos >= 0) {
+        registration.isChecking = true;
+        Thread.startVirtualThread(registration::checkTimeout);
+      }
+    }
+  }
+
+  private static long sumExecutionNanos(FragmentStatistics fragment) {
+    return fragment.backendNanos() + fragment.runningNanos();
+  }
+}

@@ -1,0 +1,59 @@
+package dev.shunter.planner.fallback;
+
+import java.util.OptionalLong;
+import dev.shunter.planner.search.BackendOperator;
+import dev.shunter.model.Hashes;
+import java.util.List;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.scheduler.fallback.RecentTimeouts;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
+
+/** One node's {@link RecentTimeouts}, by statement shape, by main operator and by fallback. Thread-safe. */
+public final class StatementTimeouts {
+  private final RecentTimeouts timeouts = new RecentTimeouts();
+
+  void recordCompletion(Statement statement, long nowNanos) {
+    listKeys(statement).forEach(key -> timeouts.recordCompletion(key, nowNanos));
+  }
+
+  void recordTimeout(Statement statement, long runStartNanos, long nowNanos) {
+    listKeys(statement).forEach(key -> timeouts.recordTimeout(key, runStartNanos, nowNanos));
+  }
+
+  int countTimeouts(Statement statement, long nowNanos) {
+    int count = 0;
+    for (long key : listKeys(statement)) {
+      count = Math.max(count, timeouts.countTimeouts(key, nowNanos));
+    }
+    return count;
+  }
+
+  OptionalLong tryStartRetry(Statement statement, Object owner, long nowNanos) {
+  return timeouts.tryStartRetry(listKeys(statement).getLast(), owner, nowNanos);
+}
+
+void finishRetry(Statement statement, Object owner) {
+  timeouts.finishRetry(listKeys(statement).getLast(), owner);
+}
+
+void recordFallback(PhysicalPlan plan, boolean hasCompleted, long runStartNanos, long nowNanos) {
+    if (hasCompleted) {
+      timeouts.recordCompletion(plan.getCentralWork().shape(), nowNanos);
+    } else {
+      timeouts.recordTimeout(plan.getCentralWork().shape(), runStartNanos, nowNanos);
+    }
+  }
+
+  boolean hasFallbackFailed(PhysicalPlan plan, long nowNanos) {
+    return timeouts.countTimeouts(plan.getCentralWork().shape(), nowNanos) > 0;
+  }
+
+  private static List<Long> listKeys(Statement statement) {
+    long backendHash = Hashes.hashText(statement.remote().backend());
+    long shapeKey = Hashes.combine(backendHash, statement.work().shape());
+    List<BackendOperator> operators = BackendOperator.listOperators(statement.remote());
+    return operators.isEmpty()
+        ? List.of(shapeKey)
+        : List.of(shapeKey, Hashes.combine(backendHash, operators.getFirst().kind().name().hashCode()));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.shunter.scheduler.fallback;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class FallbackScheduleTest {
+  private static final long MILLISECOND_NANOS = 1_000_000;
+
+  @Test
+  void randomQueriesEndWithinThreeTimesTheirBestKnownPlan() {
+    var random = new SplittableRandom(1);
+    int repeatedRetryCount = 0;
+    for (int query = 0; query < 200_000; query++) {
+      long bestNanos = drawDuration(random);
+      double latencyRatio = random.nextBoolean() ? 1 : random.nextDouble(1, 1.5);
+      long waitNanos = random.nextBoolean() ? 0 : random.nextLong(bestNanos);
+      long startNanos = random.nextLong();
+      var schedule = new FallbackSchedule(FallbackSchedule.computeTimeout(drawDuration(random) / 100.0, random.nextBoolean()), latencyRatio, startNanos);
+      long ageNanos = 0;
+      long runNanos = (long) (latencyRatio * bestNanos);
+      int retryCount = 0;
+      while (true) {
+        long executionNanos = schedule.getTimeoutNanos() + drawTimerDelay(random);
+        if (waitNanos + executionNanos >= runNanos) {
+          break;
+        }
+        if (schedule.tryStartFallback(executionNanos, drawDuration(random) / 100.0, startNanos + ageNanos + waitNanos + executionNanos)) {
+          ageNanos += waitNanos + executionNanos;
+          long allowedNanos = schedule.getRemainingNanos(0, startNanos + ageNanos) + drawTimerDelay(random);
+          runNanos = drawDuration(random);
+          if (runNanos <= allowedNanos && random.nextBoolean()) {
+            break;
+          }
+          ageNanos += Math.min(runNanos, allowedNanos);
+          schedule.startRetry(startNanos + ageNanos);
+          runNanos = bestNanos;
+          retryCount++;
+        }
+      }
+      assertThat(schedule.getLowerBoundNanos()).isLessThanOrEqualTo(bestNanos);
+      assertThat(schedule.getDiscardedNanos()).isEqualTo(ageNanos).isLessThanOrEqualTo(2 * schedule.getLowerBoundNanos());
+      assertThat(ageNanos + runNanos).isLessThanOrEqualTo(3 * bestNanos);
+      repeatedRetryCount += retryCount > 1 ? 1 : 0;
+    }
+    assertThat(repeatedRetryCount).isGreaterThan(1_000);
+  }
+
+  @Test
+  void runContinuesUntilItsFallbackIsThreeTimesShorter() {
+    var schedule = new FallbackSchedule(250 * MILLISECOND_NANOS, 1, 0);
+    assertThat(schedule.tryStartFallback(250 * MILLISECOND_NANOS, 200e6, 250 * MILLISECOND_NANOS)).isFalse();
+    assertThat(schedule.getTimeoutNanos()).isEqualTo(600 * MILLISECOND_NANOS);
+    assertThat(schedule.tryStartFallback(600 * MILLISECOND_NANOS, 200e6, 600 * MILLISECOND_NANOS)).isTrue();
+  }
+
+  @Test
+  void timeoutCountsOnlyWithoutALaterCompletionAndExpires() {
+    var timeouts = new RecentTimeouts();
+    timeouts.recordCompletion(1, 100);
+    timeouts.recordTimeout(1, 50, 300);
+    assertThat(timeouts.countTimeouts(1, 300)).isZero();
+    timeouts.recordTimeout(1, 150, 400);
+    timeouts.recordTimeout(1, 160, 410);
+    assertThat(timeouts.countTimeouts(1, 500)).isEqualTo(2);
+    assertThat(timeouts.countTimeouts(2, 500)).isZero();
+    assertThat(timeouts.countTimeouts(1, 3_000 * MILLISECOND_NANOS)).isZero();
+    timeouts.recordCompletion(1, 600);
+    assertThat(timeouts.countTimeouts(1, 600)).isZero();
+  }
+
+  /** Returns 1 ms to 20 minutes. */
+  private static long drawDuration(SplittableRandom random) {
+    return (long) (MILLISECOND_NANOS * Math.exp(random.nextDouble(14)));
+  }
+
+  private static long drawTimerDelay(SplittableRandom random) {
+    return random.nextLong(FallbackSchedule.TIMER_MARGIN_NANOS);
+  }
+}

@@ -5,10 +5,10 @@ import dev.shunter.engine.execution.PlanRunner;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.probe.ProbeScheduler;
 import dev.shunter.engine.report.QueryLog;
+import dev.shunter.engine.run.QueryRunner;
 import dev.shunter.model.Model;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
-import dev.shunter.engine.run.QueryRunner;
 import dev.shunter.planner.estimation.ValueHasher;
 import java.util.function.Supplier;
 

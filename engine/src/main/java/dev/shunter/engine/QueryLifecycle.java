@@ -1,6 +1,5 @@
 package dev.shunter.engine;
 
-import dev.shunter.engine.run.RunOutcome;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.cluster.CommitResult;
 import dev.shunter.cluster.NoQuorumException;
@@ -16,6 +15,7 @@ import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.engine.probe.ResultSizeCheck;
 import dev.shunter.engine.report.QueryLog;
 import dev.shunter.engine.report.QueryProgress;
+import dev.shunter.engine.run.RunOutcome;
 import dev.shunter.model.Model;
 import dev.shunter.model.Observation;
 import dev.shunter.model.PlanHistory;
@@ -78,7 +78,14 @@ final class QueryLifecycle {
     services.probes().markUsed(decision.subject().query().tables());
     ResultSizeCheck.refuseIfKnownTooLarge(
         decision.subject(), services.runner().getResultByteLimit());
-    RunOutcome outcome = services.queries().runQuery(request, decision, createLimits(request), attempt -> {
+    RunOutcome outcome =
+        services
+            .queries()
+            .runQuery(
+                request,
+                decision,
+                createLimits(request),
+                attempt -> {
                   attempt.setPinnedSnapshots(request.pinnedSnapshots());
                   requests.getProgress().startAttempt(attempt);
                 });
@@ -126,17 +133,17 @@ final class QueryLifecycle {
   }
 
   private Attempt.Limits createLimits(QueryRequest request) {
-return new Attempt.Limits(
-                request.deadlineNanos(),
-                request.cancellation(),
-                0,
-                Attempt.Kind.QUERY,
-                request.user(),
-                repeatBudget,
-                admittedBackends);
-}
+    return new Attempt.Limits(
+        request.deadlineNanos(),
+        request.cancellation(),
+        0,
+        Attempt.Kind.QUERY,
+        request.user(),
+        repeatBudget,
+        admittedBackends);
+  }
 
-private Answer runUnobserved(QueryRequest request, Decision decision) {
+  private Answer runUnobserved(QueryRequest request, Decision decision) {
     Attempt attempt =
         new Attempt(
             services.runner(),
@@ -169,10 +176,12 @@ private Answer runUnobserved(QueryRequest request, Decision decision) {
       @Nullable String observationId,
       long durabilityNanos,
       @Nullable SqlState error) {
-    
+
     QueryLog.Completion completion =
         new QueryLog.Completion(
-            outcome.sequence().getStep().isFallback() ? "fallback" : decision.reason().name().toLowerCase(Locale.ROOT),
+            outcome.sequence().getStep().isFallback()
+                ? "fallback"
+                : decision.reason().name().toLowerCase(Locale.ROOT),
             model.version(),
             observationId,
             System.nanoTime() - startNanos,

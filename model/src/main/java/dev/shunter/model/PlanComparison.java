@@ -71,7 +71,10 @@ public record PlanComparison(
         pairCount, pairedMean, (float) (unpairedMean - logRatio), score, squaredDeviation);
   }
 
-  /** Returns the ratio of two runs. Whatever its work, a plan that is 1.5 times faster wins by the 1.25 of the test. */
+  /**
+   * Returns the ratio of two runs. Whatever its work, a plan that is 1.5 times faster wins by the
+   * 1.25 of the test.
+   */
   public static double combineRatios(double costLogRatio, double elapsedLogRatio) {
     double limit = Math.log(PlanHistory.TOLERATED_RATIO) - 2 * HYSTERESIS;
     return Math.clamp(costLogRatio, elapsedLogRatio - limit, elapsedLogRatio + limit);

@@ -51,25 +51,26 @@ public record PlanHistory(
   }
 
   /** Returns the plan with the lowest latency, which may do more work than the incumbent. */
-public PlanRecord getFastestPlan() {
-  PlanRecord fastest = getBestPlan();
-  for (PlanRecord plan : getChallengers()) {
-    fastest = computeLogSpeedup(plan) > computeLogSpeedup(fastest) ? plan : fastest;
+  public PlanRecord getFastestPlan() {
+    PlanRecord fastest = getBestPlan();
+    for (PlanRecord plan : getChallengers()) {
+      fastest = computeLogSpeedup(plan) > computeLogSpeedup(fastest) ? plan : fastest;
+    }
+    return fastest;
   }
-  return fastest;
-}
 
-/** Returns the incumbent's latency over the fastest plan's, up to {@link #TOLERATED_RATIO}. */
-public double getLatencyRatio() {
-  return Math.min(TOLERATED_RATIO, Math.exp(computeLogSpeedup(getFastestPlan())));
-}
+  /** Returns the incumbent's latency over the fastest plan's, up to {@link #TOLERATED_RATIO}. */
+  public double getLatencyRatio() {
+    return Math.min(TOLERATED_RATIO, Math.exp(computeLogSpeedup(getFastestPlan())));
+  }
 
-private static double computeLogSpeedup(PlanRecord plan) {
-  return plan.comparison().pairCount() < SUFFICIENT_PAIR_COUNT || plan.isStale()
-      ? 0 : plan.rivalLogElapsed() - plan.logElapsed();
-}
+  private static double computeLogSpeedup(PlanRecord plan) {
+    return plan.comparison().pairCount() < SUFFICIENT_PAIR_COUNT || plan.isStale()
+        ? 0
+        : plan.rivalLogElapsed() - plan.logElapsed();
+  }
 
-public List<PlanRecord> getChallengers() {
+  public List<PlanRecord> getChallengers() {
     return plans.subList(1, plans.size());
   }
 

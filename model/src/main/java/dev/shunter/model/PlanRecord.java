@@ -4,7 +4,8 @@ package dev.shunter.model;
  * The measurements of one plan in one query class.
  *
  * @param placement the planner's encoding, from which any node rebuilds the plan
- * @param runCount the completed runs since its last timeout; while it is 0, both means are lower bounds
+ * @param runCount the completed runs since its last timeout; while it is 0, both means are lower
+ *     bounds
  * @param logCost the recent mean logarithm of the plan's cost in nanoseconds, without the load
  * @param logElapsed the recent mean logarithm of its latency, with the load
  * @param formerLogCost its lowest baseline as the incumbent; infinite if it never was
@@ -27,7 +28,9 @@ public record PlanRecord(
     long idleMillis,
     long retestMillis,
     long updateTime) {
-  /** Tests whether the plan has had no pair with the incumbent since that one's speed last changed. */
+  /**
+   * Tests whether the plan has had no pair with the incumbent since that one's speed last changed.
+   */
   public boolean isStale() {
     return retestMillis == 0;
   }

@@ -218,37 +218,52 @@ class PlanVerificationTest {
   }
 
   private void addTimeout(boolean isConclusive) {
-  var timeout = new PlanSample(1, CLASS_KEY, FIRST, new byte[0], 250_000_000, 250_000_000, 0, true, 0, 0, 0);
-  fixture.trainPlans(isConclusive ? timeout.toTimeout() : timeout,
-    new PlanSample(1, CLASS_KEY, SECOND, new byte[0], 25_000, 25_000, 0, false, FIRST, 250_000_000, 250_000_000));
-}
-
-@Test
-void conclusiveTimeoutReplacesThePlanUntilItCompletes() {
-  addTimeout(true);
-  assertThat(getHistory().getBestPlan().planId()).isEqualTo(SECOND);
-  assertThat(getHistory().findPlan(FIRST).isStale()).isTrue();
-  addPair(FIRST, 10_000, 25_000);
-  assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
-}
-
-@Test
-void inconclusiveTimeoutsReplaceThePlanInTheThirdRound() {
-  for (int round = 0; round < 3; round++) {
-    assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
-    addTimeout(false);
+    var timeout =
+        new PlanSample(
+            1, CLASS_KEY, FIRST, new byte[0], 250_000_000, 250_000_000, 0, true, 0, 0, 0);
+    fixture.trainPlans(
+        isConclusive ? timeout.toTimeout() : timeout,
+        new PlanSample(
+            1,
+            CLASS_KEY,
+            SECOND,
+            new byte[0],
+            25_000,
+            25_000,
+            0,
+            false,
+            FIRST,
+            250_000_000,
+            250_000_000));
   }
-  assertThat(getHistory().getBestPlan().planId()).isEqualTo(SECOND);
-}
 
-@Test
-void runsWithoutARivalPromoteNoPlanUnderLoad() {
-  addRuns(FIRST, 1_000_000, 10);
-  addRuns(SECOND, 100_000, 10);
-  assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
-}
+  @Test
+  void conclusiveTimeoutReplacesThePlanUntilItCompletes() {
+    addTimeout(true);
+    assertThat(getHistory().getBestPlan().planId()).isEqualTo(SECOND);
+    assertThat(getHistory().findPlan(FIRST).isStale()).isTrue();
+    addPair(FIRST, 10_000, 25_000);
+    assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
+  }
 
-@Test void slowRunsWithoutARivalRejectNoPlan() {
+  @Test
+  void inconclusiveTimeoutsReplaceThePlanInTheThirdRound() {
+    for (int round = 0; round < 3; round++) {
+      assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
+      addTimeout(false);
+    }
+    assertThat(getHistory().getBestPlan().planId()).isEqualTo(SECOND);
+  }
+
+  @Test
+  void runsWithoutARivalPromoteNoPlanUnderLoad() {
+    addRuns(FIRST, 1_000_000, 10);
+    addRuns(SECOND, 100_000, 10);
+    assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void slowRunsWithoutARivalRejectNoPlan() {
     addRuns(SECOND, 500_000_000, 5);
     assertThat(getHistory().findPlan(SECOND).comparison().pairCount()).isZero();
   }

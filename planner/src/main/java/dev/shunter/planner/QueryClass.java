@@ -80,7 +80,7 @@ public final class QueryClass {
     if (plan == null) {
       return null;
     }
-    
+
     long previousRunCount = runCount;
     runCount = previousRunCount + 1;
     boolean shouldSearch = previousRunCount > 0 || history != null;
@@ -99,15 +99,15 @@ public final class QueryClass {
   }
 
   /** Lists the candidates and all measured plans, after building those that are missing. */
-public List<PhysicalPlan> buildKnownPlans(PlanningSubject subject) {
-  if (subject.findHistory() instanceof PlanHistory history) {
-    history.plans().forEach(record -> findOrBuildPlan(subject, record));
+  public List<PhysicalPlan> buildKnownPlans(PlanningSubject subject) {
+    if (subject.findHistory() instanceof PlanHistory history) {
+      history.plans().forEach(record -> findOrBuildPlan(subject, record));
+    }
+    return listPlans();
   }
-  return listPlans();
-}
 
-/** Lists the candidates and those measured plans that this node has built. */
-List<PhysicalPlan> listPlans() {
+  /** Lists the candidates and those measured plans that this node has built. */
+  List<PhysicalPlan> listPlans() {
     List<PhysicalPlan> plans = new ArrayList<>(candidates);
     measuredPlans.values().forEach(plan -> plan.ifPresent(plans::add));
     return plans;
@@ -124,8 +124,6 @@ List<PhysicalPlan> listPlans() {
     List<PhysicalPlan> plans = candidates;
     return plans.isEmpty() ? null : plans.getFirst();
   }
-
-  
 
   /** Returns the plan of a record, or null if its placement is not valid for the query. */
   public @Nullable PhysicalPlan findOrBuildPlan(PlanningSubject subject, PlanRecord record) {
@@ -188,7 +186,9 @@ List<PhysicalPlan> listPlans() {
     long idleNanos = nowNanos - searchNanos;
     long intervalNanos =
         Math.clamp(
-            2 * (searchNanos - creationNanos), SHORTEST_SEARCH_INTERVAL_NANOS, LONGEST_SEARCH_INTERVAL_NANOS);
+            2 * (searchNanos - creationNanos),
+            SHORTEST_SEARCH_INTERVAL_NANOS,
+            LONGEST_SEARCH_INTERVAL_NANOS);
     if (driftCount == searchedDriftCount
         && idleNanos < intervalNanos
         && (idleNanos < DRIFT_SEARCH_INTERVAL_NANOS

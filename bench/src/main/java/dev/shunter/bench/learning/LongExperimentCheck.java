@@ -1,6 +1,5 @@
 package dev.shunter.bench.learning;
 
-import java.util.concurrent.TimeUnit;
 import dev.shunter.bench.environment.ClusterControl;
 import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.LoadDriver;
@@ -8,14 +7,13 @@ import dev.shunter.bench.placement.PolicyRunner;
 import dev.shunter.bench.report.CheckList;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.profile.StandinActivity;
-import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
@@ -54,13 +52,13 @@ final class LongExperimentCheck {
       while (Double.isNaN(experimentSeconds) && ++runCount <= MAXIMUM_RUN_COUNT) {
         runQueryBeforeStall(connection, query);
         LockSupport.parkNanos(EXPERIMENT_WAIT.toNanos());
-if (isExperimentActive()) {
-experimentSeconds = timeOrphanedExperiment(endNanos.getLast());
-}
-query.setDuration(QUERY_DURATION);
-// The observation must reach the model before it can cause an experiment.
-LockSupport.parkNanos(QUERY_DURATION.toNanos());
-}
+        if (isExperimentActive()) {
+          experimentSeconds = timeOrphanedExperiment(endNanos.getLast());
+        }
+        query.setDuration(QUERY_DURATION);
+        // The observation must reach the model before it can cause an experiment.
+        LockSupport.parkNanos(QUERY_DURATION.toNanos());
+      }
       checks.requireAtMost(
           "runs of a two-second query until its experiment", runCount, MAXIMUM_RUN_COUNT);
       checks.requireAtMost(
@@ -71,16 +69,21 @@ LockSupport.parkNanos(QUERY_DURATION.toNanos());
     return endNanos;
   }
 
-  /** Runs the query. A statement that starts after its scan, as its experiment does, takes an hour. */
-private void runQueryBeforeStall(Connection connection, LongQuery query) throws SQLException {
-  CompletableFuture<Void> stall = CompletableFuture.runAsync(() -> query.setDuration(Duration.ofHours(1)),
-     CompletableFuture.delayedExecutor(QUERY_DURATION.toMillis() / 2, TimeUnit.MILLISECONDS));
-  Answer.executeQuery(connection, LongQuery.QUERY);
-  endNanos.add(System.nanoTime());
-  stall.join();
-}
+  /**
+   * Runs the query. A statement that starts after its scan, as its experiment does, takes an hour.
+   */
+  private void runQueryBeforeStall(Connection connection, LongQuery query) throws SQLException {
+    CompletableFuture<Void> stall =
+        CompletableFuture.runAsync(
+            () -> query.setDuration(Duration.ofHours(1)),
+            CompletableFuture.delayedExecutor(
+                QUERY_DURATION.toMillis() / 2, TimeUnit.MILLISECONDS));
+    Answer.executeQuery(connection, LongQuery.QUERY);
+    endNanos.add(System.nanoTime());
+    stall.join();
+  }
 
-private double timeOrphanedExperiment(long startNanos) {
+  private double timeOrphanedExperiment(long startNanos) {
     String planner = cluster.getPlannerNames().getFirst();
     sandbox.pause(planner);
     try {

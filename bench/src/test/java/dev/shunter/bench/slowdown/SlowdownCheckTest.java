@@ -192,11 +192,13 @@ class SlowdownCheckTest {
   }
 
   /**
-   * The planner claims that every run was an exploring fallback of 1 ms, which the check must ignore.
+   * The planner claims that every run was an exploring fallback of 1 ms, which the check must
+   * ignore.
    */
   private Execution addExecution(String classId, String planId, long endNanos) {
     executions.add(
-        new Execution(endNanos, "planner1", null, classId, planId, planId, "fallback", true, 1, null));
+        new Execution(
+            endNanos, "planner1", null, classId, planId, planId, "fallback", true, 1, null));
     return executions.getLast();
   }
 

@@ -1,8 +1,5 @@
 package dev.shunter.engine.execution;
 
-import dev.shunter.planner.fallback.PlanSequence;
-import dev.shunter.planner.RunResult;
-import dev.shunter.core.error.SqlState;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PinnedSnapshot;
@@ -12,6 +9,7 @@ import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.function.EvaluationContext;
@@ -24,13 +22,14 @@ import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.model.RowSample;
 import dev.shunter.planner.PlanningSubject;
+import dev.shunter.planner.RunResult;
+import dev.shunter.planner.fallback.PlanSequence;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.RowBound;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
 import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.PushdownLevel;
 import dev.shunter.planner.search.Restrictions;
-import dev.shunter.planner.search.StallSet;
 import dev.shunter.planner.staging.MeasuredRows;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,7 +94,7 @@ public final class Attempt {
   private volatile @Nullable RunningPlan running;
   private Restrictions restrictions = Restrictions.NONE;
   private @Nullable PlanSequence sequence;
-private int adaptationCount;
+  private int adaptationCount;
   private int snapshotRetryCount;
 
   public Attempt(
@@ -129,17 +128,21 @@ private int adaptationCount;
   }
 
   /** Makes the attempt follow the steps of {@code planSequence}, whose first plan it has. */
-public void setPlanSequence(PlanSequence planSequence) {
-  sequence = planSequence;
-  restrictions = restrictions.withStalls(planSequence.getFirstStep().stalls());
-}
-
-/** Stops the running plan, whose finished statements the next can reuse. Callable from any thread. */
-public void abandonRun() {
-  if (running instanceof RunningPlan current) {
-    current.execution().abandonRun(current.plan().getStatements().getFirst().remote().fragmentId());
+  public void setPlanSequence(PlanSequence planSequence) {
+    sequence = planSequence;
+    restrictions = restrictions.withStalls(planSequence.getFirstStep().stalls());
   }
-}
+
+  /**
+   * Stops the running plan, whose finished statements the next can reuse. Callable from any thread.
+   */
+  public void abandonRun() {
+    if (running instanceof RunningPlan current) {
+      current
+          .execution()
+          .abandonRun(current.plan().getStatements().getFirst().remote().fragmentId());
+    }
+  }
 
   /** Makes the attempt read {@code snapshots}, by backend name, each until it is lost. */
   public void setPinnedSnapshots(Map<String, PinnedSnapshot> snapshots) {
@@ -185,28 +188,32 @@ public void abandonRun() {
       Start start = createStages().countInputs(new Start(plan, measured), restrictions);
       plan = start.plan();
       measured = start.measured();
-}
-while (true) {
-  try {
-    return runWithRetries();
-  } catch (SqlException error) {
-    if (error.getState() == SqlState.QUERY_CANCELED || sequence == null || !sequence.tryRecoverFromFailure()) {
-      throw error;
     }
-    startNextStep(sequence);
+    while (true) {
+      try {
+        return runWithRetries();
+      } catch (SqlException error) {
+        if (error.getState() == SqlState.QUERY_CANCELED
+            || sequence == null
+            || !sequence.tryRecoverFromFailure()) {
+          throw error;
+        }
+        startNextStep(sequence);
+      }
+    }
   }
-}
-}
 
-private void startNextStep(PlanSequence planSequence) {
-  PlanSequence.Step step = planSequence.startNextStep(trace.createResult(RunResult.Status.CUT_OFF, subject.estimation().model()));
-  retainedSnapshots.clear();
-  restrictions = restrictions.withStalls(step.stalls());
-  plan = step.plan();
-}
+  private void startNextStep(PlanSequence planSequence) {
+    PlanSequence.Step step =
+        planSequence.startNextStep(
+            trace.createResult(RunResult.Status.CUT_OFF, subject.estimation().model()));
+    retainedSnapshots.clear();
+    restrictions = restrictions.withStalls(step.stalls());
+    plan = step.plan();
+  }
 
-private BatchSource runWithRetries() {
-while (true) {
+  private BatchSource runWithRetries() {
+    while (true) {
       try {
         BatchSource rows = runWithSnapshots();
         if (rows != null) {
@@ -288,7 +295,7 @@ while (true) {
   private @Nullable BatchSource runPlan(Execution execution) {
     PlanRunner.CompiledPlan compiled = runner.compilePlan(plan);
     long startNanos = System.nanoTime();
-running = new RunningPlan(plan, execution, startNanos);
+    running = new RunningPlan(plan, execution, startNanos);
     BatchSource rows = null;
     List<RowSample> samples;
     String changedBackend = null;
@@ -316,28 +323,30 @@ running = new RunningPlan(plan, execution, startNanos);
               statistics,
               subject.estimation(),
               System.nanoTime() - startNanos,
-              rows != null, changedBackend);
-recordCompletions(statistics);
+              rows != null,
+              changedBackend);
+      recordCompletions(statistics);
     }
     if (rows == null) {
       adaptationCount++;
       measured = measured.addSamples(samples);
-if (sequence != null && sequence.hasNextStep()) {
-startNextStep(sequence);
-} else {
-replan();
-}
-}
-return rows;
-}
+      if (sequence != null && sequence.hasNextStep()) {
+        startNextStep(sequence);
+      } else {
+        replan();
+      }
+    }
+    return rows;
+  }
 
-private void recordCompletions(ExecutionStatistics statistics) {
-  for (FragmentStatistics fragment : statistics.fragments()) {
-    if (sequence != null && fragment.isComplete() && fragment.statementCount() > 0) {
-      sequence.recordCompletion(plan.getStatement(fragment.fragmentId()), fragment.backendNanos());
+  private void recordCompletions(ExecutionStatistics statistics) {
+    for (FragmentStatistics fragment : statistics.fragments()) {
+      if (sequence != null && fragment.isComplete() && fragment.statementCount() > 0) {
+        sequence.recordCompletion(
+            plan.getStatement(fragment.fragmentId()), fragment.backendNanos());
+      }
     }
   }
-}
 
   /** A copy has no ordered index, which a lateral join needs. */
   private boolean allowsCopy(Table table) {

@@ -1,6 +1,5 @@
 package dev.shunter.engine.execution;
 
-import dev.shunter.planner.RunResult;
 import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.model.Hashes;
@@ -10,6 +9,7 @@ import dev.shunter.model.PlanSample;
 import dev.shunter.model.RowSample;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkSample;
+import dev.shunter.planner.RunResult;
 import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.search.BlockPlan;
 import dev.shunter.planner.search.PhysicalPlan;

@@ -1,31 +1,31 @@
 package dev.shunter.engine.run;
 
-import dev.shunter.engine.execution.Attempt;
+import dev.shunter.cluster.Permit;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.Timeouts;
+import dev.shunter.core.connector.RepeatTimeBudget;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.engine.execution.Attempt;
+import dev.shunter.engine.execution.QueryRequest;
+import dev.shunter.engine.execution.RunTrace;
+import dev.shunter.planner.Decision;
+import dev.shunter.planner.RunResult;
+import dev.shunter.planner.experiment.Experiment;
+import dev.shunter.planner.experiment.ExperimentSampler;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
-import dev.shunter.planner.Decision;
-import java.time.Duration;
-import dev.shunter.planner.experiment.ExperimentSampler;
 import java.util.concurrent.Future;
-import java.util.List;
-import java.util.Optional;
-import dev.shunter.cluster.Permit;
-import dev.shunter.engine.execution.QueryRequest;
-import dev.shunter.core.connector.RepeatTimeBudget;
-import dev.shunter.engine.execution.RunTrace;
-import java.util.Set;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import java.util.concurrent.ThreadLocalRandom;
-import dev.shunter.core.concurrent.Timeouts;
-import dev.shunter.planner.RunResult;
-import dev.shunter.planner.RunResult.Status;
-import dev.shunter.planner.search.PlanAnnotation.Statement;
-import dev.shunter.planner.experiment.Experiment;
 
-/** Repeats sampled queries with a challenger, after they have ended and under a permit. Thread-safe. */
+/**
+ * Repeats sampled queries with a challenger, after they have ended and under a permit. Thread-safe.
+ */
 final class ExperimentRunner implements AutoCloseable {
   private final RunRecorder recorder;
   private final ExperimentSampler sampler;
@@ -39,11 +39,16 @@ final class ExperimentRunner implements AutoCloseable {
     recorder.cluster().addMemberCountListener(sampler::setNodeCount);
   }
 
-  /** Starts an experiment against the incumbent's run {@code rival}, if one is due. Does not block. */
+  /**
+   * Starts an experiment against the incumbent's run {@code rival}, if one is due. Does not block.
+   */
   void sampleQuery(QueryRequest request, Decision decision, RunResult rival) {
     if (sampler.trySampleQuery(decision, System.nanoTime())) {
-      CompletionStage<?> search = decision.search() == null ? CompletableFuture.completedStage(true) : decision.search();
-      var _ = search.thenRun(() -> Thread.startVirtualThread(() -> requestExperiment(request, decision, rival)));
+      CompletionStage<?> search =
+          decision.search() == null ? CompletableFuture.completedStage(true) : decision.search();
+      var _ =
+          search.thenRun(
+              () -> Thread.startVirtualThread(() -> requestExperiment(request, decision, rival)));
     }
   }
 
@@ -55,27 +60,50 @@ final class ExperimentRunner implements AutoCloseable {
   private void requestExperiment(QueryRequest request, Decision decision, RunResult rival) {
     Experiment experiment;
     try {
-      experiment = sampler.proposeExperiment(decision, rival, recorder.runner()::isOverloaded, System.nanoTime());
+      experiment =
+          sampler.proposeExperiment(
+              decision, rival, recorder.runner()::isOverloaded, System.nanoTime());
     } catch (SqlException _) {
       // A backend was removed since the query ran.
       return;
     }
     if (experiment != null) {
-      Optional<Permit> permit = recorder.cluster()
-          .requestPermit(experiment.getPlan().getBackends(), Duration.ofNanos(experiment.getReservationNanos())).join();
+      Optional<Permit> permit =
+          recorder
+              .cluster()
+              .requestPermit(
+                  experiment.getPlan().getBackends(),
+                  Duration.ofNanos(experiment.getReservationNanos()))
+              .join();
       sampler.recordResponse(experiment, permit.isPresent(), System.nanoTime());
       permit.ifPresent(granted -> runExperiment(request, decision, experiment, granted));
     }
   }
 
-  private void runExperiment(QueryRequest request, Decision decision, Experiment experiment, Permit permit) {
+  private void runExperiment(
+      QueryRequest request, Decision decision, Experiment experiment, Permit permit) {
     var cancellation = new CancellationToken();
     long startNanos = System.nanoTime();
-    var limits = new Attempt.Limits(startNanos + experiment.computeTimeout(permit.getDeadlineNanos() - startNanos),
-        cancellation, rowCap, Attempt.Kind.EXPERIMENT, "", new RepeatTimeBudget(), ConcurrentHashMap.newKeySet());
-    var attempt = new Attempt(recorder.runner(), decision.subject(), experiment.getPlan(), request.context(), request.policy(), limits);
+    var limits =
+        new Attempt.Limits(
+            startNanos + experiment.computeTimeout(permit.getDeadlineNanos() - startNanos),
+            cancellation,
+            rowCap,
+            Attempt.Kind.EXPERIMENT,
+            "",
+            new RepeatTimeBudget(),
+            ConcurrentHashMap.newKeySet());
+    var attempt =
+        new Attempt(
+            recorder.runner(),
+            decision.subject(),
+            experiment.getPlan(),
+            request.context(),
+            request.policy(),
+            limits);
     runningTokens.add(cancellation);
-    Future<?> cutOff = Timeouts.scheduleAction(() -> cancelExperiment(cancellation), experiment.getCutOffNanos());
+    Future<?> cutOff =
+        Timeouts.scheduleAction(() -> cancelExperiment(cancellation), experiment.getCutOffNanos());
     RunRecorder.EndedAttempt end = recorder.runAttempt(request, decision, attempt, limits);
     cutOff.cancel(false);
     runningTokens.remove(cancellation);
@@ -84,8 +112,16 @@ final class ExperimentRunner implements AutoCloseable {
     }
     RunTrace trace = attempt.getTrace();
     permit.release(RunTrace.sumBusyTime(List.of(trace)));
-    recorder.appendObservation(request, trace, end.result().status(), experiment.listSamples(end.result()));
-    recorder.log().addExperiment(request, decision, trace, recorder.cluster().getCurrentModel().version(), end.rows() != null);
+    recorder.appendObservation(
+        request, trace, end.result().status(), experiment.listSamples(end.result()));
+    recorder
+        .log()
+        .addExperiment(
+            request,
+            decision,
+            trace,
+            recorder.cluster().getCurrentModel().version(),
+            end.rows() != null);
   }
 
   private static void cancelExperiment(CancellationToken cancellation) {

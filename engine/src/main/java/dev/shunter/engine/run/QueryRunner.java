@@ -1,22 +1,19 @@
 package dev.shunter.engine.run;
 
-import dev.shunter.engine.execution.Attempt;
-import dev.shunter.engine.report.BackendMetrics;
 import dev.shunter.cluster.ClusterNode;
-import java.util.function.Consumer;
-import dev.shunter.planner.Decision;
-import java.util.List;
-import dev.shunter.model.Model;
+import dev.shunter.engine.execution.Attempt;
 import dev.shunter.engine.execution.PlanRunner;
-import dev.shunter.model.PlanSample;
-import dev.shunter.planner.fallback.PlanSequence;
-import dev.shunter.engine.report.QueryLog;
 import dev.shunter.engine.execution.QueryRequest;
-import dev.shunter.planner.fallback.StatementTimeouts;
-import dev.shunter.planner.RunResult;
+import dev.shunter.engine.report.BackendMetrics;
+import dev.shunter.engine.report.QueryLog;
+import dev.shunter.model.Model;
+import dev.shunter.model.PlanSample;
+import dev.shunter.planner.Decision;
 import dev.shunter.planner.RunResult.Status;
-import dev.shunter.planner.search.PlanAnnotation.Statement;
-import dev.shunter.planner.experiment.Experiment;
+import dev.shunter.planner.fallback.PlanSequence;
+import dev.shunter.planner.fallback.StatementTimeouts;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Runs each query's {@link PlanSequence} on the caller's thread. Thread-safe. */
 public final class QueryRunner implements AutoCloseable {
@@ -25,16 +22,34 @@ public final class QueryRunner implements AutoCloseable {
   private final StatementTimeouts timeouts = new StatementTimeouts();
   private final TimeoutMonitor monitor = new TimeoutMonitor();
 
-  public QueryRunner(ClusterNode<Model> cluster, PlanRunner runner, QueryLog log, BackendMetrics metrics, long experimentRowCap) {
+  public QueryRunner(
+      ClusterNode<Model> cluster,
+      PlanRunner runner,
+      QueryLog log,
+      BackendMetrics metrics,
+      long experimentRowCap) {
     recorder = new RunRecorder(cluster, runner, log, metrics);
     experiments = new ExperimentRunner(recorder, experimentRowCap);
   }
 
   /** Blocks until a plan has completed or the query has failed. */
-  public RunOutcome runQuery(QueryRequest request, Decision decision, Attempt.Limits limits, Consumer<Attempt> startListener) {
-    boolean isRepeatable = decision.queryClass() != null && !recorder.runner().compilePlan(decision.plan()).isVolatile();
+  public RunOutcome runQuery(
+      QueryRequest request,
+      Decision decision,
+      Attempt.Limits limits,
+      Consumer<Attempt> startListener) {
+    boolean isRepeatable =
+        decision.queryClass() != null
+            && !recorder.runner().compilePlan(decision.plan()).isVolatile();
     var sequence = new PlanSequence(decision, isRepeatable, timeouts, System::nanoTime);
-    var attempt = new Attempt(recorder.runner(), decision.subject(), sequence.getFirstStep().plan(), request.context(), request.policy(), limits);
+    var attempt =
+        new Attempt(
+            recorder.runner(),
+            decision.subject(),
+            sequence.getFirstStep().plan(),
+            request.context(),
+            request.policy(),
+            limits);
     attempt.setPlanSequence(sequence);
     startListener.accept(attempt);
     RunRecorder.EndedAttempt end;
@@ -46,7 +61,10 @@ public final class QueryRunner implements AutoCloseable {
     if (status != Status.COMPLETED) {
       recorder.appendObservation(request, attempt.getTrace(), status, samples);
     }
-    if (isRepeatable && status != Status.FAILED && sequence.hasRunOnlyIncumbent() && !request.cancellation().isCancelled()) {
+    if (isRepeatable
+        && status != Status.FAILED
+        && sequence.hasRunOnlyIncumbent()
+        && !request.cancellation().isCancelled()) {
       experiments.sampleQuery(request, decision, end.result());
     }
     return new RunOutcome(sequence, attempt.getTrace(), samples, end.rows(), end.failure());

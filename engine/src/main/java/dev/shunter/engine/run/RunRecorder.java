@@ -1,54 +1,66 @@
 package dev.shunter.engine.run;
 
-import dev.shunter.engine.execution.Attempt;
-import dev.shunter.engine.report.BackendMetrics;
-import dev.shunter.core.vector.BatchSource;
-import dev.shunter.executor.CapExceededException;
 import dev.shunter.cluster.ClusterNode;
-import dev.shunter.planner.Decision;
-import java.util.List;
-import dev.shunter.model.Model;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.model.codec.ObservationCodec;
-import dev.shunter.engine.execution.PlanRunner;
-import dev.shunter.model.PlanSample;
-import dev.shunter.planner.search.Policy;
-import dev.shunter.engine.report.QueryLog;
-import dev.shunter.engine.execution.QueryRequest;
-import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.vector.BatchSource;
+import dev.shunter.engine.execution.Attempt;
+import dev.shunter.engine.execution.PlanRunner;
+import dev.shunter.engine.execution.QueryRequest;
+import dev.shunter.engine.execution.RunTrace;
+import dev.shunter.engine.report.BackendMetrics;
+import dev.shunter.engine.report.QueryLog;
+import dev.shunter.executor.CapExceededException;
+import dev.shunter.model.Model;
+import dev.shunter.model.PlanSample;
+import dev.shunter.model.codec.ObservationCodec;
+import dev.shunter.planner.Decision;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.RunResult.Status;
-import dev.shunter.planner.search.PlanAnnotation.Statement;
-import dev.shunter.planner.experiment.Experiment;
+import dev.shunter.planner.search.Policy;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Runs attempts within their user's limits, and records their usage and observations. Thread-safe. */
-record RunRecorder(ClusterNode<Model> cluster, PlanRunner runner, QueryLog log, BackendMetrics metrics) {
+/**
+ * Runs attempts within their user's limits, and records their usage and observations. Thread-safe.
+ */
+record RunRecorder(
+    ClusterNode<Model> cluster, PlanRunner runner, QueryLog log, BackendMetrics metrics) {
   /** An attempt that has ended, with either its rows or its failure. */
   record EndedAttempt(RunResult result, @Nullable BatchSource rows, @Nullable Throwable failure) {}
 
-  EndedAttempt runAttempt(QueryRequest request, Decision decision, Attempt attempt, Attempt.Limits limits) {
+  EndedAttempt runAttempt(
+      QueryRequest request, Decision decision, Attempt attempt, Attempt.Limits limits) {
     BatchSource rows = null;
     Throwable failure = null;
     try {
-      rows = runner.getExecutor().runMetered(request.user(), limits.cancellation(), limits.deadlineNanos(), attempt::run);
+      rows =
+          runner
+              .getExecutor()
+              .runMetered(
+                  request.user(), limits.cancellation(), limits.deadlineNanos(), attempt::run);
     } catch (RuntimeException | Error thrown) {
       failure = thrown;
     }
     log.addUsage(attempt.getTrace());
     metrics.recordAttempt(attempt);
     Status status = classifyEnd(limits.kind(), failure);
-    return new EndedAttempt(attempt.getTrace().createResult(status, decision.subject().estimation().model()), rows, failure);
+    return new EndedAttempt(
+        attempt.getTrace().createResult(status, decision.subject().estimation().model()),
+        rows,
+        failure);
   }
 
   /** Logs the observation of an attempt that answers no client. */
-  void appendObservation(QueryRequest request, RunTrace trace, Status status, List<PlanSample> samples) {
+  void appendObservation(
+      QueryRequest request, RunTrace trace, Status status, List<PlanSample> samples) {
     boolean hasFailed = status == Status.FAILED;
     // Observation ids are consecutive, so a gap would reveal a run that failed on a hidden row.
     if (!hasFailed || request.isPlanVisible()) {
       boolean isDiagnostic = hasFailed || request.policy().kind() != Policy.Kind.LEARNED;
-      cluster.appendAsync(ObservationCodec.encodeObservation(trace.createObservation(isDiagnostic, samples), cluster.getWriteFormat()));
+      cluster.appendAsync(
+          ObservationCodec.encodeObservation(
+              trace.createObservation(isDiagnostic, samples), cluster.getWriteFormat()));
     }
   }
 

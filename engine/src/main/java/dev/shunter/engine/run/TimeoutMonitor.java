@@ -1,25 +1,24 @@
 package dev.shunter.engine.run;
 
 import dev.shunter.engine.execution.Attempt;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.planner.fallback.PlanSequence;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import dev.shunter.planner.RunResult;
-import dev.shunter.planner.RunResult.Status;
-import dev.shunter.planner.search.PlanAnnotation.Statement;
-import dev.shunter.planner.experiment.Experiment;
 
-/** Checks the timeouts of running queries. One scan per tick costs less than one timer per query. */
+/**
+ * Checks the timeouts of running queries. One scan per tick costs less than one timer per query.
+ */
 final class TimeoutMonitor implements AutoCloseable {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final Set<Registration> registrations = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService ticker =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("plan-timeouts").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("plan-timeouts").daemon().factory());
 
   /** One query, which is monitored until this is closed. */
   final class Registration implements AutoCloseable {
@@ -61,19 +60,26 @@ final class TimeoutMonitor implements AutoCloseable {
         statementNanos += sumExecutionNanos(fragment);
         waitNanos += fragment.slotWaitNanos();
         isPending |= !fragment.isComplete();
-        if (fragment.runningNanos() > 0 && (slowest == null || sumExecutionNanos(fragment) > sumExecutionNanos(slowest))) {
+        if (fragment.runningNanos() > 0
+            && (slowest == null || sumExecutionNanos(fragment) > sumExecutionNanos(slowest))) {
           slowest = fragment;
         }
       }
       long elapsedNanos = System.nanoTime() - running.startNanos();
       return slowest == null
-          ? new PlanSequence.Progress(running.plan(), isPending ? 0 : elapsedNanos - waitNanos, null)
-          : new PlanSequence.Progress(running.plan(), Math.min(elapsedNanos, statementNanos), running.plan().getStatement(slowest.fragmentId()));
+          ? new PlanSequence.Progress(
+              running.plan(), isPending ? 0 : elapsedNanos - waitNanos, null)
+          : new PlanSequence.Progress(
+              running.plan(),
+              Math.min(elapsedNanos, statementNanos),
+              running.plan().getStatement(slowest.fragmentId()));
     }
   }
 
   TimeoutMonitor() {
-    var _ = ticker.scheduleWithFixedDelay(this::startDueChecks, TICK_NANOS, TICK_NANOS, TimeUnit.NANOSECONDS);
+    var _ =
+        ticker.scheduleWithFixedDelay(
+            this::startDueChecks, TICK_NANOS, TICK_NANOS, TimeUnit.NANOSECONDS);
   }
 
   Registration registerQuery(PlanSequence sequence, Attempt attempt) {

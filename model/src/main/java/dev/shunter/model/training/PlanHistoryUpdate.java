@@ -1,6 +1,7 @@
 package dev.shunter.model.training;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.shunter.model.PlanComparison;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanHistory.Baseline;
@@ -31,9 +32,9 @@ final class PlanHistoryUpdate {
   private static final double RUNS_PER_LOSS = 500;
 
   /** No pause or cold start explains this difference, so one pair with a threefold gain decides. */
-private static final double DECISIVE_SAVING_NANOS = 10e9;
+  private static final double DECISIVE_SAVING_NANOS = 10e9;
 
-private final List<PlanRecordBuilder> plans = new ArrayList<>();
+  private final List<PlanRecordBuilder> plans = new ArrayList<>();
   private final long templateId;
   private final long time;
   private double baselineLogCost;
@@ -80,9 +81,9 @@ private final List<PlanRecordBuilder> plans = new ArrayList<>();
       }
     }
     if (!update.tryReplaceTimedOutPlan(samples, update.driftCount > history.driftCount())
- && !update.tryRestoreTimedOutPlan(history, samples)) {
-update.promoteAcceptedChallenger();
-}
+        && !update.tryRestoreTimedOutPlan(history, samples)) {
+      update.promoteAcceptedChallenger();
+    }
     return update.restoreInvariant();
   }
 
@@ -155,7 +156,8 @@ update.promoteAcceptedChallenger();
     recordIncumbentBaseline();
     for (PlanRecordBuilder plan : getChallengers()) {
       if (plan.comparison.isWinning() && !plan.comparison.isRejected() && !plan.isStale()) {
-        // A challenger wins pairs before the drift is detected, and a stall can drift several times.
+        // A challenger wins pairs before the drift is detected, and a stall can drift several
+        // times.
         plan.comparison = plan.comparison.rescaleIncumbent(logRatio);
         continue;
       }
@@ -221,59 +223,59 @@ update.promoteAcceptedChallenger();
   }
 
   /** Promotes a fallback at once if the timeout of the incumbent was conclusive, or shows drift. */
-private boolean tryReplaceTimedOutPlan(List<PlanSample> samples, boolean hasDrifted) {
-  PlanRecordBuilder incumbent = plans.getFirst();
-  // The two samples of a query that a fallback answered are adjacent.
-  for (int index = 1; index < samples.size(); index++) {
-    PlanSample timeout = samples.get(index - 1);
-    PlanSample fallback = samples.get(index);
-    if (timeout.planId() == incumbent.planId
-        && (timeout.isTimeout() || (hasDrifted && timeout.isLowerBound()))
-        && fallback.planId() != incumbent.planId
-        && fallback.pairedCostNanos() == timeout.costNanos()
-        && !fallback.isLowerBound()) {
-      if (!hasDrifted) {
-        recordDrift(timeout.getLogCost() - baselineLogCost);
+  private boolean tryReplaceTimedOutPlan(List<PlanSample> samples, boolean hasDrifted) {
+    PlanRecordBuilder incumbent = plans.getFirst();
+    // The two samples of a query that a fallback answered are adjacent.
+    for (int index = 1; index < samples.size(); index++) {
+      PlanSample timeout = samples.get(index - 1);
+      PlanSample fallback = samples.get(index);
+      if (timeout.planId() == incumbent.planId
+          && (timeout.isTimeout() || (hasDrifted && timeout.isLowerBound()))
+          && fallback.planId() != incumbent.planId
+          && fallback.pairedCostNanos() == timeout.costNanos()
+          && !fallback.isLowerBound()) {
+        if (!hasDrifted) {
+          recordDrift(timeout.getLogCost() - baselineLogCost);
+        }
+        incumbent.runCount = 0;
+        incumbent.moveMeans(timeout, 1);
+        replaceIncumbent(fallback);
+        incumbent.setStale(true);
+        return true;
       }
-      incumbent.runCount = 0;
-      incumbent.moveMeans(timeout, 1);
-      replaceIncumbent(fallback);
-      incumbent.setStale(true);
-      return true;
     }
+    return false;
   }
-  return false;
-}
 
-/** Restores a former incumbent that had timed out, once a run of it beats its replacement. */
-private boolean tryRestoreTimedOutPlan(PlanHistory history, List<PlanSample> samples) {
-  PlanRecordBuilder incumbent = plans.getFirst();
-  for (PlanSample sample : samples) {
-    if (!sample.isLowerBound()
-        && sample.planId() != incumbent.planId
-        && history.findPlan(sample.planId()) instanceof PlanRecord record
-        && record.runCount() == 0
-        && Float.isFinite(record.formerLogCost())
-        && (sample.pairedPlanId() == incumbent.planId
-            ? sample.costNanos() < sample.pairedCostNanos()
-            : compareWithUsualRun(sample) < 0)) {
-      replaceIncumbent(sample);
-      return true;
+  /** Restores a former incumbent that had timed out, once a run of it beats its replacement. */
+  private boolean tryRestoreTimedOutPlan(PlanHistory history, List<PlanSample> samples) {
+    PlanRecordBuilder incumbent = plans.getFirst();
+    for (PlanSample sample : samples) {
+      if (!sample.isLowerBound()
+          && sample.planId() != incumbent.planId
+          && history.findPlan(sample.planId()) instanceof PlanRecord record
+          && record.runCount() == 0
+          && Float.isFinite(record.formerLogCost())
+          && (sample.pairedPlanId() == incumbent.planId
+              ? sample.costNanos() < sample.pairedCostNanos()
+              : compareWithUsualRun(sample) < 0)) {
+        replaceIncumbent(sample);
+        return true;
+      }
     }
+    return false;
   }
-  return false;
-}
 
-/** Promotes the plan of {@code sample} without a test, which voids every comparison. */
-private void replaceIncumbent(PlanSample sample) {
-  PlanRecordBuilder winner = requireNonNull(findPlan(sample.planId()));
-  getChallengers().forEach(plan -> plan.setStale(true));
-  winner.comparison = PlanComparison.NONE;
-  winner.moveMeans(sample, 1);
-  promoteChallenger(winner);
-}
+  /** Promotes the plan of {@code sample} without a test, which voids every comparison. */
+  private void replaceIncumbent(PlanSample sample) {
+    PlanRecordBuilder winner = requireNonNull(findPlan(sample.planId()));
+    getChallengers().forEach(plan -> plan.setStale(true));
+    winner.comparison = PlanComparison.NONE;
+    winner.moveMeans(sample, 1);
+    promoteChallenger(winner);
+  }
 
-/** One pair confirms a stale comparison, unless it is a win, which starts a new test. */
+  /** One pair confirms a stale comparison, unless it is a win, which starts a new test. */
   private void addPair(PlanRecordBuilder plan, PlanSample sample, double logRatio) {
     if (plan.isStale() && logRatio < -PlanComparison.HYSTERESIS) {
       plan.comparison = PlanComparison.NONE;
@@ -309,12 +311,14 @@ private void replaceIncumbent(PlanSample sample) {
   }
 
   private boolean isAccepted(PlanRecordBuilder plan, double classRunCount) {
-if (!plan.isStale() && plan.runCount > 0
-    && plan.comparison.getLogRatio() < -Math.log(PlanHistory.SLOWDOWN_BOUND)
-    && -Math.expm1(plan.comparison.getLogRatio()) * Math.exp(getUsualLogCost()) > DECISIVE_SAVING_NANOS) {
-  return true;
-}
-return plan.comparison.isAccepted()
+    if (!plan.isStale()
+        && plan.runCount > 0
+        && plan.comparison.getLogRatio() < -Math.log(PlanHistory.SLOWDOWN_BOUND)
+        && -Math.expm1(plan.comparison.getLogRatio()) * Math.exp(getUsualLogCost())
+            > DECISIVE_SAVING_NANOS) {
+      return true;
+    }
+    return plan.comparison.isAccepted()
         && !plan.isStale()
         && plan.comparison.pairCount()
             >= Math.min(

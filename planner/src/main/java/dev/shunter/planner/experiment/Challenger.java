@@ -31,11 +31,11 @@ record Challenger(
       return new Challenger(plan, null, predicted, predicted);
     }
     if (record.runCount() == 0 && record.isStale() && record.comparison().pairCount() == 0) {
-// Its only measurement is a timeout, whose cause may have ended.
-double former = record.formerLogCost() - history.getUsualLogCost();
-return new Challenger(plan, record, predicted, Math.min(predicted, former));
-}
-double measured = history.estimateLogRatio(record);
+      // Its only measurement is a timeout, whose cause may have ended.
+      double former = record.formerLogCost() - history.getUsualLogCost();
+      return new Challenger(plan, record, predicted, Math.min(predicted, former));
+    }
+    double measured = history.estimateLogRatio(record);
     return new Challenger(
         plan,
         record,

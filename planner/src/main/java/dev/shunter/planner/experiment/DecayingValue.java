@@ -13,8 +13,6 @@ final class DecayingValue {
     return value * Math.exp(Math.min(0, updateNanos - nowNanos) / LIFETIME_NANOS);
   }
 
-  
-
   synchronized void addValue(double difference, long nowNanos) {
     value = Math.max(0, getValue(nowNanos) + difference);
     updateNanos = nowNanos;

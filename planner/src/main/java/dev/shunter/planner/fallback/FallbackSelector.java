@@ -1,19 +1,20 @@
 package dev.shunter.planner.fallback;
 
-import dev.shunter.planner.search.BackendOperator;
-import dev.shunter.planner.Decision;
-import java.util.HashSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.planner.search.PhysicalPlan;
+import static java.util.Objects.requireNonNull;
+
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
 import dev.shunter.model.PlanSample;
-import java.util.Set;
-import dev.shunter.planner.search.StallSet;
-import static java.util.Objects.requireNonNull;
+import dev.shunter.planner.Decision;
 import dev.shunter.planner.QueryClass;
+import dev.shunter.planner.search.BackendOperator;
+import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.planner.search.StallSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses a plan that avoids the statements in which a query has timed out. */
 final class FallbackSelector {
@@ -27,11 +28,15 @@ final class FallbackSelector {
   private FallbackSelector() {}
 
   /**
-   * Returns the fastest plan without the main operators of {@code lateStatements}. If that takes over
-   * {@code limitNanos}, a plan that only accesses their tables differently is eligible too. May search.
+   * Returns the fastest plan without the main operators of {@code lateStatements}. If that takes
+   * over {@code limitNanos}, a plan that only accesses their tables differently is eligible too.
+   * May search.
    */
   static @Nullable Fallback selectFallback(
-      Decision decision, List<Statement> lateStatements, Set<Long> excludedPlanIds, double limitNanos) {
+      Decision decision,
+      List<Statement> lateStatements,
+      Set<Long> excludedPlanIds,
+      double limitNanos) {
     QueryClass queryClass = requireNonNull(decision.queryClass());
     List<PhysicalPlan> plans = queryClass.buildKnownPlans(decision.subject());
     Fallback best = null;

@@ -1,25 +1,26 @@
 package dev.shunter.planner.fallback;
 
-import java.util.OptionalLong;
-import java.util.ArrayList;
-import dev.shunter.planner.Decision;
-import dev.shunter.scheduler.fallback.FallbackSchedule;
-import java.util.HashSet;
-import java.util.List;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.planner.search.PhysicalPlan;
+import static java.util.Objects.requireNonNull;
+
+import dev.shunter.core.error.SqlException;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanSample;
-import java.util.Set;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.planner.search.StallSet;
-import static java.util.Objects.requireNonNull;
+import dev.shunter.planner.Decision;
 import dev.shunter.planner.QueryClass;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.RunResult.Status;
 import dev.shunter.planner.fallback.FallbackSelector.Fallback;
+import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.planner.search.StallSet;
+import dev.shunter.scheduler.fallback.FallbackSchedule;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The plans that one query runs, one at a time, by its {@link FallbackSchedule}. The query's thread
@@ -40,7 +41,8 @@ public final class PlanSequence {
    * @param executionNanos the duration of its run without waits in queues
    * @param slowestStatement the unfinished statement with the longest execution time, if any
    */
-  public record Progress(PhysicalPlan plan, long executionNanos, @Nullable Statement slowestStatement) {}
+  public record Progress(
+      PhysicalPlan plan, long executionNanos, @Nullable Statement slowestStatement) {}
 
   private final Decision decision;
   private final StatementTimeouts timeouts;
@@ -64,16 +66,22 @@ public final class PlanSequence {
   private boolean hasEnded;
 
   /** {@code mayUseFallback} is false for a query that must not run twice, or has a forced plan. */
-  public PlanSequence(Decision decision, boolean mayUseFallback, StatementTimeouts timeouts, LongSupplier nanoClock) {
+  public PlanSequence(
+      Decision decision,
+      boolean mayUseFallback,
+      StatementTimeouts timeouts,
+      LongSupplier nanoClock) {
     this.decision = decision;
     this.timeouts = timeouts;
     clock = nanoClock;
     startNanos = clock.getAsLong();
     primaryPlan = decision.plan();
     PlanHistory history = decision.subject().findHistory();
-    schedule = new FallbackSchedule(
-        FallbackSchedule.computeTimeout(decision.getExpectedNanos(), history != null),
-        history == null ? 1 : history.getLatencyRatio(), startNanos);
+    schedule =
+        new FallbackSchedule(
+            FallbackSchedule.computeTimeout(decision.getExpectedNanos(), history != null),
+            history == null ? 1 : history.getLatencyRatio(),
+            startNanos);
     if (mayUseFallback && findInitialFallback() instanceof Fallback fallback) {
       schedule.skipPrimaryRun();
       firstStep = createFallbackStep(fallback);
@@ -96,15 +104,18 @@ public final class PlanSequence {
     return nextStep != null && !hasEnded;
   }
 
-  /** Runs {@code stopAction} if {@link #hasNextStep}, before that step can start, and returns whether it did. */
-public synchronized boolean stopIfReplaced(Runnable stopAction) {
-  if (hasNextStep()) {
-    stopAction.run();
+  /**
+   * Runs {@code stopAction} if {@link #hasNextStep}, before that step can start, and returns
+   * whether it did.
+   */
+  public synchronized boolean stopIfReplaced(Runnable stopAction) {
+    if (hasNextStep()) {
+      stopAction.run();
+    }
+    return hasNextStep();
   }
-  return hasNextStep();
-}
 
-/** Tests whether the incumbent is the only plan that has run. */
+  /** Tests whether the incumbent is the only plan that has run. */
   public synchronized boolean hasRunOnlyIncumbent() {
     return discardedResult == null && !step.isFallback;
   }
@@ -121,12 +132,16 @@ public synchronized boolean stopIfReplaced(Runnable stopAction) {
 
   /** Returns the least time until {@link #checkTimeout} can have an effect. */
   public synchronized long getRemainingNanos(Progress progress) {
-    long remainingNanos = schedule.getRemainingNanos(nextStep == null ? progress.executionNanos : 0, clock.getAsLong());
+    long remainingNanos =
+        schedule.getRemainingNanos(
+            nextStep == null ? progress.executionNanos : 0, clock.getAsLong());
     if (schedule.isFallbackRunning() || progress.plan.equals(step.plan)) {
       return remainingNanos;
     }
-    return Math.max(remainingNanos,
-        FallbackSchedule.computeTimeout(progress.plan.getLatencyNanos(), false) - progress.executionNanos);
+    return Math.max(
+        remainingNanos,
+        FallbackSchedule.computeTimeout(progress.plan.getLatencyNanos(), false)
+            - progress.executionNanos);
   }
 
   /** Chooses the next step if the running one is due. May search for a plan. */
@@ -137,23 +152,23 @@ public synchronized boolean stopIfReplaced(Runnable stopAction) {
       }
       if (schedule.isFallbackRunning()) {
         endOverdueFallback(progress);
-return;
+        return;
       }
       finishRetry();
-timedOutStatement = progress.slowestStatement;
+      timedOutStatement = progress.slowestStatement;
       if (timedOutStatement != null) {
-        
+
         long nowNanos = clock.getAsLong();
         timeouts.recordTimeout(timedOutStatement, nowNanos - progress.executionNanos, nowNanos);
       }
     }
     Fallback fallback = findUntriedFallback(progress);
-if (fallback == null && !triedFallbackIds.isEmpty()) {
-  clearTriedFallbacks();
-  fallback = findUntriedFallback(progress);
-}
-scheduleFallback(progress, fallback);
-}
+    if (fallback == null && !triedFallbackIds.isEmpty()) {
+      clearTriedFallbacks();
+      fallback = findUntriedFallback(progress);
+    }
+    scheduleFallback(progress, fallback);
+  }
 
   /** Returns whether another step follows the running one, which has failed. */
   public synchronized boolean tryRecoverFromFailure() {
@@ -185,14 +200,17 @@ scheduleFallback(progress, fallback);
   /** Ends the query and returns its samples. {@code totalResult} is the sum over all steps. */
   public synchronized List<PlanSample> finishQuery(RunResult totalResult) {
     hasEnded = true;
-finishRetry();
+    finishRetry();
     RunResult result = selectStepResult(totalResult);
     RunResult timedOut = timedOutResult;
     if (result.status() == Status.FAILED) {
       return List.of();
     }
     if (result.status() != Status.COMPLETED && timedOut != null) {
-      return List.of(timedOut.withMinimum(step.isFallback ? 0 : result.elapsedNanos()).createSample(decision, primaryPlan, null));
+      return List.of(
+          timedOut
+              .withMinimum(step.isFallback ? 0 : result.elapsedNanos())
+              .createSample(decision, primaryPlan, null));
     }
     if (step.isFallback && result.status() == Status.COMPLETED) {
       timeouts.recordFallback(step.plan, true, startNanos, clock.getAsLong());
@@ -200,11 +218,17 @@ finishRetry();
     if (!step.isFallback || timedOut == null) {
       return List.of(result.createSample(decision, step.plan, null));
     }
-    int timeoutCount = timedOutStatement == null ? 1 : timeouts.countTimeouts(timedOutStatement, startNanos);
-    boolean isPair = timeoutCount > 0 && primaryPlan.equals(decision.plan()) && result.elapsedNanos() < timedOut.elapsedNanos();
+    int timeoutCount =
+        timedOutStatement == null ? 1 : timeouts.countTimeouts(timedOutStatement, startNanos);
+    boolean isPair =
+        timeoutCount > 0
+            && primaryPlan.equals(decision.plan())
+            && result.elapsedNanos() < timedOut.elapsedNanos();
     PlanSample lowerBound = timedOut.createSample(decision, primaryPlan, null);
     return List.of(
-        isPair && result.elapsedNanos() <= computeReplacementLimit(timeoutCount) ? lowerBound.toTimeout() : lowerBound,
+        isPair && result.elapsedNanos() <= computeReplacementLimit(timeoutCount)
+            ? lowerBound.toTimeout()
+            : lowerBound,
         result.createSample(decision, step.plan, isPair ? timedOut : null));
   }
 
@@ -223,21 +247,28 @@ finishRetry();
       int count = timeouts.countTimeouts(statement, startNanos);
       if (count > 0) {
         lateStatements.add(statement);
-timedOutStatement = statement;
+        timedOutStatement = statement;
         timeoutCount = Math.max(timeoutCount, count);
       }
     }
     if (timeoutCount == 0) {
       return null;
     }
-    double limitNanos = Math.min(computeReplacementLimit(timeoutCount),
-        (double) schedule.getTimeoutNanos() / FallbackSchedule.FALLBACK_RATIO);
-    Fallback fallback = findFallback(lateStatements, Set.of(decision.plan().getPlanId()), limitNanos);
-    return fallback == null || fallback.expectedNanos() > limitNanos || timeouts.hasFallbackFailed(fallback.plan(), startNanos)
-        ? null : fallback;
+    double limitNanos =
+        Math.min(
+            computeReplacementLimit(timeoutCount),
+            (double) schedule.getTimeoutNanos() / FallbackSchedule.FALLBACK_RATIO);
+    Fallback fallback =
+        findFallback(lateStatements, Set.of(decision.plan().getPlanId()), limitNanos);
+    return fallback == null
+            || fallback.expectedNanos() > limitNanos
+            || timeouts.hasFallbackFailed(fallback.plan(), startNanos)
+        ? null
+        : fallback;
   }
 
-  private @Nullable Fallback findFallback(List<Statement> lateStatements, Set<Long> excludedPlanIds, double limitNanos) {
+  private @Nullable Fallback findFallback(
+      List<Statement> lateStatements, Set<Long> excludedPlanIds, double limitNanos) {
     try {
       return FallbackSelector.selectFallback(decision, lateStatements, excludedPlanIds, limitNanos);
     } catch (SqlException _) {
@@ -252,50 +283,57 @@ timedOutStatement = statement;
     }
     // A query that was planned again has more rows than the estimates of its class assume.
     double sizeRatio = Math.max(1, progress.plan.getLatencyNanos() / step.plan.getLatencyNanos());
-    double expectedNanos = fallback == null ? Double.POSITIVE_INFINITY : sizeRatio * fallback.expectedNanos();
+    double expectedNanos =
+        fallback == null ? Double.POSITIVE_INFINITY : sizeRatio * fallback.expectedNanos();
     if (schedule.tryStartFallback(progress.executionNanos, expectedNanos, clock.getAsLong())) {
       nextStep = createFallbackStep(requireNonNull(fallback));
     } else {
       clearTriedFallbacks();
-}
-}
-
-/** The earlier fallbacks may only have needed more time, so they become eligible again. */
-private void clearTriedFallbacks() {
-  lateFallbackStatements.clear();
-  triedFallbackIds.clear();
-}
-
-private @Nullable Fallback findUntriedFallback(Progress progress) {
-  List<Statement> lateStatements = new ArrayList<>(lateFallbackStatements);
-  if (progress.slowestStatement != null) {
-    lateStatements.add(progress.slowestStatement);
+    }
   }
-  Set<Long> excludedPlanIds = new HashSet<>(triedFallbackIds);
-  excludedPlanIds.add(getStep().plan.getPlanId());
-  excludedPlanIds.add(progress.plan.getPlanId());
-  return findFallback(lateStatements, excludedPlanIds, (double) progress.executionNanos / FallbackSchedule.FALLBACK_RATIO);
-}
 
-private void endOverdueFallback(Progress progress) {
-  OptionalLong retryAgeNanos = timedOutStatement == null ? OptionalLong.empty() : timeouts.tryStartRetry(timedOutStatement, this, clock.getAsLong());
-  if (retryAgeNanos.isPresent()) {
-    schedule.raiseLowerBound(retryAgeNanos.getAsLong());
-    return;
+  /** The earlier fallbacks may only have needed more time, so they become eligible again. */
+  private void clearTriedFallbacks() {
+    lateFallbackStatements.clear();
+    triedFallbackIds.clear();
   }
-  if (nextStep == null && progress.slowestStatement != null) {
-    lateFallbackStatements.add(progress.slowestStatement);
-  }
-  scheduleRetry();
-}
 
-private void finishRetry() {
-  if (timedOutStatement != null) {
-    timeouts.finishRetry(timedOutStatement, this);
+  private @Nullable Fallback findUntriedFallback(Progress progress) {
+    List<Statement> lateStatements = new ArrayList<>(lateFallbackStatements);
+    if (progress.slowestStatement != null) {
+      lateStatements.add(progress.slowestStatement);
+    }
+    Set<Long> excludedPlanIds = new HashSet<>(triedFallbackIds);
+    excludedPlanIds.add(getStep().plan.getPlanId());
+    excludedPlanIds.add(progress.plan.getPlanId());
+    return findFallback(
+        lateStatements,
+        excludedPlanIds,
+        (double) progress.executionNanos / FallbackSchedule.FALLBACK_RATIO);
   }
-}
 
-private void scheduleRetry() {
+  private void endOverdueFallback(Progress progress) {
+    OptionalLong retryAgeNanos =
+        timedOutStatement == null
+            ? OptionalLong.empty()
+            : timeouts.tryStartRetry(timedOutStatement, this, clock.getAsLong());
+    if (retryAgeNanos.isPresent()) {
+      schedule.raiseLowerBound(retryAgeNanos.getAsLong());
+      return;
+    }
+    if (nextStep == null && progress.slowestStatement != null) {
+      lateFallbackStatements.add(progress.slowestStatement);
+    }
+    scheduleRetry();
+  }
+
+  private void finishRetry() {
+    if (timedOutStatement != null) {
+      timeouts.finishRetry(timedOutStatement, this);
+    }
+  }
+
+  private void scheduleRetry() {
     if (discardedResult == null && step.isFallback) {
       timeouts.recordFallback(step.plan, false, startNanos, clock.getAsLong());
     }
@@ -307,8 +345,10 @@ private void scheduleRetry() {
     return decision.subject().findHistory() instanceof PlanHistory history
             && history.getLatencyRatio() > 1
             && decision.queryClass() instanceof QueryClass queryClass
-            && queryClass.findOrBuildPlan(decision.subject(), history.getFastestPlan()) instanceof PhysicalPlan plan
-        ? plan : decision.plan();
+            && queryClass.findOrBuildPlan(decision.subject(), history.getFastestPlan())
+                instanceof PhysicalPlan plan
+        ? plan
+        : decision.plan();
   }
 
   private Step createFallbackStep(Fallback fallback) {

@@ -1,14 +1,17 @@
 package dev.shunter.planner.fallback;
 
-import java.util.OptionalLong;
-import dev.shunter.planner.search.BackendOperator;
 import dev.shunter.model.Hashes;
-import java.util.List;
+import dev.shunter.planner.search.BackendOperator;
 import dev.shunter.planner.search.PhysicalPlan;
-import dev.shunter.scheduler.fallback.RecentTimeouts;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.scheduler.fallback.RecentTimeouts;
+import java.util.List;
+import java.util.OptionalLong;
 
-/** One node's {@link RecentTimeouts}, by statement shape, by main operator and by fallback. Thread-safe. */
+/**
+ * One node's {@link RecentTimeouts}, by statement shape, by main operator and by fallback.
+ * Thread-safe.
+ */
 public final class StatementTimeouts {
   private final RecentTimeouts timeouts = new RecentTimeouts();
 
@@ -29,14 +32,14 @@ public final class StatementTimeouts {
   }
 
   OptionalLong tryStartRetry(Statement statement, Object owner, long nowNanos) {
-  return timeouts.tryStartRetry(listKeys(statement).getLast(), owner, nowNanos);
-}
+    return timeouts.tryStartRetry(listKeys(statement).getLast(), owner, nowNanos);
+  }
 
-void finishRetry(Statement statement, Object owner) {
-  timeouts.finishRetry(listKeys(statement).getLast(), owner);
-}
+  void finishRetry(Statement statement, Object owner) {
+    timeouts.finishRetry(listKeys(statement).getLast(), owner);
+  }
 
-void recordFallback(PhysicalPlan plan, boolean hasCompleted, long runStartNanos, long nowNanos) {
+  void recordFallback(PhysicalPlan plan, boolean hasCompleted, long runStartNanos, long nowNanos) {
     if (hasCompleted) {
       timeouts.recordCompletion(plan.getCentralWork().shape(), nowNanos);
     } else {
@@ -54,6 +57,7 @@ void recordFallback(PhysicalPlan plan, boolean hasCompleted, long runStartNanos,
     List<BackendOperator> operators = BackendOperator.listOperators(statement.remote());
     return operators.isEmpty()
         ? List.of(shapeKey)
-        : List.of(shapeKey, Hashes.combine(backendHash, operators.getFirst().kind().name().hashCode()));
+        : List.of(
+            shapeKey, Hashes.combine(backendHash, operators.getFirst().kind().name().hashCode()));
   }
 }

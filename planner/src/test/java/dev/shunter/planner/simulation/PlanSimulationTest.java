@@ -1,6 +1,5 @@
 package dev.shunter.planner.simulation;
 
-import java.util.function.ToDoubleFunction;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,9 +12,9 @@ import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.PlannerFixture;
 import dev.shunter.planner.estimation.Work;
-import dev.shunter.planner.simulation.Simulation.Traffic;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
 import dev.shunter.planner.search.Policy;
+import dev.shunter.planner.simulation.Simulation.Traffic;
 import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -71,8 +71,6 @@ class PlanSimulationTest {
     return LongStream.rangeClosed(1, Long.getLong("seedCount", 16));
   }
 
-  
-
   @Test
   @KnownBug(id = "KC5", symptom = "queries above the bound")
   void noQueryOfABurstTakesThreeTimesItsFastestPlan() {
@@ -94,8 +92,6 @@ class PlanSimulationTest {
         .isZero();
   }
 
-  
-
   @ParameterizedTest
   @MethodSource("listSeeds")
   void plansConvergeAndExplorationEnds(long seed) {
@@ -106,10 +102,14 @@ class PlanSimulationTest {
 
     runMix(10);
     assertThat(queries).allMatch(SimulatedQuery::hasEndedAllRuns);
-    assertThat(computeBusyShare(queries, query -> query.discardedBusyNanos)).as("discarded runs without a stall").isLessThan(0.001);
+    assertThat(computeBusyShare(queries, query -> query.discardedBusyNanos))
+        .as("discarded runs without a stall")
+        .isLessThan(0.001);
     assertThat(computeRegret(queries)).as("regret").isLessThan(1.5);
     assertThat(countPlanChanges() - changeCount).as("plan changes").isLessThanOrEqualTo(2);
-    assertThat(computeBusyShare(queries, query -> query.experimentBusyNanos)).as("experiments").isLessThan(0.02);
+    assertThat(computeBusyShare(queries, query -> query.experimentBusyNanos))
+        .as("experiments")
+        .isLessThan(0.02);
   }
 
   @ParameterizedTest
@@ -160,9 +160,7 @@ class PlanSimulationTest {
 
     assertThat(queries).anyMatch(query -> query.hasUsedFallback);
     assertThat(
-            queries.stream()
-                .filter(query -> !query.isAnswered || query.latencyNanos > 1e9)
-                .count())
+            queries.stream().filter(query -> !query.isAnswered || query.latencyNanos > 1e9).count())
         .as("queries over 1 s")
         .isZero();
   }
@@ -178,7 +176,9 @@ class PlanSimulationTest {
     assertThat(queries.stream().allMatch(SimulatedQuery::hasEndedAllRuns))
         .as("all runs of the burst have ended")
         .isTrue();
-    assertThat(computeBusyShare(queries, query -> query.discardedBusyNanos)).as("discarded runs").isLessThan(0.05);
+    assertThat(computeBusyShare(queries, query -> query.discardedBusyNanos))
+        .as("discarded runs")
+        .isLessThan(0.05);
     assertThat(computeRegret(runMix(20))).as("regret").isLessThan(1.25 * regret);
   }
 
@@ -208,12 +208,12 @@ class PlanSimulationTest {
   }
 
   @ParameterizedTest
-@MethodSource("listSeeds")
-void queryGetsAnExperimentFromItsSecondRun(long seed) {
-simulation = new Simulation(FIXTURE, seed);
-String text = MIX.get(5).text();
-assertThat(runDaily(text, 1).experimentBusyNanos).isZero();
-assertThat(runDaily(text, 1).experimentBusyNanos).isPositive();
+  @MethodSource("listSeeds")
+  void queryGetsAnExperimentFromItsSecondRun(long seed) {
+    simulation = new Simulation(FIXTURE, seed);
+    String text = MIX.get(5).text();
+    assertThat(runDaily(text, 1).experimentBusyNanos).isZero();
+    assertThat(runDaily(text, 1).experimentBusyNanos).isPositive();
 
     simulation = new Simulation(FIXTURE, seed);
     SimulatedQuery volatileQuery = runDaily(text.replace(" FROM", ", random() FROM"), 2);
@@ -273,9 +273,11 @@ assertThat(runDaily(text, 1).experimentBusyNanos).isPositive();
     }
   }
 
-  private static double computeBusyShare(List<SimulatedQuery> queries, ToDoubleFunction<SimulatedQuery> selector) {
-return queries.stream().mapToDouble(selector).sum() / queries.stream().mapToDouble(query -> query.busyNanos).sum();
-}
+  private static double computeBusyShare(
+      List<SimulatedQuery> queries, ToDoubleFunction<SimulatedQuery> selector) {
+    return queries.stream().mapToDouble(selector).sum()
+        / queries.stream().mapToDouble(query -> query.busyNanos).sum();
+  }
 
   private int countPlanChanges() {
     return simulation.getModel().histories().toMap().values().stream()

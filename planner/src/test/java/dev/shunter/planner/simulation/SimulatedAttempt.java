@@ -1,16 +1,16 @@
 package dev.shunter.planner.simulation;
 
-import dev.shunter.planner.fallback.PlanSequence;
 import dev.shunter.executor.queue.SiteQueue;
 import dev.shunter.executor.queue.Slot;
 import dev.shunter.executor.queue.SlotRequest;
 import dev.shunter.model.WorkSample;
-import dev.shunter.planner.estimation.EstimationContext;
-import dev.shunter.planner.estimation.Work;
-import dev.shunter.planner.search.PhysicalPlan;
-import dev.shunter.planner.search.PlanAnnotation.Statement;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.RunResult.Status;
+import dev.shunter.planner.estimation.EstimationContext;
+import dev.shunter.planner.estimation.Work;
+import dev.shunter.planner.fallback.PlanSequence;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,15 +63,20 @@ final class SimulatedAttempt {
   }
 
   boolean hasEnded() {
-return hasEnded;
-}
+    return hasEnded;
+  }
 
-PlanSequence.Progress getProgress() {
-  boolean isQueued = slot != null && !hasStatement;
-  return new PlanSequence.Progress(plan,
-   isQueued ? 0 : workSamples.stream().mapToLong(WorkSample::nanos).sum() + simulation.loop.getNanoTime() - workStartNanos,
-   hasStatement ? plan.getStatements().get(workSamples.size()) : null);
-}
+  PlanSequence.Progress getProgress() {
+    boolean isQueued = slot != null && !hasStatement;
+    return new PlanSequence.Progress(
+        plan,
+        isQueued
+            ? 0
+            : workSamples.stream().mapToLong(WorkSample::nanos).sum()
+                + simulation.loop.getNanoTime()
+                - workStartNanos,
+        hasStatement ? plan.getStatements().get(workSamples.size()) : null);
+  }
 
   void cancelAttempt() {
     if (!hasEnded) {
@@ -83,7 +88,8 @@ PlanSequence.Progress getProgress() {
   private void enqueueWork(boolean isRequeued) {
     int index = workSamples.size();
     if (index == plan.getStatements().size()) {
-      slot = null; sendWork();
+      slot = null;
+      sendWork();
       return;
     }
     boolean isLong = isRequeued || plan.getStatements().get(index).nanos() > HEAVY_NANOS;
@@ -94,7 +100,8 @@ PlanSequence.Progress getProgress() {
         bindToSlot(
             () -> {
               getQueue().startStatement(slot, requeue);
-              hasStatement = true; sendWork();
+              hasStatement = true;
+              sendWork();
             });
     grant.thenRun(() -> simulation.loop.scheduleTask(0, start));
     simulation.scheduleQueueTick();
@@ -120,12 +127,12 @@ PlanSequence.Progress getProgress() {
   }
 
   /** A planner cannot tell a wait for a worker from execution. */
-private void sendWork() {
-workStartNanos = simulation.loop.getNanoTime();
-getBackend().acquireWorker(waiter);
-}
+  private void sendWork() {
+    workStartNanos = simulation.loop.getNanoTime();
+    getBackend().acquireWorker(waiter);
+  }
 
-private void startWork() {
+  private void startWork() {
     double nanos = getBackend().computeNanos(works.get(workSamples.size()), estimation);
     simulation.loop.scheduleTask(simulation.addNoise(nanos), bindToSlot(this::completeWork));
   }
@@ -165,7 +172,8 @@ private void startWork() {
       nanos += sample.nanos();
       weightedLogLoad += sample.nanos() * estimation.model().getLogLoad(sample.site());
     }
-    endListener.accept(new RunResult(status, plan, nanos, nanos, (float) (weightedLogLoad / nanos)));
+    endListener.accept(
+        new RunResult(status, plan, nanos, nanos, (float) (weightedLogLoad / nanos)));
   }
 
   private SimulatedBackend getBackend() {

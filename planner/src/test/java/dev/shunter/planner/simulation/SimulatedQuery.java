@@ -1,22 +1,23 @@
 package dev.shunter.planner.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Streams;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
-import java.util.function.Consumer;
+import dev.shunter.model.WorkSample;
 import dev.shunter.planner.Decision;
+import dev.shunter.planner.RunResult;
+import dev.shunter.planner.experiment.Experiment;
+import dev.shunter.planner.fallback.PlanSequence;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.sql.algebra.PlanProperties;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import dev.shunter.planner.search.PhysicalPlan;
-import dev.shunter.sql.algebra.PlanProperties;
-import dev.shunter.planner.fallback.PlanSequence;
-import dev.shunter.model.WorkSample;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.shunter.planner.RunResult;
-import dev.shunter.planner.experiment.Experiment;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 
 /** Runs one query and its experiment on the simulated clock, and asserts their invariants. */
 final class SimulatedQuery {
@@ -48,7 +49,8 @@ final class SimulatedQuery {
     this.node = node;
     startNanos = simulation.loop.getNanoTime();
     isVolatile = PlanProperties.isVolatile(decision.plan().getRoot());
-    sequence = new PlanSequence(decision, !isVolatile, node.timeouts(), simulation.loop::getNanoTime);
+    sequence =
+        new PlanSequence(decision, !isVolatile, node.timeouts(), simulation.loop::getNanoTime);
     startStep(sequence.getStep());
     if (!isVolatile) {
       checkTimeout();
@@ -66,7 +68,14 @@ final class SimulatedQuery {
 
   private void startAttempt(PhysicalPlan plan, String user, Consumer<RunResult> endListener) {
     assertThat(attempt == null || attempt.hasEnded()).as("one run at a time").isTrue();
-    attempt = new SimulatedAttempt(simulation, plan, decision.subject().estimation(), site -> simulation.getQueue(node, site), user, endListener);
+    attempt =
+        new SimulatedAttempt(
+            simulation,
+            plan,
+            decision.subject().estimation(),
+            site -> simulation.getQueue(node, site),
+            user,
+            endListener);
   }
 
   private void checkTimeout() {
@@ -75,16 +84,21 @@ final class SimulatedQuery {
       if (sequence.hasNextStep()) {
         simulation.loop.scheduleTask(ABORT_NANOS, attempt::cancelAttempt);
       }
-      simulation.loop.scheduleTask(Math.max(TICK_NANOS, sequence.getRemainingNanos(attempt.getProgress())), this::checkTimeout);
+      simulation.loop.scheduleTask(
+          Math.max(TICK_NANOS, sequence.getRemainingNanos(attempt.getProgress())),
+          this::checkTimeout);
     }
   }
 
   private void endStep(RunResult result) {
     workSamples.addAll(attempt.workSamples);
-    Streams.forEachPair(result.lastPlan().getStatements().stream(), attempt.workSamples.stream().filter(sample -> !sample.isLowerBound()),
+    Streams.forEachPair(
+        result.lastPlan().getStatements().stream(),
+        attempt.workSamples.stream().filter(sample -> !sample.isLowerBound()),
         (statement, sample) -> sequence.recordCompletion(statement, sample.nanos()));
     busyNanos += result.costNanos();
-    var totalResult = new RunResult(result.status(), result.lastPlan(), busyNanos, busyNanos, result.logLoad());
+    var totalResult =
+        new RunResult(result.status(), result.lastPlan(), busyNanos, busyNanos, result.logLoad());
     if (result.status() != RunResult.Status.COMPLETED) {
       discardedBusyNanos = busyNanos;
       startStep(sequence.startNextStep(totalResult));
@@ -94,31 +108,53 @@ final class SimulatedQuery {
     isAnswered = true;
     latencyNanos = simulation.loop.getNanoTime() - startNanos;
     simulation.addObservation(sequence.finishQuery(totalResult), workSamples);
-    if (!isVolatile && sequence.hasRunOnlyIncumbent() && node.sampler().trySampleQuery(decision, simulation.loop.getNanoTime())) {
-      Objects.<CompletionStage<?>>requireNonNullElse(decision.search(), CompletableFuture.completedStage(true))
-          .thenRun(() -> simulation.loop.scheduleTask(MESSAGE_NANOS, () -> startExperiment(result)));
+    if (!isVolatile
+        && sequence.hasRunOnlyIncumbent()
+        && node.sampler().trySampleQuery(decision, simulation.loop.getNanoTime())) {
+      Objects.<CompletionStage<?>>requireNonNullElse(
+              decision.search(), CompletableFuture.completedStage(true))
+          .thenRun(
+              () -> simulation.loop.scheduleTask(MESSAGE_NANOS, () -> startExperiment(result)));
     }
   }
 
   private void startExperiment(RunResult rival) {
     long nowNanos = simulation.loop.getNanoTime();
-    Experiment experiment = node.sampler().proposeExperiment(decision, rival,
-        plan -> plan.getBackends().stream().anyMatch(name -> simulation.getBackend(name).hasQueue()), nowNanos);
+    Experiment experiment =
+        node.sampler()
+            .proposeExperiment(
+                decision,
+                rival,
+                plan ->
+                    plan.getBackends().stream()
+                        .anyMatch(name -> simulation.getBackend(name).hasQueue()),
+                nowNanos);
     if (experiment == null) {
       return;
     }
     long reservedNanos = simulation.grantPermit(experiment.getReservationNanos());
     node.sampler().recordResponse(experiment, reservedNanos > 0, nowNanos);
     if (reservedNanos > 0) {
-      startAttempt(experiment.getPlan(), "", result -> {
-        experimentBusyNanos = result.costNanos();
-        Map<String, Long> busyNanosByBackend = new HashMap<>();
-        Streams.forEachPair(experiment.getPlan().getStatements().stream(), attempt.workSamples.stream(),
-            (statement, sample) -> busyNanosByBackend.merge(sample.site(), sample.nanos() * statement.work().splitCount(), Long::sum));
-        assertThat(busyNanosByBackend.values()).as("KC18: the busy time of all ranges").allMatch(nanos -> nanos <= reservedNanos);
-        simulation.addObservation(experiment.listSamples(result), attempt.workSamples);
-      });
-      simulation.loop.scheduleTask(Math.min(experiment.getCutOffNanos(), experiment.computeTimeout(reservedNanos)), attempt::cancelAttempt);
+      startAttempt(
+          experiment.getPlan(),
+          "",
+          result -> {
+            experimentBusyNanos = result.costNanos();
+            Map<String, Long> busyNanosByBackend = new HashMap<>();
+            Streams.forEachPair(
+                experiment.getPlan().getStatements().stream(),
+                attempt.workSamples.stream(),
+                (statement, sample) ->
+                    busyNanosByBackend.merge(
+                        sample.site(), sample.nanos() * statement.work().splitCount(), Long::sum));
+            assertThat(busyNanosByBackend.values())
+                .as("KC18: the busy time of all ranges")
+                .allMatch(nanos -> nanos <= reservedNanos);
+            simulation.addObservation(experiment.listSamples(result), attempt.workSamples);
+          });
+      simulation.loop.scheduleTask(
+          Math.min(experiment.getCutOffNanos(), experiment.computeTimeout(reservedNanos)),
+          attempt::cancelAttempt);
     }
   }
 }

@@ -1,7 +1,5 @@
 package dev.shunter.planner.simulation;
 
-import dev.shunter.planner.experiment.ExperimentSampler;
-import dev.shunter.planner.fallback.StatementTimeouts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.executor.queue.SiteQueue;
@@ -17,6 +15,8 @@ import dev.shunter.model.training.Trainer;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.PlannerFixture;
+import dev.shunter.planner.experiment.ExperimentSampler;
+import dev.shunter.planner.fallback.StatementTimeouts;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Policy;
 import java.time.Duration;
@@ -27,9 +27,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
-/**
- * Runs the planners,  queues and trainer of a cluster over simulated backends, from one seed.
- */
+/** Runs the planners, queues and trainer of a cluster over simulated backends, from one seed. */
 final class Simulation {
   private static final int PLANNER_COUNT = 3;
   private static final double QUEUE_TICK_NANOS = 25e6;
@@ -42,7 +40,11 @@ final class Simulation {
   /** A query that arrives {@code rate} times per second on average. */
   record Traffic(String text, double rate) {}
 
-  record Node(Planner planner, StatementTimeouts timeouts, ExperimentSampler sampler, Map<String, SiteQueue> queues) {}
+  record Node(
+      Planner planner,
+      StatementTimeouts timeouts,
+      ExperimentSampler sampler,
+      Map<String, SiteQueue> queues) {}
 
   final EventLoop loop = new EventLoop();
   private final PlannerFixture fixture;
@@ -75,7 +77,8 @@ final class Simulation {
       nodes.add(
           new Node(
               new Planner(_ -> fixture, task -> loop.scheduleTask(SEARCH_NANOS, task)),
-              new StatementTimeouts(), sampler,
+              new StatementTimeouts(),
+              sampler,
               new TreeMap<>()));
     }
   }
@@ -108,15 +111,13 @@ final class Simulation {
     Decision decision =
         fixture.choosePlan(node.planner(), model, text, Policy.LEARNED, loop.getNanoTime());
     permitTokens = Math.min(QUERY_BURST, permitTokens + QUERY_SHARE);
-    return new SimulatedQuery(
-        this,
-        text,
-        decision, node);
-}
+    return new SimulatedQuery(this, text, decision, node);
+  }
 
-SiteQueue getQueue(Node node, String site) {
-return node.queues().computeIfAbsent(site, _ -> new SiteQueue(site, slotLimits, loop::getNanoTime));
-}
+  SiteQueue getQueue(Node node, String site) {
+    return node.queues()
+        .computeIfAbsent(site, _ -> new SiteQueue(site, slotLimits, loop::getNanoTime));
+  }
 
   /** Returns a plan's present time on idle backends, without noise. */
   double computeNanos(Decision decision, PhysicalPlan plan) {

@@ -1,14 +1,16 @@
 package dev.shunter.scheduler.fallback;
 
-import java.util.concurrent.TimeUnit;
-import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.concurrent.TimeUnit;
+
 /**
  * Decides when one query alternates between its primary plan and a fallback. Not thread-safe.
  *
- * <p>Let B be the latency of the best-known plan. A primary run that is stopped proves a lower bound
- * of B. A fallback ends before the query's age reaches twice that bound, and the best-known plan
- * then runs again. The query therefore takes at most 2B + B.
+ * <p>Let B be the latency of the best-known plan. A primary run that is stopped proves a lower
+ * bound of B. A fallback ends before the query's age reaches twice that bound, and the best-known
+ * plan then runs again. The query therefore takes at most 2B + B.
  */
 public final class FallbackSchedule {
   /** A primary run times out after this many times its expected duration. */
@@ -38,7 +40,10 @@ public final class FallbackSchedule {
 
   /** {@code latencyRatio} is the first plan's measured latency over the best-known plan's. */
   public FallbackSchedule(long timeoutNanos, double latencyRatio, long nowNanos) {
-    checkArgument(latencyRatio >= 1 && latencyRatio <= 1.5, "latencyRatio %s is not in [1, 1.5]", latencyRatio);
+    checkArgument(
+        latencyRatio >= 1 && latencyRatio <= 1.5,
+        "latencyRatio %s is not in [1, 1.5]",
+        latencyRatio);
     this.timeoutNanos = timeoutNanos;
     this.latencyRatio = latencyRatio;
     startNanos = nowNanos;
@@ -47,8 +52,10 @@ public final class FallbackSchedule {
 
   /** Returns the timeout of a query's first run; {@code isMeasured} is false for a prediction. */
   public static long computeTimeout(double expectedNanos, boolean isMeasured) {
-    return Math.clamp((long) (TIMEOUT_RATIO * expectedNanos),
-        isMeasured ? MINIMUM_TIMEOUT_NANOS : MINIMUM_FIRST_TIMEOUT_NANOS, MAXIMUM_TIMEOUT_NANOS);
+    return Math.clamp(
+        (long) (TIMEOUT_RATIO * expectedNanos),
+        isMeasured ? MINIMUM_TIMEOUT_NANOS : MINIMUM_FIRST_TIMEOUT_NANOS,
+        MAXIMUM_TIMEOUT_NANOS);
   }
 
   public boolean isFallbackRunning() {
@@ -76,7 +83,9 @@ public final class FallbackSchedule {
    * @param executionNanos the duration of the run without its waits in queues
    */
   public long getRemainingNanos(long executionNanos, long nowNanos) {
-    return isFallbackRunning ? computeAllowance(lowerBoundNanos, nowNanos) : timeoutNanos - executionNanos;
+    return isFallbackRunning
+        ? computeAllowance(lowerBoundNanos, nowNanos)
+        : timeoutNanos - executionNanos;
   }
 
   /** Starts the query with a fallback, because other queries have measured its plan's timeout. */
@@ -94,24 +103,33 @@ public final class FallbackSchedule {
   public boolean tryStartFallback(long executionNanos, double fallbackNanos, long nowNanos) {
     checkState(!isFallbackRunning && executionNanos >= timeoutNanos, "no primary run is due");
     long boundNanos = Math.max(lowerBoundNanos, (long) ((nowNanos - runStartNanos) / latencyRatio));
-    if (FALLBACK_RATIO * fallbackNanos > executionNanos || fallbackNanos > computeAllowance(boundNanos, nowNanos)) {
-      timeoutNanos = (long) Math.clamp(FALLBACK_RATIO * fallbackNanos, 1.25 * executionNanos, 3.0 * executionNanos);
+    if (FALLBACK_RATIO * fallbackNanos > executionNanos
+        || fallbackNanos > computeAllowance(boundNanos, nowNanos)) {
+      timeoutNanos =
+          (long)
+              Math.clamp(
+                  FALLBACK_RATIO * fallbackNanos, 1.25 * executionNanos, 3.0 * executionNanos);
       return false;
     }
     lowerBoundNanos = boundNanos;
     runStartNanos = nowNanos;
     isFallbackRunning = true;
-    checkState(getDiscardedNanos() <= 2 * lowerBoundNanos,
-        "the discarded time of %s ns exceeds twice the lower bound of %s ns", getDiscardedNanos(), lowerBoundNanos);
+    checkState(
+        getDiscardedNanos() <= 2 * lowerBoundNanos,
+        "the discarded time of %s ns exceeds twice the lower bound of %s ns",
+        getDiscardedNanos(),
+        lowerBoundNanos);
     return true;
   }
 
-  /** Records that another query's run of the primary statement has already lasted {@code ageNanos}. */
-public void raiseLowerBound(long ageNanos) {
-  lowerBoundNanos = Math.max(lowerBoundNanos, ageNanos);
-}
+  /**
+   * Records that another query's run of the primary statement has already lasted {@code ageNanos}.
+   */
+  public void raiseLowerBound(long ageNanos) {
+    lowerBoundNanos = Math.max(lowerBoundNanos, ageNanos);
+  }
 
-/** Replaces a fallback that is due or has failed by the best-known plan. */
+  /** Replaces a fallback that is due or has failed by the best-known plan. */
   public void startRetry(long nowNanos) {
     checkState(isFallbackRunning, "no fallback is running");
     isFallbackRunning = false;

@@ -1,14 +1,15 @@
 package dev.shunter.scheduler.fallback;
 
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One node's timeouts per kind of statement, for the time that they need to reach the replicated
- * model. A timeout counts only if no statement with its key has completed in time since its run began,
- * so the slow tail of a loaded backend counts for nothing. Thread-safe.
+ * model. A timeout counts only if no statement with its key has completed in time since its run
+ * began, so the slow tail of a loaded backend counts for nothing. Thread-safe.
  */
 public final class RecentTimeouts {
   private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -19,21 +20,21 @@ public final class RecentTimeouts {
     private long completionNanos;
     private int timeoutCount;
     private long timeoutNanos;
-private @Nullable Object retryOwner;
-private long retryStartNanos;
+    private @Nullable Object retryOwner;
+    private long retryStartNanos;
 
-synchronized OptionalLong tryStartRetry(Object owner, long nowNanos) {
-  if (retryOwner == null) {
-    retryOwner = owner;
-    retryStartNanos = nowNanos;
-    return OptionalLong.empty();
-  }
-  return timeoutCount == 0 ? OptionalLong.empty() : OptionalLong.of(nowNanos - retryStartNanos);
-}
+    synchronized OptionalLong tryStartRetry(Object owner, long nowNanos) {
+      if (retryOwner == null) {
+        retryOwner = owner;
+        retryStartNanos = nowNanos;
+        return OptionalLong.empty();
+      }
+      return timeoutCount == 0 ? OptionalLong.empty() : OptionalLong.of(nowNanos - retryStartNanos);
+    }
 
-synchronized void finishRetry(Object owner) {
-  retryOwner = owner.equals(retryOwner) ? null : retryOwner;
-}
+    synchronized void finishRetry(Object owner) {
+      retryOwner = owner.equals(retryOwner) ? null : retryOwner;
+    }
 
     synchronized void recordCompletion(long nowNanos) {
       hasCompleted = true;
@@ -65,18 +66,19 @@ synchronized void finishRetry(Object owner) {
   }
 
   /**
- * Admits one retry at a time until a statement completes, because stalled retries occupy the workers
- * that fallbacks need. Returns the age of the running retry if {@code owner} must wait for it.
- */
-public OptionalLong tryStartRetry(long key, Object owner, long nowNanos) {
-  return entries.get(key, _ -> new Entry()).tryStartRetry(owner, nowNanos);
-}
+   * Admits one retry at a time until a statement completes, because stalled retries occupy the
+   * workers that fallbacks need. Returns the age of the running retry if {@code owner} must wait
+   * for it.
+   */
+  public OptionalLong tryStartRetry(long key, Object owner, long nowNanos) {
+    return entries.get(key, _ -> new Entry()).tryStartRetry(owner, nowNanos);
+  }
 
-public void finishRetry(long key, Object owner) {
-  entries.get(key, _ -> new Entry()).finishRetry(owner);
-}
+  public void finishRetry(long key, Object owner) {
+    entries.get(key, _ -> new Entry()).finishRetry(owner);
+  }
 
-/** Returns the consecutive timeouts, or 0 if the last one had expired by {@code nowNanos}. */
+  /** Returns the consecutive timeouts, or 0 if the last one had expired by {@code nowNanos}. */
   public int countTimeouts(long key, long nowNanos) {
     return entries.getIfPresent(key) instanceof Entry entry ? entry.countTimeouts(nowNanos) : 0;
   }

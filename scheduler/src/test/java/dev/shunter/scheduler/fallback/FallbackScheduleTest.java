@@ -1,8 +1,10 @@
 package dev.shunter.scheduler.fallback;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class FallbackScheduleTest {
   private static final long MILLISECOND_NANOS = 1_000_000;
 
@@ -15,7 +17,11 @@ class FallbackScheduleTest {
       double latencyRatio = random.nextBoolean() ? 1 : random.nextDouble(1, 1.5);
       long waitNanos = random.nextBoolean() ? 0 : random.nextLong(bestNanos);
       long startNanos = random.nextLong();
-      var schedule = new FallbackSchedule(FallbackSchedule.computeTimeout(drawDuration(random) / 100.0, random.nextBoolean()), latencyRatio, startNanos);
+      var schedule =
+          new FallbackSchedule(
+              FallbackSchedule.computeTimeout(drawDuration(random) / 100.0, random.nextBoolean()),
+              latencyRatio,
+              startNanos);
       long ageNanos = 0;
       long runNanos = (long) (latencyRatio * bestNanos);
       int retryCount = 0;
@@ -24,9 +30,13 @@ class FallbackScheduleTest {
         if (waitNanos + executionNanos >= runNanos) {
           break;
         }
-        if (schedule.tryStartFallback(executionNanos, drawDuration(random) / 100.0, startNanos + ageNanos + waitNanos + executionNanos)) {
+        if (schedule.tryStartFallback(
+            executionNanos,
+            drawDuration(random) / 100.0,
+            startNanos + ageNanos + waitNanos + executionNanos)) {
           ageNanos += waitNanos + executionNanos;
-          long allowedNanos = schedule.getRemainingNanos(0, startNanos + ageNanos) + drawTimerDelay(random);
+          long allowedNanos =
+              schedule.getRemainingNanos(0, startNanos + ageNanos) + drawTimerDelay(random);
           runNanos = drawDuration(random);
           if (runNanos <= allowedNanos && random.nextBoolean()) {
             break;
@@ -38,7 +48,9 @@ class FallbackScheduleTest {
         }
       }
       assertThat(schedule.getLowerBoundNanos()).isLessThanOrEqualTo(bestNanos);
-      assertThat(schedule.getDiscardedNanos()).isEqualTo(ageNanos).isLessThanOrEqualTo(2 * schedule.getLowerBoundNanos());
+      assertThat(schedule.getDiscardedNanos())
+          .isEqualTo(ageNanos)
+          .isLessThanOrEqualTo(2 * schedule.getLowerBoundNanos());
       assertThat(ageNanos + runNanos).isLessThanOrEqualTo(3 * bestNanos);
       repeatedRetryCount += retryCount > 1 ? 1 : 0;
     }
@@ -48,9 +60,11 @@ class FallbackScheduleTest {
   @Test
   void runContinuesUntilItsFallbackIsThreeTimesShorter() {
     var schedule = new FallbackSchedule(250 * MILLISECOND_NANOS, 1, 0);
-    assertThat(schedule.tryStartFallback(250 * MILLISECOND_NANOS, 200e6, 250 * MILLISECOND_NANOS)).isFalse();
+    assertThat(schedule.tryStartFallback(250 * MILLISECOND_NANOS, 200e6, 250 * MILLISECOND_NANOS))
+        .isFalse();
     assertThat(schedule.getTimeoutNanos()).isEqualTo(600 * MILLISECOND_NANOS);
-    assertThat(schedule.tryStartFallback(600 * MILLISECOND_NANOS, 200e6, 600 * MILLISECOND_NANOS)).isTrue();
+    assertThat(schedule.tryStartFallback(600 * MILLISECOND_NANOS, 200e6, 600 * MILLISECOND_NANOS))
+        .isTrue();
   }
 
   @Test

@@ -1,14 +1,13 @@
 package dev.shunter.server.query;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static dev.shunter.server.query.StallingBackend.containsNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.server.MemoryBackend;
@@ -23,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,7 +101,7 @@ class FallbackTest {
     try (ExecutorService client = Executors.newVirtualThreadPerTaskExecutor()) {
       Future<List<String>> result = client.submit(() -> runQuery(AGGREGATE));
       waitUntil(() -> assertThat(backend.stallCount).hasValueGreaterThan(1));
-assertThat(backend.getBusyWorkerCount()).isLessThanOrEqualTo(1);
+      assertThat(backend.getBusyWorkerCount()).isLessThanOrEqualTo(1);
       backend.resumeStatementsUnless(fragment -> !containsNode(fragment, PlanNode.Aggregate.class));
       assertThat(result.get()).isEqualTo(EXPECTED);
     }
@@ -128,21 +128,23 @@ assertThat(backend.getBusyWorkerCount()).isLessThanOrEqualTo(1);
   }
 
   @Test
-void errorOfAFallbackDoesNotFailTheQuery() throws Exception {
-  startNode(16, 32);
-  var hasFailed = new AtomicBoolean();
-  backend.shouldStall = fragment -> {
-    if (containsNode(fragment, PlanNode.Aggregate.class)) {
-      return !hasFailed.get();
-    }
-    hasFailed.set(true);
-    throw new SqlException(SqlState.OUT_OF_MEMORY, "out of memory");
-  };
-  assertThat(runQuery(AGGREGATE)).isEqualTo(EXPECTED);
-  assertThat(hasFailed).isTrue();
-}
+  void errorOfAFallbackDoesNotFailTheQuery() throws Exception {
+    startNode(16, 32);
+    var hasFailed = new AtomicBoolean();
+    backend.shouldStall =
+        fragment -> {
+          if (containsNode(fragment, PlanNode.Aggregate.class)) {
+            return !hasFailed.get();
+          }
+          hasFailed.set(true);
+          throw new SqlException(SqlState.OUT_OF_MEMORY, "out of memory");
+        };
+    assertThat(runQuery(AGGREGATE)).isEqualTo(EXPECTED);
+    assertThat(hasFailed).isTrue();
+  }
 
-@Test void cancellationEndsEveryRun() throws Exception {
+  @Test
+  void cancellationEndsEveryRun() throws Exception {
     startNode(16, 32);
     backend.shouldStall = _ -> true;
     try (Connection connection = node.connect("admin");

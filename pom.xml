@@ -33,6 +33,7 @@
     <module>connectors/mongodb</module>
     <module>connectors/neo4j</module>
     <module>connectors/lake</module>
+    <module>neo4j-plugin</module>
     <module>configuration</module>
     <module>peers</module>
     <module>catalog</module>

@@ -222,7 +222,7 @@ final class SandboxLayout {
           new PostgresServer(address, schema, !specification.areChangeFeedsDisabled());
       case WAREHOUSE -> new ClickHouseServer(address, schema);
       case DOCUMENT_STORE -> new MongoDbServer(address, schema);
-      case GRAPH_STORE -> new Neo4jServer(address, schema);
+      case GRAPH_STORE -> new Neo4jServer(address, schema, !specification.areChangeFeedsDisabled());
       case LAKE -> new SeaweedFsServer(address, schema);
     };
   }

@@ -9,6 +9,7 @@ import dev.shunter.sandbox.data.TableDefinition;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.sandbox.support.Tasks;
+import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.FileSystem;
@@ -47,8 +48,13 @@ public final class Neo4jServer extends BackendServer {
       db.tx_log.rotation.retention_policy=keep_none
       """;
 
-  public Neo4jServer(ServerAddress address, DatasetSchema schema) {
+  private static final String PLUGIN_FILE_NAME = "shunter-neo4j-plugin.jar";
+
+  private final boolean hasPlugin;
+
+  public Neo4jServer(ServerAddress address, DatasetSchema schema, boolean hasPlugin) {
     super(address, schema);
+    this.hasPlugin = hasPlugin;
   }
 
   /** Returns the file that each start reads. */
@@ -79,6 +85,13 @@ public final class Neo4jServer extends BackendServer {
   public void start() {
     Path home = address.directory();
     Path libraryDirectory = EngineInstaller.createDefault().installNeo4j();
+    Path pluginDirectory = LocalFiles.createDirectories(home.resolve("plugins"));
+    Path pluginFile = pluginDirectory.resolve(PLUGIN_FILE_NAME);
+    LocalFiles.deleteRecursively(pluginFile);
+    if (hasPlugin) {
+      Path builtFile = LocalFiles.getHomeDirectory().resolve("neo4j-plugin/target/" + PLUGIN_FILE_NAME);
+      Tasks.callStep("install " + builtFile, () -> Files.copy(builtFile, pluginFile));
+    }
     process.launch(
         Commands.createCommand(
             Commands.getJavaExecutable(),
@@ -91,7 +104,7 @@ public final class Neo4jServer extends BackendServer {
             "--add-opens=java.base/java.io=ALL-UNNAMED",
             "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
             "-cp",
-            libraryDirectory.resolve("*"),
+            pluginDirectory.resolve("*") + File.pathSeparator + libraryDirectory.resolve("*"),
             Tasks.callStep("find the main class of Neo4j", () -> readMainClass(libraryDirectory)),
             "--home-dir=" + home,
             "--config-dir=" + getConfigurationFile().getParent(),

@@ -27,8 +27,21 @@ abstract class Neo4jFixture {
     harness = new ConnectorHarness(BACKEND, sandbox.getBackendConfiguration(BACKEND));
   }
 
-  protected static Sandbox startSandbox() {
-    return Sandbox.up(EmptyBackend.createOptions(BackendKind.GRAPH_STORE).build());
+  protected Sandbox startSandbox() {
+    return Sandbox.up(EmptyBackend.createOptions(BackendKind.GRAPH_STORE).disableChangeFeeds(!hasPlugin()).build());
+  }
+
+  protected boolean hasPlugin() {
+    return true;
+  }
+
+  protected void restartBackend() {
+    sandbox.getServers().getFirst().stop();
+    ((Neo4jServer) sandbox.getServers().getFirst()).start();
+  }
+
+  protected int countRecords(String text) {
+    return driver.executableQuery(text).execute().records().size();
   }
 
   @AfterAll

@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.connector.CopySource;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -55,7 +57,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One state of a graph that is written meanwhile. The balances of all accounts sum to zero. */
+/** One state of a written graph, without the plugin. The balances of all accounts sum to zero. */
 final class Neo4jSnapshotTest extends Neo4jFixture {
   private static final int ACCOUNT_COUNT = 2000;
   private static final int ITEM_COUNT = 60_000;
@@ -66,9 +68,13 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
       "SELECT count(*), sum(a.balance) FROM account a JOIN account b ON a.id + b.id > 0"
           + " WHERE b.id <= 200";
 
-  private static final Duration WAIT_DURATION = Duration.ofSeconds(12);
   private static final String MARKED_QUERY =
       "SELECT balance FROM account WHERE id = 1 AND element_id <> 'marker'";
+
+  @Override
+  protected boolean hasPlugin() {
+    return false;
+  }
 
   @BeforeAll
   void createGraph() {
@@ -115,82 +121,15 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
-  /** HIST13: the query has spent its time in the queue, behind repeats that succeed. */
-  @Test
-  void repeatsAReadBeyondTheTimeBudgetOnceWritersHaveStopped() throws InterruptedException {
-    RepeatTimeBudget budget = createBudget(Duration.ofHours(1));
-    try (BackendSession session = openSession(harness, true, budget)) {
-      readBalance(session, 1);
-      runCypher("CREATE (:other)");
-      readBalance(session, 2);
-      harness.getConnector().checkHealth();
-      Thread.sleep(1100);
-      harness.getConnector().checkHealth();
-
-      session.verifySnapshot();
-
-      assertThat(session.findSnapshotId()).isNotNull();
-      assertThat(Duration.ofNanos(-budget.getRemainingNanos()))
-          .as("the time beyond the limit, which omits the wait before the pause")
-          .isLessThan(Duration.ofMinutes(30));
-    }
-  }
-
-  /** KC3. */
-  @Test
-  void repeatsAShortReadThirtyTimesBeyondTheTimeBudget() throws Exception {
-    assertThirtyRepeats(createBudget(Duration.ofSeconds(5)), 0, 0);
-  }
-
-  /** KC3. The second connector stands for the first one after its server's warm-up. */
-  @Test
-  void repeatsAShortReadThirtyTimesAfterAWaitForARestartedServer() throws Exception {
-    Map<String, Object> configuration = copyConfiguration();
-    int port = PortAllocator.allocateRange(1);
-    int serverPort = (Integer) configuration.put("port", port);
-    RepeatTimeBudget budget = createBudget(WAIT_DURATION);
-    try (ConnectorHarness restarted = new ConnectorHarness("store", configuration)) {
-      assertThatThrownBy(restarted.getConnector()::checkHealth)
-          .isInstanceOf(BackendUnavailableException.class);
-      try (DroppingProxy _ = new DroppingProxy(port, () -> serverPort, "");
-          BackendSession session = openSession(restarted.discoverTables(), true, budget)) {
-        BoundFragment query = restarted.prepareQuery("SELECT balance FROM account WHERE id = 1");
-        query.readRows(session);
-        runCypher("CREATE (:other)");
-        query.readRows(session);
-        session.verifySnapshot();
-      }
-    }
-
-    assertThirtyRepeats(budget, 1, budget.getSpentNanos() - WAIT_DURATION.toNanos());
-  }
-
-  /** KC3. */
-  @Test
-  void repeatsAShortReadThirtyTimesAfterAWaitWithoutWriters() throws Exception {
-    RepeatTimeBudget budget = createBudget(WAIT_DURATION);
-    try (BackendSession session = openSession(harness, true, budget)) {
-      readBalance(session, 1);
-      runCypher("CREATE (:other)");
-      readBalance(session, 2);
-      harness.getConnector().checkHealth();
-      Thread.sleep(1100);
-      harness.getConnector().checkHealth();
-      session.verifySnapshot();
-    }
-
-    assertThirtyRepeats(budget, 1, budget.getSpentNanos() - WAIT_DURATION.toNanos());
-  }
-
   /** KC3. The first run is long only because it is delayed, as by a compilation. */
   @Test
-  void repeatsALongReadOnceBeyondTheTimeBudget() throws Exception {
+  void repeatsALongReadOnce() throws Exception {
     Map<String, Object> configuration = copyConfiguration();
     try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
       configuration.put("port", proxy.getPort());
       try (ConnectorHarness proxied = new ConnectorHarness("store", configuration);
           BackendSession session =
-              openSession(proxied.discoverTables(), false, createBudget(WAIT_DURATION))) {
+              proxied.discoverTables().openSession(false, 1)) {
         AtomicInteger runCount = new AtomicInteger();
         var _ =
             proxy.delayRequests(
@@ -208,38 +147,38 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
-  /** HIST7. Only the first run is short, so the read has no claim to 30 repeats. */
+  /** HIST7. Each run takes 100 ms, beside a commit every 20 ms. */
   @Test
-  void endsLongRepeatsOfAShortReadBeyondTheTimeBudget() throws Exception {
+  void spendsATenthOfItsRunsOnHopelessRepeats() throws Exception {
     Map<String, Object> configuration = copyConfiguration();
     try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
       configuration.put("port", proxy.getPort());
-      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration);
-          BackendSession session =
-              openSession(proxied.discoverTables(), true, createBudget(Duration.ofSeconds(5)))) {
-        BoundFragment query = proxied.prepareQuery(MARKED_QUERY);
-        BoundFragment otherQuery = proxied.prepareQuery("SELECT balance FROM account WHERE id = 2");
-        for (int index = 0; index < 20; index++) {
-          try (BackendSession warmUpSession = proxied.openSession(true, 1)) {
-            query.readRows(warmUpSession);
-            otherQuery.readRows(warmUpSession);
-          }
-        }
-        query.readRows(session);
-        runCypher("CREATE (:other)");
-        otherQuery.readRows(session);
-        AtomicInteger repeatCount = new AtomicInteger();
+      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration)) {
+        BoundFragment query = proxied.discoverTables().prepareQuery("SELECT id FROM item WHERE element_id = 'marker'");
+        AtomicInteger runCount = new AtomicInteger();
         var _ =
             proxy.delayRequests(
                 "marker",
                 () -> {
-                  repeatCount.incrementAndGet();
-                  Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
+                  runCount.incrementAndGet();
                   runCypher("CREATE (:other)");
+                  Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
                 });
+        IntConsumer read =
+            _ -> {
+              try (BackendSession session = proxied.openSession(false, 1)) {
+                assertThatThrownBy(() -> query.readRows(session)).hasMessageContaining("plugin");
+              }
+            };
+        runBesideWriter(
+            _ -> "CREATE (:other)",
+            () -> {
+              ParallelTasks.runTasks(40, 8, () -> {}, read);
+              runCount.set(0);
+              ParallelTasks.runTasks(200, 8, () -> {}, read);
+            });
 
-        assertThatThrownBy(session::verifySnapshot).hasMessageContaining("commits");
-        assertThat(repeatCount).hasValue(1);
+        assertThat(runCount).as("the runs of 200 reads").hasValueBetween(200, 240);
       }
     }
   }
@@ -269,16 +208,8 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
-  /** Also KC3. The proxy stands for a busy server, which takes 200 ms for a look-up. */
+  /** KC6. Each read may be answered or get 40001, but none may be refused. */
   @Test
-  @KnownBug(id = "HIST7", symptom = "longer than the intervals between commits")
-  void answersALookUpOnAServerThatIsSlowerThanItsWriter() throws Exception {
-    runOnSlowServer(1).forEach(CompletableFuture::join);
-  }
-
-  /** Each read may be answered or get 40001, but none may be refused after it has run. */
-  @Test
-  @KnownBug(id = "KC6", symptom = "too many reads are waiting", isIntermittent = true)
   void refusesNoReadOfTheBacklogAfterAnOutage() throws Exception {
     for (CompletableFuture<?> read : runOnSlowServer(80)) {
       if (read.isCompletedExceptionally()
@@ -320,69 +251,6 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
-  private static RepeatTimeBudget createBudget(Duration spentTime) {
-    AtomicLong offsetNanos = new AtomicLong();
-    RepeatTimeBudget budget = new RepeatTimeBudget(() -> System.nanoTime() + offsetNanos.get());
-    budget.startCharge();
-    offsetNanos.set(spentTime.toNanos());
-    budget.stopCharge();
-    return budget;
-  }
-
-  private static BackendSession openSession(
-      ConnectorHarness target, boolean isMultiStatement, RepeatTimeBudget budget) {
-    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-    return target
-        .getConnector()
-        .openSession(
-            new SessionOptions(
-                isMultiStatement, 1, deadlineNanos, SpareConnections.NONE, List.of(), budget));
-  }
-
-  /**
-   * The proxy commits before each statement, so that only the last of the query's 30 repeats is
-   * proven. {@code earlierCount} of them are already charged to {@code budget}, with {@code
-   * earlierNanos}.
-   */
-  private void assertThirtyRepeats(RepeatTimeBudget budget, int earlierCount, long earlierNanos)
-      throws Exception {
-    Map<String, Object> configuration = copyConfiguration();
-    try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
-      configuration.put("port", proxy.getPort());
-      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration)) {
-        var query = proxied.discoverTables().prepareQuery(MARKED_QUERY);
-        for (int index = 0; index < 20; index++) {
-          try (BackendSession session = proxied.openSession(false, 1)) {
-            query.readRows(session);
-          }
-        }
-        AtomicInteger runCount = new AtomicInteger();
-        var _ =
-            proxy.delayRequests(
-                "marker",
-                () -> {
-                  if (runCount.incrementAndGet() <= 30 - earlierCount) {
-                    runCypher("CREATE (:other)");
-                  }
-                });
-        long startNanos = System.nanoTime() - earlierNanos;
-        Throwable failure;
-        try (BackendSession session = openSession(proxied, false, budget)) {
-          failure = catchThrowable(() -> query.readRows(session));
-        }
-
-        // On a busy machine, the read may not be short.
-        if (failure == null) {
-          assertThat(runCount).hasValue(31 - earlierCount);
-        } else {
-          assertThat((System.nanoTime() - startNanos) / runCount.get())
-              .as("the mean duration of the runs before %s", failure)
-              .isGreaterThan(Duration.ofMillis(150).toNanos());
-        }
-      }
-    }
-  }
-
   /**
    * KA16. Takes the steps of a query that divides {@code weight}, with a search before and after
    * it.
@@ -402,87 +270,6 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     assertThat(search.searchFractions(table, columnIndexes, Duration.ofMinutes(1))).isTrue();
 
     assertThat(harness.getConnector().findInferredSchema().isOutdated(table)).isFalse();
-  }
-
-  /** KC3. The fifth request follows two parts and the immediate repeats, so it holds the queue. */
-  @Test
-  void sharesOneRepeatBetweenTheScansOfABacklog() throws Exception {
-    runCypher("UNWIND range(1, 10000) AS id CREATE (:measurement {id: id})");
-    CountDownLatch queuedScans = new CountDownLatch(3);
-    SpareConnections waitObserver =
-        new SpareConnections() {
-          @Override
-          public void borrowConnections(int desiredCount, IntConsumer action) {
-            action.accept(0);
-          }
-
-          @Override
-          public void lendOwnConnections(Runnable wait) {
-            queuedScans.countDown();
-            wait.run();
-          }
-        };
-    Map<String, Object> configuration = copyConfiguration();
-    try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
-      configuration.put("port", proxy.getPort());
-      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration);
-          ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
-        BoundFragment scan = proxied.discoverTables().prepareQuery("SELECT id FROM measurement");
-        Callable<List<String>> read =
-            () -> {
-              long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-              SessionOptions options =
-                  new SessionOptions(
-                      false,
-                      1,
-                      deadlineNanos,
-                      waitObserver,
-                      List.of(),
-                      new RepeatTimeBudget(() -> 0));
-              try (BackendSession session = proxied.getConnector().openSession(options)) {
-                List<String> rows = scan.readRows(session);
-                session.verifySnapshot();
-                return rows;
-              }
-            };
-        read.call();
-        runCypher("CREATE (:other)");
-        proxied.getConnector().checkHealth();
-        AtomicInteger requestCount = new AtomicInteger();
-        CompletableFuture<Boolean> queuedRepeat = new CompletableFuture<>();
-        CompletableFuture<Boolean> release = new CompletableFuture<>();
-        var _ =
-            proxy.delayRequests(
-                "measurement",
-                () -> {
-                  if (requestCount.incrementAndGet() < 5) {
-                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
-                    runCypher("CREATE (:other)");
-                  } else if (queuedRepeat.complete(true)) {
-                    release.join();
-                  }
-                });
-        List<Future<List<String>>> results = new ArrayList<>(List.of(clients.submit(read)));
-        try {
-          queuedRepeat.get(20, TimeUnit.SECONDS);
-          IntStream.range(0, 3).forEach(_ -> results.add(clients.submit(read)));
-          assertThat(queuedScans.await(20, TimeUnit.SECONDS)).as("the scans are queued").isTrue();
-          // Scans replace a pushed operator only if they fit into the interval since the commit.
-          Thread.sleep(50);
-          assertThatThrownBy(() -> proxied.readRows("SELECT sum(id) FROM measurement"))
-              .isInstanceOf(PushdownRejectedException.class);
-        } finally {
-          release.complete(true);
-        }
-
-        for (Future<List<String>> result : results) {
-          assertThat(Set.copyOf(result.get())).hasSize(10_000);
-        }
-        assertThat(requestCount)
-            .as("the requests, of which unshared scans need 8")
-            .hasValueLessThan(8);
-      }
-    }
   }
 
   @Test
@@ -527,9 +314,9 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
         });
   }
 
-  /** The sessions' repeats overlap commits, so they queue and take each other's sums. */
+  /** The backend's queue bounds the number of concurrent sessions. */
   @Test
-  void keepsAnInvariantInManyConcurrentSessions() {
+  void keepsAnInvariantInConcurrentSessions() {
     BoundFragment others = harness.prepareQuery("SELECT sum(balance) FROM account WHERE id <> 1");
     Function<BackendSession, Long> total =
         session -> Long.parseLong(others.readRows(session).getFirst()) + readBalance(session, 1);
@@ -537,7 +324,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
         _ -> formatTransfer(1),
         () ->
             ParallelTasks.runTasks(
-                128, 32, () -> {}, _ -> assertThat(runWithRetry(harness, total)).isZero()));
+                128, 4, () -> {}, _ -> assertThat(runWithRetry(harness, total)).isZero()));
   }
 
   /** Neo4j's own reads are not repeatable even within a statement, so a sum could be torn. */
@@ -559,24 +346,22 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void validatesACopyByBookmarkOrDeclaredVersion(boolean isDeclared) {
-    String query = "SELECT balance FROM account ORDER BY id + 1";
     String versionUpdate = " WITH 1 AS done MATCH (v:versions) SET v.account = v.account + 1";
     try (ConnectorHarness copying =
         declareAccounts(
             isDeclared
                 ? Map.of("version", Map.of("label", "versions", "property", "account"))
                 : Map.of())) {
-      List<String> earlierRows = copying.readRowsFromCopies(query);
+      Set<CopySource.Scope> scopes = Set.of(new CopySource.Scope(copying.getTable("account"), null));
+      Supplier<Object> barrier =
+          () -> copying.getConnector().findCopySource().readBarrier(scopes, System.nanoTime() + Duration.ofMinutes(1).toNanos());
+      Object earlierStates = barrier.get();
       runCypher(formatTransfer(1) + versionUpdate);
-      List<String> expected = harness.readRows(query);
-      assertThat(copying.readRows(query)).isEqualTo(expected).isNotEqualTo(earlierRows);
-      assertThat(copying.readRowsFromCopies(query)).isEqualTo(expected);
+      Object states = barrier.get();
+      assertThat(states).isNotEqualTo(earlierStates).isEqualTo(barrier.get());
 
-      Function<BackendSession, List<?>> versionReader =
-          session -> session.readTableVersions(List.of(copying.getTable("account")));
-      List<?> versions = runWithRetry(copying, versionReader);
       runCypher("CREATE (:other)");
-      assertThat(runWithRetry(copying, versionReader).equals(versions)).isEqualTo(isDeclared);
+      assertThat(barrier.get().equals(states)).isEqualTo(isDeclared);
     }
   }
 
@@ -668,7 +453,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
         () -> {
           SnapshotChangedException failure =
               catchThrowableOfType(SnapshotChangedException.class, () -> harness.readRows(query));
-          assertThat(failure).hasMessageContainingAll("\"version\"", "\"append_only\"");
+          assertThat(failure).hasMessageContainingAll("plugin", "\"version\"", "\"append_only\"");
           assertThat(failure.isRetryable()).isFalse();
         });
   }

@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.liveness;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.sandbox.Engines;
@@ -30,30 +31,40 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.neo4j.driver.Driver;
 
-/** HIST7, KC3, KA20: reads that never fit between two commits must end, and must end promptly. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+/**
+ * HIST7, KC3, KC13: reads that never fit between two commits are answered with the plugin. Without
+ * it they may get 40001, but must end promptly.
+ */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class Neo4jWriterTest {
   private static final int ITEM_COUNT = 60_000;
   private static final int CLIENT_COUNT = 48;
   private static final String SUM = "SELECT sum(id) FROM store.item WHERE id <> ";
 
-  @AutoClose private static Sandbox sandbox;
-  @AutoClose private static Driver driver;
-  @AutoClose private static ScheduledExecutorService writers;
+  private static Sandbox sandbox;
+  private static Driver driver;
+  private static ScheduledExecutorService writers;
   private static ScheduledFuture<?> writer;
 
-  @BeforeAll
-  static void startWriter() {
+  @Parameter boolean hasPlugin;
+
+  @BeforeParameterizedClassInvocation
+  static void startWriter(boolean hasPlugin) {
     sandbox =
         Sandbox.up(
             SandboxOptions.createBuilder(SharedFixtures.createDirectory("written-graph"))
                 .schema(new DatasetSchema(Map.of("store", BackendKind.GRAPH_STORE), List.of()))
                 .dataDirectory(SharedFixtures.createDirectory("written-graph-data"))
                 .engines(Engines.REAL)
-                .plannerCount(1)
+                .disableChangeFeeds(!hasPlugin).plannerCount(1)
                 .build());
     driver = ((Neo4jServer) sandbox.getBackendServer("store")).openDriver();
     driver
@@ -68,36 +79,23 @@ class Neo4jWriterTest {
             () -> driver.executableQuery("CREATE (:other)").execute(), 0, 1, TimeUnit.MILLISECONDS);
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void stopWriter() {
-    assertThat(writer.cancel(false)).as("the writer was still running").isTrue();
-  }
-
-  /** The first concurrent queries take twice as long as later ones, and can exceed the timeout. */
-  @Test
-  @Order(1)
-  @KnownBug(id = "KC3", symptom = "^[^\\n]*\\[the errors of cold servers]", isIntermittent = true)
-  void firstQueriesBesideAFastWriterAnswerOrGetASerializationFailure() throws Exception {
-    List<String> failures = listUnexpectedOutcomes();
-    assertThat(failures).allMatch(outcome -> outcome.matches("(?s)(53000|57014) .*"));
-    assertThat(failures).as("the errors of cold servers").isEmpty();
+    try (Sandbox _ = sandbox;
+        Driver _ = driver;
+        ScheduledExecutorService _ = writers) {
+      assertThat(writer.cancel(false)).as("the writer was still running").isTrue();
+    }
   }
 
   @Test
-  @Order(2)
-  void queriesBesideAFastWriterAnswerOrGetASerializationFailure() throws Exception {
+  void queriesBesideAFastWriterEndOnColdAndWarmServers() throws Exception {
+    assertThat(listUnexpectedOutcomes()).as("the errors of cold servers").isEmpty();
     assertThat(listUnexpectedOutcomes()).isEmpty();
   }
 
-  /** Also KA21, and what is left of KC3 and KC6. A pause of the writer lets the read succeed. */
-  @Test
-  @KnownBug(id = "KC13", symptom = "40001", isIntermittent = true)
-  void queryBesideAWriterOfAnotherLabelIsAnswered() {
-    assertThat(runSum(1)).isEqualTo(formatSum(1));
-  }
-
-  /** Runs one query per client at once, and returns the outcomes other than its sum and 40001. */
-  private static List<String> listUnexpectedOutcomes() throws Exception {
+  /** Runs one query per client at once, and returns the outcomes that are not allowed. */
+  private List<String> listUnexpectedOutcomes() throws Exception {
     try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<String>> outcomes =
           IntStream.rangeClosed(1, CLIENT_COUNT)
@@ -106,7 +104,7 @@ class Neo4jWriterTest {
       List<String> unexpectedOutcomes = new ArrayList<>();
       for (int id = 1; id <= CLIENT_COUNT; id++) {
         String outcome = outcomes.get(id - 1).get();
-        if (!outcome.equals(formatSum(id)) && !outcome.equals("40001")) {
+        if (!outcome.equals(formatSum(id)) && (hasPlugin || !outcome.equals("40001"))) {
           unexpectedOutcomes.add(outcome);
         }
       }

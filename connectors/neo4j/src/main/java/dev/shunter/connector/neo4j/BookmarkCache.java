@@ -17,8 +17,6 @@ final class BookmarkCache {
   /** The assumed time between the commits of a graph that is written. */
   private static final long COMMIT_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
-  private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
-
   private record Reading(
       String bookmark, String previousBookmark, long readNanos, long changeNanos) {}
 
@@ -45,36 +43,12 @@ final class BookmarkCache {
     return reading != null && System.nanoTime() - reading.changeNanos < WRITE_ACTIVITY_NANOS;
   }
 
-  /** Tests whether the latest bookmark was read again over a second after it first appeared. */
-  boolean haveWritersPaused() {
-    Reading reading = latestReading;
-    return reading != null && reading.readNanos - reading.changeNanos > PAUSE_NANOS;
-  }
-
   /** Tests whether the usual or the current interval between the observed commits is longer. */
   boolean fitsBetweenCommits(long durationNanos) {
     Reading reading = latestReading;
     return reading == null
         || durationNanos
             < Math.max(commitIntervals.getMedianNanos(), System.nanoTime() - reading.changeNanos);
-  }
-
-  /**
-   * Tests whether, by the recent intervals, work of {@code durationNanos} is at least twice as
-   * likely to avoid a commit if it starts after the next one.
-   */
-  boolean isCommitImminent(long durationNanos) {
-    Reading reading = latestReading;
-    if (reading == null) {
-      return false;
-    }
-    long ageNanos = System.nanoTime() - reading.changeNanos;
-    long candidateCount = commitIntervals.countLongerDurations(ageNanos);
-    return candidateCount > 0
-        && 2
-                * commitIntervals.countLongerDurations(ageNanos + durationNanos)
-                * commitIntervals.countLongerDurations(0)
-            <= commitIntervals.countLongerDurations(durationNanos) * candidateCount;
   }
 
   /**

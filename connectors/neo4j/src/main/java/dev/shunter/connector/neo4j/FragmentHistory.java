@@ -40,6 +40,12 @@ final class FragmentHistory {
         && size.byteCount <= size.rowCount * MAXIMUM_BYTE_COUNT_PER_ROW;
   }
 
+  /** Tests whether a result has been too large for a row list or a buffer. */
+  boolean isLarge(Neo4jFragment fragment) {
+    Size size = largestSizes.getIfPresent(fragment.text());
+    return size != null && !prefersRowList(fragment) && (size.rowCount > RowList.MAXIMUM_ROW_COUNT / 2 || size.byteCount > ResultBuffer.MAXIMUM_BYTE_COUNT);
+  }
+
   void recordResult(Neo4jFragment fragment, long rowCount, long byteCount) {
     if (rowCount >= MINIMUM_ROW_COUNT) {
       largestSizes

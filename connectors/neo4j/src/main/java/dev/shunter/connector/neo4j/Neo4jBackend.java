@@ -25,8 +25,6 @@ final class Neo4jBackend {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
-  private static final long WARM_UP_NANOS = Duration.ofSeconds(25).toNanos();
-
   private final String name;
   private final Endpoint endpoint;
   private final ConnectionPool<BoltConnection> pool;
@@ -34,16 +32,15 @@ final class Neo4jBackend {
   private final SchemaCheck schemaCheck = new SchemaCheck();
   private final FragmentHistory fragmentHistory = new FragmentHistory();
   private final PropertySampler sampler = new PropertySampler(this::queryRows);
-  private final RepeatQueue shortRepeats = new RepeatQueue();
-  private final RepeatQueue longRepeats = new RepeatQueue();
+  private final RepeatAllowance repeatAllowance = new RepeatAllowance();
   private final TrivialLatency trivialLatency = new TrivialLatency();
   private final TableSizes tableSizes = new TableSizes();
   private final BookmarkCache bookmarks = new BookmarkCache();
-  private final SmallScans smallScans = new SmallScans(tableSizes, bookmarks);
-  private volatile long warmUpEndNanos = System.nanoTime();
+  private final ServerPlugin plugin;
 
   Neo4jBackend(String name, Endpoint endpoint, Neo4jConfiguration configuration) {
     this.name = name;
+    plugin = new ServerPlugin(name);
     versionedTables =
         configuration.tables().values().stream().filter(TableDeclaration::isVersioned).toList();
     this.endpoint = endpoint;
@@ -78,13 +75,12 @@ final class Neo4jBackend {
     return bookmarks;
   }
 
-  /** A running repeat is never interrupted, so short ones do not queue behind long ones. */
-  RepeatQueue getRepeatQueue(long durationNanos) {
-    return RepeatBudget.isShort(durationNanos) ? shortRepeats : longRepeats;
+  RepeatAllowance getRepeatAllowance() {
+    return repeatAllowance;
   }
 
-  SmallScans getSmallScans() {
-    return smallScans;
+  ServerPlugin getPlugin() {
+    return plugin;
   }
 
   TrivialLatency getTrivialLatency() {
@@ -131,19 +127,13 @@ final class Neo4jBackend {
                     && !(failure instanceof SocketTimeoutException)));
     if (isStale) {
       pool.closeIdleConnections();
+      plugin.requestDetection();
     }
     return isStale;
   }
 
-  /** Tests whether the server refused a connection so recently that it has probably restarted. */
-  boolean isWarmingUp() {
-    return warmUpEndNanos - System.nanoTime() > 0;
-  }
-
   BackendUnavailableException createUnavailable(IOException cause) {
-    if (cause instanceof ConnectException) {
-      warmUpEndNanos = System.nanoTime() + WARM_UP_NANOS;
-    }
+    plugin.requestDetection();
     String reason =
         cause instanceof EOFException ? "the connection was closed" : cause.getMessage();
     return new BackendUnavailableException(name, endpoint + ": " + reason, cause);

@@ -1,5 +1,7 @@
 package dev.shunter.connector.neo4j;
 
+import java.util.List;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.SchemaReader;
@@ -28,17 +30,20 @@ import org.jspecify.annotations.Nullable;
 final class Neo4jConnector implements Connector {
   private final Map<String, TableDeclaration> declarations;
   private final Neo4jBackend backend;
+  private final Neo4jCopySource copySource;
   private final DroppedConnections droppedConnections;
 
   Neo4jConnector(String backendName, Endpoint endpoint, Neo4jConfiguration configuration) {
     declarations = configuration.tables();
     backend = new Neo4jBackend(backendName, endpoint, configuration);
+    copySource = new Neo4jCopySource(backend);
     droppedConnections = new DroppedConnections(backend);
   }
 
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
     checkHealth();
+    backend.getPlugin().detectIfRequested(backend::queryRows);
     Discovery discovery =
         new SchemaReader(backend.getName(), backend::queryRows, backend.getSampler())
             .readRelations(declarations, filter);
@@ -102,7 +107,7 @@ final class Neo4jConnector implements Connector {
 
   @Override
   public BackendSession openSession(SessionOptions options) {
-    return new Neo4jSession(backend, options);
+    return copySource.openSession(options, List.of());
   }
 
   /** While the graph is written, the ids of two sessions would rarely be equal. */
@@ -112,14 +117,15 @@ final class Neo4jConnector implements Connector {
   }
 
   @Override
-  public boolean hasTableVersions(Table table) {
-    return true;
+  public CopySource findCopySource() {
+    return copySource;
   }
 
   @Override
   public void checkHealth() {
     backend.getPool().runHealthCheck(this::pingServer);
     droppedConnections.startSearch();
+    backend.getPlugin().startDetectionIfRequested(backend::queryRows);
   }
 
   @Override

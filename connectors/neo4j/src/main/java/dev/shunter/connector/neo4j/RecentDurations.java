@@ -18,13 +18,6 @@ final class RecentDurations {
     medianNanos = sortedNanos[sortedNanos.length / 2];
   }
 
-  /**
-   * Returns the number of the latest durations that exceed {@code nanos}, which is not negative.
-   */
-  synchronized long countLongerDurations(long nanos) {
-    return Arrays.stream(recentNanos).filter(sampleNanos -> sampleNanos > nanos).count();
-  }
-
   long getMedianNanos() {
     return medianNanos;
   }

@@ -1,7 +1,5 @@
 package dev.shunter.connector.neo4j;
 
-import static dev.shunter.core.connector.RepeatTimeBudget.MINIMUM_SHORT_REPEAT_COUNT;
-import static dev.shunter.core.connector.RepeatTimeBudget.SHORT_READ_NANOS;
 
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.time.Duration;
@@ -10,6 +8,8 @@ import java.util.function.BooleanSupplier;
 
 /** Bounds the number of repeats in one proof; see journal/neo4j-snapshots.md. */
 final class RepeatBudget {
+  private static final long SHORT_READ_NANOS = Duration.ofMillis(150).toNanos();
+  private static final int MINIMUM_SHORT_REPEAT_COUNT = 10;
   private static final long SHORT_REPEAT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MAXIMUM_LONG_REPEAT_COUNT = 4;
   private static final int POLL_COUNT = 8;
@@ -18,9 +18,6 @@ final class RepeatBudget {
   private int shortRepeatCount;
   private long firstShortRepeatNanos;
   private int longRepeatCount;
-  private int measuredRepeatCount;
-  private long measuredRepeatNanos;
-  private long latestRepeatNanos;
 
   RepeatBudget(String backendName) {
     this.backendName = backendName;
@@ -28,20 +25,6 @@ final class RepeatBudget {
 
   static boolean isShort(long durationNanos) {
     return durationNanos <= SHORT_READ_NANOS;
-  }
-
-  void recordRepeat(long durationNanos) {
-    measuredRepeatCount++;
-    measuredRepeatNanos += durationNanos;
-    latestRepeatNanos = durationNanos;
-  }
-
-  /**
-   * Tests whether both the latest repeat and the mean run were long. The first run counts as 0,
-   * since it may have included a compilation.
-   */
-  boolean areRepeatsLong() {
-    return !isShort(latestRepeatNanos) && !isShort(measuredRepeatNanos / (measuredRepeatCount + 1));
   }
 
   /** Throws if consecutive short repeats have used up both their count and their time. */
@@ -75,7 +58,8 @@ final class RepeatBudget {
   static SnapshotChangedException createFailure(String backendName) {
     return SnapshotChangedException.createNonRetryable(
         backendName,
-        "the query's reads take longer than the intervals between commits; read fewer rows, or"
-            + " declare \"version\" or \"append_only\" for its tables in the backend's configuration");
+        "the query's reads take longer than the intervals between commits; install Shunter's Neo4j"
+            + " plugin on the server, or declare \"version\" or \"append_only\" for the query's tables"
+            + " in the backend's configuration");
   }
 }

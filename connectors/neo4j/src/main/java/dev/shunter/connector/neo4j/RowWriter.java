@@ -49,6 +49,10 @@ final class RowWriter {
     }
   }
 
+  synchronized boolean hasFailed() {
+    return failure != null;
+  }
+
   synchronized void finish() {
     unknownProperties.forEach(properties -> properties.proposeColumns(backend.getSampler()));
     writer.finish();

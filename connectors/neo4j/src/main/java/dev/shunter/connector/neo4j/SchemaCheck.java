@@ -1,5 +1,12 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.core.connector.TableState;
+import java.util.HashMap;
+import java.util.List;
+import dev.shunter.core.catalog.Table;
+import java.util.function.Function;
+import static java.util.Objects.requireNonNull;
+import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.cypher.CypherStatement;
 import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.connector.neo4j.schema.GraphValues;
@@ -18,20 +25,48 @@ final class SchemaCheck {
   private final SharedCheck constraintCheck = new SharedCheck();
   private volatile Set<UniqueKey> uniqueKeys = Set.of();
 
-  void checkStatement(
-      StatementRunner runner, CypherStatement statement, SharedCheck.Reading reading) {
-    if (!statement.uniqueKeys().isEmpty()) {
-      constraintCheck.runUnlessCovered(
-          reading, runner::throwIfCancelled, () -> readConstraints(runner));
-      if (!uniqueKeys.containsAll(statement.uniqueKeys())) {
-        throw new SnapshotChangedException(runner.getBackend().getName());
+  void checkUniqueKeys(StatementRunner runner, Set<UniqueKey> keys, SharedCheck.Reading reading) {
+    if (!hasUniqueKeys(runner, keys, reading)) {
+      throw new SnapshotChangedException(runner.getBackend().getName());
+    }
+  }
+
+  /**
+   * Returns the state of each of {@code tables} whose primary key is still enforced.
+   *
+   * @param schemaState is equal only for states with the same constraints
+   */
+  Map<Table, TableState> mapValidTables(
+      StatementRunner runner,
+      List<Table> tables,
+      Object schemaState,
+      Function<Table, TableState> stateMapper) {
+    SharedCheck.Reading reading = new SharedCheck.Reading(schemaState, System.nanoTime());
+    Map<Table, TableState> states = new HashMap<>();
+    for (Table table : tables) {
+      UniqueKey key = ((GraphTable) requireNonNull(table.handle())).uniqueKey();
+      if (key == null || hasUniqueKeys(runner, Set.of(key), reading)) {
+        states.put(table, stateMapper.apply(table));
       }
     }
-    for (GraphIndex index : statement.searchedIndexes()) {
+    return states;
+  }
+
+  void checkIndexes(StatementRunner runner, Set<GraphIndex> indexes, SharedCheck.Reading reading) {
+    for (GraphIndex index : indexes) {
       indexChecks
           .computeIfAbsent(index, _ -> new SharedCheck())
           .runUnlessCovered(reading, runner::throwIfCancelled, () -> checkIndex(runner, index));
     }
+  }
+
+  private boolean hasUniqueKeys(
+      StatementRunner runner, Set<UniqueKey> keys, SharedCheck.Reading reading) {
+    if (!keys.isEmpty()) {
+      constraintCheck.runUnlessCovered(
+          reading, runner::throwIfCancelled, () -> readConstraints(runner));
+    }
+    return uniqueKeys.containsAll(keys);
   }
 
   private void readConstraints(StatementRunner runner) {

@@ -20,12 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class StatementRead {
   private final CypherStatement statement;
   private final boolean isRejectable;
-  private final boolean isSmallScan;
   private final Set<String> provenBookmarks = new HashSet<>();
   private @Nullable TableVersions provenVersions;
   private @Nullable TableVersions startVersions;
   private String startBookmark = "";
-  private RecordBuffer result = new RecordBuffer(null);
+  private DigestingBuffer result = new DigestingBuffer(null);
   private long durationNanos = Long.MAX_VALUE;
   private long provenNanos;
   private byte @Nullable [] deliveredDigest;
@@ -35,18 +34,16 @@ final class StatementRead {
 
   private boolean retainsRecords = true;
 
-  /** For {@code isSmallScan}, see {@link SmallScans#isSmallScan}. */
-  StatementRead(CypherStatement statement, boolean isRejectable, boolean isSmallScan) {
+  StatementRead(CypherStatement statement, boolean isRejectable) {
     this.statement = statement;
     this.isRejectable = isRejectable;
-    this.isSmallScan = isSmallScan;
   }
 
   CypherStatement getStatement() {
     return statement;
   }
 
-  RecordBuffer getResult() {
+  DigestingBuffer getResult() {
     return result;
   }
 
@@ -72,19 +69,6 @@ final class StatementRead {
   /** Tests whether the read is long, and Shunter could evaluate its operators instead. */
   boolean hasSlowOperators() {
     return isRejectable && !isVersioned() && !RepeatBudget.isShort(durationNanos);
-  }
-
-  boolean isRejectable() {
-    return isRejectable;
-  }
-
-  boolean isSmallScan() {
-    return isSmallScan;
-  }
-
-  /** Stands in for the duration of a first run that is skipped. */
-  void setExpectedDuration(long expectedNanos) {
-    durationNanos = expectedNanos;
   }
 
   boolean isAborted() {
@@ -143,29 +127,6 @@ final class StatementRead {
     }
   }
 
-  /**
-   * Takes the result and the proof of {@code other} if it has run the same statement; returns
-   * whether it has.
-   */
-  boolean adoptResult(StatementRead other) {
-    if (recordLimit == other.recordLimit
-        && !isVersioned()
-        && other.result.findRecords() != null
-        && statement.text().equals(other.statement.text())
-        && statement.parameters().equals(other.statement.parameters())) {
-      provenBookmarks.clear();
-      provenBookmarks.addAll(other.provenBookmarks);
-      result = other.result.copyBuffer();
-      provenNanos = other.provenNanos;
-      durationNanos = Math.min(durationNanos, other.durationNanos);
-      if (!retainsRecords) {
-        result.discardRecords();
-      }
-      return true;
-    }
-    return false;
-  }
-
   private Request startRun(
       String bookmark,
       @Nullable TableVersions versions,
@@ -174,7 +135,7 @@ final class StatementRead {
     startVersions = isVersioned() ? versions : null;
     provenBookmarks.clear();
     provenVersions = null;
-    result = new RecordBuffer(streamConsumer);
+    result = new DigestingBuffer(streamConsumer);
     if (!retainsRecords) {
       result.discardRecords();
     }
@@ -213,7 +174,7 @@ final class StatementRead {
 
   /** Returns an undelivered read with this read's result and proof. */
   StatementRead copyResult() {
-    StatementRead copy = new StatementRead(statement, isRejectable, isSmallScan);
+    StatementRead copy = new StatementRead(statement, isRejectable);
     copy.provenBookmarks.addAll(provenBookmarks);
     copy.provenVersions = provenVersions;
     copy.provenNanos = provenNanos;

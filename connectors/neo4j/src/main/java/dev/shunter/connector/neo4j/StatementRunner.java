@@ -29,7 +29,8 @@ final class StatementRunner {
   private static final int MINIMUM_CONNECT_TIMEOUT_MILLIS =
       (int) Connector.HEALTH_TIMEOUT.toMillis();
 
-  private static final long COMMIT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  /** Neo4j stops reading a connection with 100 queued messages, which could block both sides. */
+  static final int MAXIMUM_PIPELINE_LENGTH = 16;
 
   private final Neo4jBackend backend;
   private final long deadlineNanos;
@@ -68,18 +69,6 @@ final class StatementRunner {
     String bookmark = runStatement(Neo4jBackend.TRIVIAL_QUERY, Map.of(), null, false, (_, _) -> {});
     backend.getTrivialLatency().addSample(System.nanoTime() - startNanos);
     return bookmark;
-  }
-
-  /** Waits for up to {@code durationNanos} for a commit that would overlap work of that length. */
-  void waitForImminentCommit(long durationNanos) {
-    BookmarkCache bookmarks = backend.getBookmarks();
-    long startNanos = System.nanoTime();
-    String bookmark = readBookmark();
-    while (System.nanoTime() - startNanos < durationNanos
-        && bookmarks.isCommitImminent(durationNanos)
-        && readBookmark().equals(bookmark)) {
-      LockSupport.parkNanos(COMMIT_POLL_NANOS);
-    }
   }
 
   /** Returns the bookmark with which to start work of about {@code durationNanos}. */
@@ -127,6 +116,7 @@ final class StatementRunner {
         }
         List<Summary> summaries = connection.runStatements(requests, getTimeoutMillis());
         backend.getBookmarks().recordBookmark(summaries.getLast().bookmark());
+        backend.getRepeatAllowance().recordStatement(summaries.stream().mapToLong(Summary::durationNanos).sum());
         return summaries;
       } catch (IOException exception) {
         connection.close();
@@ -149,7 +139,7 @@ final class StatementRunner {
     }
   }
 
-  static SqlException createTimeout() {
+  private static SqlException createTimeout() {
     return new SqlException(
         SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
   }
@@ -164,12 +154,18 @@ final class StatementRunner {
     if (exception instanceof SocketTimeoutException || code.contains("TransactionTimedOut")) {
       return createTimeout();
     }
+    // The server has restarted without the plugin.
+    if (code.endsWith("ProcedureNotFound") && String.valueOf(exception.getMessage()).contains("shunter.")) {
+      return backend.getPlugin().markUnavailable();
+    }
     // A server that has terminated a transaction because it shuts down refuses the retry.
     if (code.endsWith("EntityNotFound")
         || code.contains("Bookmark")
         || code.endsWith("Outdated")
         || code.endsWith("Terminated")) {
-      return new SnapshotChangedException(backend.getName());
+      SqlException change = new SnapshotChangedException(backend.getName());
+      change.addSuppressed(exception);
+      return change;
     }
     if (exception instanceof BoltFailureException failure && failure.isOverload()) {
       return new BackendOverloadedException(

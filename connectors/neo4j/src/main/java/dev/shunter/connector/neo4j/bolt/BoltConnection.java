@@ -59,8 +59,9 @@ public final class BoltConnection extends BackendConnection {
    * @param bookmark of the latest transaction that the database had committed by then
    * @param durationNanos since the end of the previous statement, or else since the request. At
    *     least the server's own time, since several responses can be read at once
+   * @param executionNanos the server's time without the compilation, in whole milliseconds
    */
-  public record Summary(String bookmark, long durationNanos) {}
+  public record Summary(String bookmark, long durationNanos, long executionNanos) {}
 
   /** Receives the records of a result. */
   @FunctionalInterface
@@ -171,8 +172,9 @@ public final class BoltConnection extends BackendConnection {
         throw new ProtocolException("the server returned no bookmark");
       }
       long endNanos = System.nanoTime();
-      long serverNanos = getNanos(header, "t_first") + getNanos(footer, "t_last");
-      summaries.add(new Summary(bookmark, Math.max(serverNanos, endNanos - startNanos)));
+      long executionNanos = getNanos(footer, "t_last");
+      long serverNanos = getNanos(header, "t_first") + executionNanos;
+      summaries.add(new Summary(bookmark, Math.max(serverNanos, endNanos - startNanos), executionNanos));
       startNanos = endNanos;
     }
     return summaries;

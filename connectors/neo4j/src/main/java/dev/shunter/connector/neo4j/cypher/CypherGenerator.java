@@ -50,6 +50,9 @@ public final class CypherGenerator {
   /** Whether the next scan gets the predicate that selects one part of its rows. */
   private boolean needsPartPredicate;
 
+  /** The variables of the latest scan's element and endpoints. */
+  private List<String> scanVariables = List.of();
+
   private CypherGenerator(StatementContext context, boolean isPartitioned) {
     this.context = context;
     needsPartPredicate = isPartitioned;
@@ -62,7 +65,13 @@ public final class CypherGenerator {
    */
   public static CypherStatement generateStatement(
       PlanNode fragment, @Nullable FragmentArguments arguments, boolean prefersRowList) {
-    return translateFragment(fragment, arguments, prefersRowList, false);
+    return generateStatement(fragment, arguments, prefersRowList, RowIdentity.NONE);
+  }
+
+  /** Any other {@code identity} than NONE needs a filter and projection of one table. */
+  public static CypherStatement generateStatement(
+      PlanNode fragment, @Nullable FragmentArguments arguments, boolean prefersRowList, RowIdentity identity) {
+    return translateFragment(fragment, arguments, prefersRowList, false, identity);
   }
 
   /**
@@ -79,7 +88,7 @@ public final class CypherGenerator {
     boolean isScan = isRowWise(fragment) && !statement.isSearch();
     int scanPartCount = isScan ? partCounter.applyAsInt(statement.tables()) : 1;
     return scanPartCount > 1
-        ? translateFragment(fragment, arguments, prefersRowList, true).splitByNodes(scanPartCount)
+        ? translateFragment(fragment, arguments, prefersRowList, true, RowIdentity.NONE).splitByNodes(scanPartCount)
         : statement.splitByKeys();
   }
 
@@ -106,7 +115,8 @@ public final class CypherGenerator {
       PlanNode fragment,
       @Nullable FragmentArguments arguments,
       boolean prefersRowList,
-      boolean isPartitioned) {
+      boolean isPartitioned,
+      RowIdentity identity) {
     StatementContext context = new StatementContext(arguments);
     CypherGenerator generator = new CypherGenerator(context, isPartitioned);
     Block block = generator.translateNode(fragment);
@@ -121,10 +131,10 @@ public final class CypherGenerator {
     String clauses = block.formatClauses();
     // EXPLAIN shows the names, and a large scan is a fifth faster with them.
     String row =
-        (arguments == null || isPartitioned
+        (arguments == null || isPartitioned || identity == RowIdentity.CHECKED
                 ? RowExpression.formatLiteral(terms)
                 : RowExpression.formatParameterized(terms, context))
-            + unknownProperties;
+            + unknownProperties + identity.formatSuffix(generator.scanVariables);
     return context.createStatement(
         clauses + "\nRETURN " + row + " AS row" + block.getOrderClause(),
         isRowList ? clauses + RowList.formatReturn(row) : null,
@@ -194,6 +204,7 @@ public final class CypherGenerator {
     block.addPattern(
         declaration.formatPattern(variables.get(0), variables.get(1), variables.get(2)));
     context.addTable(declaration);
+    scanVariables = declaration.isNode(Source.ENTITY) ? variables.subList(0, 1) : variables;
     if (InferredSchema.readsAllFields(scan)) {
       completeTables.put(variables.getFirst(), table);
     }

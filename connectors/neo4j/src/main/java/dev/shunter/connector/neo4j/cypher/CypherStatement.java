@@ -54,6 +54,13 @@ public record CypherStatement(
     return !text.equals(streamText);
   }
 
+  /** Returns the rows of a complete result, or throws {@link RowList.OverflowException}. */
+  public List<?> unpackRows(List<List<?>> records) {
+    return isRowList()
+        ? RowList.unpackRows(records.getFirst())
+        : records.stream().map(List::getFirst).toList();
+  }
+
   /** Returns statements for parts of a long list of keys, or else only this statement. */
   public List<CypherStatement> splitByKeys() {
     if (divisibleParameter == null

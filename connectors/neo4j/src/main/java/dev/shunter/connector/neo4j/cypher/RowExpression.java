@@ -45,7 +45,7 @@ final class RowExpression {
   private static @Nullable String findEntityVariable(Term term) {
     return term.origin() instanceof Origin origin
             && origin.column().source() == Source.ENTITY
-            && !term.isElementId()
+            && !term.isElementId() && !origin.column().isRowId()
             && origin.formatAccess().equals(term.uncheckedText())
         ? origin.variable()
         : null;

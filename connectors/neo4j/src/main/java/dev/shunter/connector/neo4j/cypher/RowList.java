@@ -11,7 +11,7 @@ public final class RowList {
 
   /** The result has more rows than a list may hold. None has been passed on. */
   public static final class OverflowException extends RuntimeException {
-    private OverflowException() {
+    public OverflowException() {
       super("the result exceeds " + MAXIMUM_ROW_COUNT + " rows", null, false, false);
     }
   }
@@ -23,7 +23,7 @@ public final class RowList {
     return "\nWITH " + row + " AS row LIMIT " + (MAXIMUM_ROW_COUNT + 1) + "\nRETURN collect(row)";
   }
 
-  public static List<?> unpackRows(List<?> record) {
+  static List<?> unpackRows(List<?> record) {
     List<?> rows = (List<?>) record.getFirst();
     if (rows.size() > MAXIMUM_ROW_COUNT) {
       throw new OverflowException();

@@ -1,5 +1,8 @@
 package dev.shunter.connector.neo4j.schema;
 
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.type.Type;
+import java.util.ArrayList;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.inference.InferredColumns;
@@ -21,6 +24,9 @@ public record GraphTable(
     @Nullable InferredColumns inferredColumns,
     @Nullable UniqueKey uniqueKey)
     implements Table.Indexable, Table.Stored, InferredSchema.Handle {
+  /** Stands for the numeric id of an element. No property's name holds this character. */
+  private static final String ROW_ID = "\0";
+
   /**
    * A column's storage.
    *
@@ -39,8 +45,15 @@ public record GraphTable(
       return property.equals(ColumnDeclaration.ELEMENT_ID);
     }
 
+    public boolean isRowId() {
+      return property.equals(ROW_ID);
+    }
+
     /** Returns the Cypher expression that reads the column from its element. */
     public String formatAccess(String variable) {
+      if (isRowId()) {
+        return "id(" + variable + ")";
+      }
       return isElementId()
           ? "elementId(" + variable + ")"
           : variable + "." + CypherNames.quoteName(property);
@@ -49,6 +62,23 @@ public record GraphTable(
 
   public static TableDeclaration getDeclaration(Table table) {
     return ((GraphTable) Objects.requireNonNull(table.handle())).declaration;
+  }
+
+  /** Returns {@code table} with a last column that holds the numeric id of each row's element. */
+  public static Table appendRowId(Table table) {
+    GraphTable handle = (GraphTable) Objects.requireNonNull(table.handle());
+    List<StoredColumn> storedColumns = new ArrayList<>(handle.columns);
+    storedColumns.add(new StoredColumn("id()", Source.ENTITY, ROW_ID, null, false, null));
+    List<TableColumn> columns = new ArrayList<>(table.columns());
+    columns.add(new TableColumn("id()", Type.BIGINT, false));
+    return new Table(
+        table.backend(),
+        table.schema(),
+        table.name(),
+        columns,
+        table.primaryKey(),
+        table.accessPaths(),
+        new GraphTable(handle.declaration, storedColumns, null, handle.uniqueKey));
   }
 
   @Override

@@ -126,7 +126,8 @@ public final class ChangeLogProcedures {
       }
       for (int index = 0; index < ids.size(); index++) {
         boolean isEntity = index == 0;
-        for (ElementChange change = log.findLatestChange(!isEntity || ids.size() == 1, ids.get(index));
+        for (ElementChange change =
+                log.findLatestChange(!isEntity || ids.size() == 1, ids.get(index));
             change != null && change.sequence > sequence;
             change = change.previous) {
           if (change.affectsRow(isEntity, isEntity ? entityNames : endpointNames)) {

@@ -1,9 +1,7 @@
 package dev.shunter.neo4jplugin;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +36,8 @@ record TablePattern(
         || !(table.get("entityNames") instanceof List<?> entityNames)
         || !(table.get("endpointNames") instanceof List<?> endpointNames)
         || !(table.get("columns") instanceof List<?> columns)) {
-      throw new IllegalArgumentException("table needs the keys name, isNode, entityNames, endpointNames and columns: " + table);
+      throw new IllegalArgumentException(
+          "table needs the keys name, isNode, entityNames, endpointNames and columns: " + table);
     }
     return new TablePattern(
         isNode,

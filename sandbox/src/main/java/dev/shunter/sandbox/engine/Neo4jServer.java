@@ -89,7 +89,8 @@ public final class Neo4jServer extends BackendServer {
     Path pluginFile = pluginDirectory.resolve(PLUGIN_FILE_NAME);
     LocalFiles.deleteRecursively(pluginFile);
     if (hasPlugin) {
-      Path builtFile = LocalFiles.getHomeDirectory().resolve("neo4j-plugin/target/" + PLUGIN_FILE_NAME);
+      Path builtFile =
+          LocalFiles.getHomeDirectory().resolve("neo4j-plugin/target/" + PLUGIN_FILE_NAME);
       Tasks.callStep("install " + builtFile, () -> Files.copy(builtFile, pluginFile));
     }
     process.launch(

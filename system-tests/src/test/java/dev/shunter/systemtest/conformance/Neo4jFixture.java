@@ -28,7 +28,10 @@ abstract class Neo4jFixture {
   }
 
   protected Sandbox startSandbox() {
-    return Sandbox.up(EmptyBackend.createOptions(BackendKind.GRAPH_STORE).disableChangeFeeds(!hasPlugin()).build());
+    return Sandbox.up(
+        EmptyBackend.createOptions(BackendKind.GRAPH_STORE)
+            .disableChangeFeeds(!hasPlugin())
+            .build());
   }
 
   protected boolean hasPlugin() {

@@ -1,51 +1,52 @@
 package dev.shunter.systemtest.conformance;
 
-import java.util.concurrent.ThreadLocalRandom;
-import dev.shunter.core.connector.TableState;
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.shunter.core.connector.SessionOptions;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.Stream;
-import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.concurrent.ParallelTasks;
-import java.util.Random;
-import java.util.Set;
-import java.util.stream.IntStream;
-import dev.shunter.core.connector.PushdownRejectedException;
-import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.plan.Plans;
-import dev.shunter.core.connector.TableChanges;
-import dev.shunter.core.connector.StateSession;
-import java.util.ArrayList;
-import dev.shunter.core.vector.Batch;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Map;
-import dev.shunter.core.connector.SnapshotChangedException;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import dev.shunter.core.catalog.Table;
-import org.junit.jupiter.api.BeforeAll;
-import dev.shunter.sandbox.support.Tasks;
-import java.util.HashMap;
-import java.util.Queue;
-import dev.shunter.core.connector.CopySource;
-import dev.shunter.core.plan.PlanNode;
-import java.time.Duration;
-import java.util.function.Supplier;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import dev.shunter.core.connector.RowChange;
-import java.util.concurrent.atomic.AtomicInteger;
+
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import dev.shunter.core.connector.ChangeTracking;
-import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
-import dev.shunter.core.connector.CopySource.Scope;
-import org.neo4j.driver.exceptions.Neo4jException;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.ParallelTasks;
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.ChangeTracking;
+import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.CopySource.Scope;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.RowChange;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.connector.TableChanges;
+import dev.shunter.core.connector.TableState;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.sandbox.support.Tasks;
+import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.neo4j.driver.exceptions.Neo4jException;
 
 /** Exact reads and the change feed through the server plugin, on the real engine. */
 class Neo4jPluginTest extends Neo4jFixture {
@@ -67,7 +68,8 @@ class Neo4jPluginTest extends Neo4jFixture {
     createIndex("Town", "id");
     createIndex("account", "id");
     runCypher(
-        "UNWIND range(1, %d) AS id CREATE (:account {id: id, balance: 0})".formatted(ACCOUNT_COUNT));
+        "UNWIND range(1, %d) AS id CREATE (:account {id: id, balance: 0})"
+            .formatted(ACCOUNT_COUNT));
     Map<String, Object> configuration = copyConfiguration();
     configuration.put(
         "tables",
@@ -211,7 +213,8 @@ class Neo4jPluginTest extends Neo4jFixture {
       assertThat(join.readRows(session)).containsExactly("81");
 
       runCypher("MATCH (t:Town {id: 8}) SET t.size = 8");
-      assertThatThrownBy(() -> join.readRows(session)).isInstanceOf(PushdownRejectedException.class);
+      assertThatThrownBy(() -> join.readRows(session))
+          .isInstanceOf(PushdownRejectedException.class);
     }
   }
 
@@ -223,9 +226,12 @@ class Neo4jPluginTest extends Neo4jFixture {
       configuration.put("port", proxy.getPort());
       try (ConnectorHarness proxied = new ConnectorHarness("store", configuration)) {
         proxied.discoverTables();
-        var _ = proxy.delayRequests("Town", () -> runCypher("MATCH (t:Town {id: 1}) SET t.size = t.size + 1"));
+        var _ =
+            proxy.delayRequests(
+                "Town", () -> runCypher("MATCH (t:Town {id: 1}) SET t.size = t.size + 1"));
 
-        assertThat(proxied.readRows("SELECT name FROM \"Town\" WHERE id = 1 AND size > 0")).containsExactly("t1");
+        assertThat(proxied.readRows("SELECT name FROM \"Town\" WHERE id = 1 AND size > 0"))
+            .containsExactly("t1");
       }
     }
   }
@@ -247,7 +253,8 @@ class Neo4jPluginTest extends Neo4jFixture {
 
       assertThatThrownBy(() -> query.readRows(session))
           .isInstanceOfSatisfying(
-              SnapshotChangedException.class, failure -> assertThat(failure.isRetryable()).isTrue());
+              SnapshotChangedException.class,
+              failure -> assertThat(failure.isRetryable()).isTrue());
     }
     assertGapAndRecovery(copy);
   }
@@ -261,7 +268,8 @@ class Neo4jPluginTest extends Neo4jFixture {
       runCypher("MATCH (t:Town) SET t.size = 0");
       restartBackend();
 
-      assertThatThrownBy(() -> query.readRows(session)).isInstanceOf(SnapshotChangedException.class);
+      assertThatThrownBy(() -> query.readRows(session))
+          .isInstanceOf(SnapshotChangedException.class);
     }
     assertGapAndRecovery(copy);
   }
@@ -286,7 +294,8 @@ class Neo4jPluginTest extends Neo4jFixture {
     try (ConnectorHarness declared =
         declareTable(
             "sku",
-            parseYaml("{label: sku, columns: [{name: code, type: bigint}], primary_key: [code]}"))) {
+            parseYaml(
+                "{label: sku, columns: [{name: code, type: bigint}], primary_key: [code]}"))) {
       CopySource source = declared.getConnector().findCopySource();
       Set<Scope> scopes = Set.of(new Scope(declared.getTable("sku"), null));
       assertThat(source.describeFeed()).contains("change log");

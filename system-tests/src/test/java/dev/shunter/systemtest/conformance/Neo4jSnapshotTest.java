@@ -1,10 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.connector.CopySource;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -15,17 +12,13 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import dev.shunter.core.connector.PushdownRejectedException;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
-import dev.shunter.core.connector.SpareConnections;
-import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
-import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,12 +26,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +38,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -128,8 +119,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
       configuration.put("port", proxy.getPort());
       try (ConnectorHarness proxied = new ConnectorHarness("store", configuration);
-          BackendSession session =
-              proxied.discoverTables().openSession(false, 1)) {
+          BackendSession session = proxied.discoverTables().openSession(false, 1)) {
         AtomicInteger runCount = new AtomicInteger();
         var _ =
             proxy.delayRequests(
@@ -154,7 +144,10 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
       configuration.put("port", proxy.getPort());
       try (ConnectorHarness proxied = new ConnectorHarness("store", configuration)) {
-        BoundFragment query = proxied.discoverTables().prepareQuery("SELECT id FROM item WHERE element_id = 'marker'");
+        BoundFragment query =
+            proxied
+                .discoverTables()
+                .prepareQuery("SELECT id FROM item WHERE element_id = 'marker'");
         AtomicInteger runCount = new AtomicInteger();
         var _ =
             proxy.delayRequests(
@@ -352,9 +345,14 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
             isDeclared
                 ? Map.of("version", Map.of("label", "versions", "property", "account"))
                 : Map.of())) {
-      Set<CopySource.Scope> scopes = Set.of(new CopySource.Scope(copying.getTable("account"), null));
+      Set<CopySource.Scope> scopes =
+          Set.of(new CopySource.Scope(copying.getTable("account"), null));
       Supplier<Object> barrier =
-          () -> copying.getConnector().findCopySource().readBarrier(scopes, System.nanoTime() + Duration.ofMinutes(1).toNanos());
+          () ->
+              copying
+                  .getConnector()
+                  .findCopySource()
+                  .readBarrier(scopes, System.nanoTime() + Duration.ofMinutes(1).toNanos());
       Object earlierStates = barrier.get();
       runCypher(formatTransfer(1) + versionUpdate);
       Object states = barrier.get();

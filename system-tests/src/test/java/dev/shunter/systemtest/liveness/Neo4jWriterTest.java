@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.liveness;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.sandbox.Engines;
@@ -12,7 +11,6 @@ import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -25,17 +23,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.neo4j.driver.Driver;
 
 /**
@@ -64,7 +57,8 @@ class Neo4jWriterTest {
                 .schema(new DatasetSchema(Map.of("store", BackendKind.GRAPH_STORE), List.of()))
                 .dataDirectory(SharedFixtures.createDirectory("written-graph-data"))
                 .engines(Engines.REAL)
-                .disableChangeFeeds(!hasPlugin).plannerCount(1)
+                .disableChangeFeeds(!hasPlugin)
+                .plannerCount(1)
                 .build());
     driver = ((Neo4jServer) sandbox.getBackendServer("store")).openDriver();
     driver

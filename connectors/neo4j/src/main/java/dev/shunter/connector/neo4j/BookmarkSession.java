@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.connector.TableState;
 import dev.shunter.connector.neo4j.SessionSnapshot.ReadKey;
 import dev.shunter.connector.neo4j.SnapshotProof.State;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
@@ -8,28 +7,18 @@ import dev.shunter.connector.neo4j.cypher.CypherStatement;
 import dev.shunter.connector.neo4j.cypher.RowList;
 import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
-import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.ParallelTasks;
-import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.PushdownRejectedException;
-import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
+import dev.shunter.core.connector.TableState;
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.BatchSink;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +42,10 @@ final class BookmarkSession extends Neo4jSession {
   }
 
   private BookmarkSession(
-      Neo4jBackend backend, SessionOptions options, List<Table> copiedTables, @Nullable RetainedState retainedState) {
+      Neo4jBackend backend,
+      SessionOptions options,
+      List<Table> copiedTables,
+      @Nullable RetainedState retainedState) {
     super(backend, options, copiedTables);
     this.retainedState = retainedState;
     versions = retainedState == null ? null : retainedState.versions;
@@ -83,7 +75,9 @@ final class BookmarkSession extends Neo4jSession {
   }
 
   private State readState() {
-    if (copiedTables.stream().map(GraphTable::getDeclaration).anyMatch(TableDeclaration::isVersioned)) {
+    if (copiedTables.stream()
+        .map(GraphTable::getDeclaration)
+        .anyMatch(TableDeclaration::isVersioned)) {
       State declared = new State(getVersions().getBookmark(), getVersions());
       if (snapshot.matchesState(declared)) {
         return declared;
@@ -115,19 +109,17 @@ final class BookmarkSession extends Neo4jSession {
     StatementRead retained =
         retainedState == null ? null : retainedState.results.get(new ReadKey(statement));
     return retained == null
-        ? new StatementRead(
-            statement,
-            !(fragment.plan() instanceof PlanNode.Scan))
+        ? new StatementRead(statement, !(fragment.plan() instanceof PlanNode.Scan))
         : retained.copyResult();
   }
 
   /** Concurrent parts need a shorter interval without commits than the whole statement. */
   private List<CypherStatement> generateStatements(
       Neo4jFragment fragment, FragmentArguments arguments, boolean prefersRowList) {
-      return backend.getBookmarks().hasRecentCommit()
-          ? CypherGenerator.generateParts(
-              fragment.plan(), arguments, prefersRowList, backend.getTableSizes()::choosePartCount)
-          : List.of(CypherGenerator.generateStatement(fragment.plan(), arguments, prefersRowList));
+    return backend.getBookmarks().hasRecentCommit()
+        ? CypherGenerator.generateParts(
+            fragment.plan(), arguments, prefersRowList, backend.getTableSizes()::choosePartCount)
+        : List.of(CypherGenerator.generateStatement(fragment.plan(), arguments, prefersRowList));
   }
 
   private void runReads(
@@ -193,12 +185,16 @@ final class BookmarkSession extends Neo4jSession {
       }
       RetainedState next = new RetainedState(snapshot.collectResults(state), state.versions());
       throw new SnapshotChangedException(
-          backend.getName(), nextOptions -> new BookmarkSession(backend, nextOptions, copiedTables, next));
+          backend.getName(),
+          nextOptions -> new BookmarkSession(backend, nextOptions, copiedTables, next));
     }
     for (StatementRead read : reads) {
-      SharedCheck.Reading reading = new SharedCheck.Reading(state.bookmark(), read.getProvenNanos());
+      SharedCheck.Reading reading =
+          new SharedCheck.Reading(state.bookmark(), read.getProvenNanos());
       backend.getSchemaCheck().checkUniqueKeys(verifier, read.getStatement().uniqueKeys(), reading);
-      backend.getSchemaCheck().checkIndexes(verifier, read.getStatement().searchedIndexes(), reading);
+      backend
+          .getSchemaCheck()
+          .checkIndexes(verifier, read.getStatement().searchedIndexes(), reading);
     }
     verifiedState = state;
   }

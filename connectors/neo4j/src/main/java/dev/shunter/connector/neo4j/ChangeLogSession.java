@@ -1,26 +1,26 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.connector.TableState;
-import dev.shunter.connector.neo4j.cypher.CypherStatement;
-import java.util.Set;
+import dev.shunter.connector.neo4j.SessionPosition.Run;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
-import dev.shunter.core.connector.SessionOptions;
-import java.util.List;
+import dev.shunter.connector.neo4j.cypher.CypherStatement;
+import dev.shunter.connector.neo4j.cypher.RowIdentity;
+import dev.shunter.connector.neo4j.schema.GraphIndex;
 import dev.shunter.connector.neo4j.schema.UniqueKey;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SharedCheck;
+import dev.shunter.core.connector.TableState;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.BatchSink;
 import java.util.ArrayList;
-import dev.shunter.core.catalog.Table;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import java.util.Map;
-import dev.shunter.core.connector.PushdownRejectedException;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.connector.neo4j.schema.GraphIndex;
 import java.util.function.Consumer;
-import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.SharedCheck;
-import dev.shunter.connector.neo4j.cypher.RowIdentity;
-import dev.shunter.connector.neo4j.SessionPosition.Run;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session on a server with Shunter's plugin, whose statements return the rows of one position in
@@ -116,7 +116,8 @@ final class ChangeLogSession extends Neo4jSession {
     RowWriter writer = new RowWriter(backend, statement.outputs(), sink);
     for (int runCount = 1; ; runCount++) {
       Run run = position.createRun();
-      ResultBuffer buffer = new ResultBuffer(record -> writer.writeRow((List<?>) record.getFirst()));
+      ResultBuffer buffer =
+          new ResultBuffer(record -> writer.writeRow((List<?>) record.getFirst()));
       boolean isExact = runOperators(run, statement, scans, buffer);
       List<List<?>> records = buffer.findRecords();
       if (isExact) {

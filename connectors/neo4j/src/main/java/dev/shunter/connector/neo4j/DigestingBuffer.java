@@ -1,11 +1,12 @@
 package dev.shunter.connector.neo4j;
 
 import java.nio.ByteBuffer;
-import java.security.NoSuchAlgorithmException;
-import org.jspecify.annotations.Nullable;
 import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** A buffer with a digest of all its records, by which two runs of a statement are compared. */
 final class DigestingBuffer extends ResultBuffer {
   private final MessageDigest hash = createHash();

@@ -43,7 +43,10 @@ final class FragmentHistory {
   /** Tests whether a result has been too large for a row list or a buffer. */
   boolean isLarge(Neo4jFragment fragment) {
     Size size = largestSizes.getIfPresent(fragment.text());
-    return size != null && !prefersRowList(fragment) && (size.rowCount > RowList.MAXIMUM_ROW_COUNT / 2 || size.byteCount > ResultBuffer.MAXIMUM_BYTE_COUNT);
+    return size != null
+        && !prefersRowList(fragment)
+        && (size.rowCount > RowList.MAXIMUM_ROW_COUNT / 2
+            || size.byteCount > ResultBuffer.MAXIMUM_BYTE_COUNT);
   }
 
   void recordResult(Neo4jFragment fragment, long rowCount, long byteCount) {

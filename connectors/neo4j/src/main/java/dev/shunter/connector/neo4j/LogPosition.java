@@ -3,6 +3,7 @@ package dev.shunter.connector.neo4j;
 import dev.shunter.core.connector.TableState;
 import java.util.Comparator;
 import java.util.List;
+
 /**
  * A committed state in the plugin's change log.
  *

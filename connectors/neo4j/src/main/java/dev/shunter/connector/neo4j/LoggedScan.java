@@ -1,28 +1,29 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.Column;
-import dev.shunter.core.type.Type;
-import java.util.List;
-import dev.shunter.core.function.EvaluationContext;
-import java.util.ArrayList;
-import dev.shunter.core.expression.Expressions;
-import org.jspecify.annotations.Nullable;
-import java.util.Iterator;
-import dev.shunter.core.vector.VectorBuilder;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.expression.CompiledExpression;
-import java.util.stream.IntStream;
-import dev.shunter.core.vector.Batch;
 import static java.util.Objects.requireNonNull;
-import dev.shunter.connector.neo4j.schema.GraphTable;
-import dev.shunter.core.expression.evaluator.ExpressionCompiler;
-import dev.shunter.connector.neo4j.schema.GraphValues;
-import dev.shunter.core.plan.Plans;
+
 import dev.shunter.connector.neo4j.LoggedTable.ChangedRow;
 import dev.shunter.connector.neo4j.cypher.CypherStatement.Output;
+import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
+import dev.shunter.connector.neo4j.schema.GraphValues;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.CompiledExpression;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.vector.VectorBuilder;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A scan in one execution of a fragment, and the test of which changed rows can affect it. */
 final class LoggedScan {
@@ -63,7 +64,8 @@ final class LoggedScan {
 
   List<Output> listOutputs() {
     return IntStream.range(0, columns.size())
-        .mapToObj(index -> new Output(scan.columns().get(index).type(), columns.get(index), 0, null))
+        .mapToObj(
+            index -> new Output(scan.columns().get(index).type(), columns.get(index), 0, null))
         .toList();
   }
 

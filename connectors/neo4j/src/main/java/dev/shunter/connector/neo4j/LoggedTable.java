@@ -1,16 +1,16 @@
 package dev.shunter.connector.neo4j;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.Map;
-import dev.shunter.connector.neo4j.schema.TableDeclaration;
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.function.Consumer;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
 import dev.shunter.connector.neo4j.schema.GraphTable.StoredColumn;
 import dev.shunter.connector.neo4j.schema.Source;
+import dev.shunter.connector.neo4j.schema.TableDeclaration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Some columns of a table, in the form that the plugin's procedures take. */
 final class LoggedTable {

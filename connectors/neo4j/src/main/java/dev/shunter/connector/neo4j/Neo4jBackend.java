@@ -10,7 +10,6 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.vector.ObjectVector;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,32 +1,32 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.catalog.TableColumn;
-import dev.shunter.core.connector.TableState;
-import dev.shunter.core.error.SqlException;
-import java.util.Set;
-import java.util.Objects;
-import dev.shunter.core.connector.SessionOptions;
-import java.util.List;
-import dev.shunter.core.connector.SnapshotChangedException;
-import java.util.ArrayList;
-import dev.shunter.core.catalog.Table;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.core.connector.ChangeTracking;
-import com.github.benmanes.caffeine.cache.Cache;
-import java.util.Map;
-import java.time.Duration;
-import dev.shunter.core.connector.BackendOverloadedException;
-import dev.shunter.core.connector.CopySource;
-import dev.shunter.core.connector.TableChanges;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.stream.Collectors;
-import dev.shunter.core.connector.StateSession;
 import static java.util.Objects.requireNonNull;
-import dev.shunter.core.connector.RowChange;
-import dev.shunter.connector.neo4j.schema.GraphTable;
-import dev.shunter.connector.neo4j.schema.GraphValues;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.neo4j.LoggedTable.Call;
 import dev.shunter.connector.neo4j.LoggedTable.ChangedRow;
+import dev.shunter.connector.neo4j.schema.GraphTable;
+import dev.shunter.connector.neo4j.schema.GraphValues;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.BackendOverloadedException;
+import dev.shunter.core.connector.ChangeTracking;
+import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.RowChange;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.connector.TableChanges;
+import dev.shunter.core.connector.TableState;
+import dev.shunter.core.error.SqlException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks changed rows through the server's plugin. Without it, the version of a table is its
@@ -69,7 +69,8 @@ final class Neo4jCopySource implements CopySource {
       Map<Table, TableState> states = session.readStates();
       return scopes.stream()
           .filter(scope -> states.containsKey(scope.table()))
-          .collect(Collectors.toMap(scope -> scope, scope -> requireNonNull(states.get(scope.table()))));
+          .collect(
+              Collectors.toMap(scope -> scope, scope -> requireNonNull(states.get(scope.table()))));
     }
   }
 
@@ -129,7 +130,8 @@ final class Neo4jCopySource implements CopySource {
         : "None, and no table is copied: both need Neo4j's Community Edition.";
   }
 
-  private static RowChange convertRow(Table table, List<GraphTable.StoredColumn> storedColumns, ChangedRow row) {
+  private static RowChange convertRow(
+      Table table, List<GraphTable.StoredColumn> storedColumns, ChangedRow row) {
     if (!(row.values() instanceof List<?> storedValues)) {
       return new RowChange(List.of(row.id()), null);
     }
@@ -137,7 +139,8 @@ final class Neo4jCopySource implements CopySource {
     for (Object storedValue : storedValues) {
       TableColumn column = table.columns().get(values.size());
       Object value = GraphValues.convertValue(storedValue, column.type());
-      boolean isValid = value != null || (storedValue == null && !storedColumns.get(values.size()).isKey());
+      boolean isValid =
+          value != null || (storedValue == null && !storedColumns.get(values.size()).isKey());
       values.add(isValid ? value : RowChange.Marker.UNKNOWN);
     }
     values.add(row.id());

@@ -1,25 +1,26 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.connector.RowEstimates;
-import dev.shunter.connector.sql.UnsupportedPushdownException;
-import dev.shunter.core.connector.SessionOptions;
-import java.util.List;
-import dev.shunter.core.connector.SnapshotChangedException;
-import dev.shunter.core.vector.BatchSink;
-import java.util.ArrayList;
-import dev.shunter.core.catalog.Table;
-import java.util.Map;
-import dev.shunter.core.connector.PushdownRejectedException;
-import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.error.SqlState;
-import dev.shunter.core.connector.StateSession;
-import java.util.Collections;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.shunter.connector.neo4j.cypher.RowList;
+import dev.shunter.connector.sql.UnsupportedPushdownException;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.RowEstimates;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PreparedFragment;
+import dev.shunter.core.vector.BatchSink;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
 /** The statements of one attempt. A subclass makes them see one committed state. */
 abstract sealed class Neo4jSession implements StateSession
     permits BookmarkSession, ChangeLogSession {

@@ -1,6 +1,7 @@
 package dev.shunter.connector.neo4j;
 
 import java.time.Duration;
+
 /**
  * A token bucket that limits the repeats of reads that finally fail to a tenth of the time of all
  * statements. Thread-safe.

@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j;
 
-
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;

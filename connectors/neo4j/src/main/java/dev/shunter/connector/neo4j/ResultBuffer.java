@@ -1,11 +1,12 @@
 package dev.shunter.connector.neo4j;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import dev.shunter.connector.neo4j.bolt.BoltConnection;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** The records of one run of a statement, while they are few. */
 sealed class ResultBuffer implements BoltConnection.RecordConsumer permits DigestingBuffer {
   static final long MAXIMUM_BYTE_COUNT = 1 << 20;

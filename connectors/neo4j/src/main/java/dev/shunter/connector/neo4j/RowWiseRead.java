@@ -1,24 +1,25 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.connector.neo4j.cypher.CypherStatement;
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.plan.Assignment;
-import dev.shunter.core.expression.Expression;
-import dev.shunter.core.connector.SnapshotChangedException;
-import java.util.List;
-import dev.shunter.core.vector.BatchSink;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.core.connector.PushdownRejectedException;
-import java.util.Map;
-import dev.shunter.connector.neo4j.bolt.BoltConnection;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.vector.Batch;
 import static java.util.Objects.requireNonNull;
-import dev.shunter.core.expression.evaluator.ExpressionCompiler;
-import dev.shunter.connector.neo4j.cypher.RowList;
+
 import dev.shunter.connector.neo4j.LoggedTable.ChangedRow;
 import dev.shunter.connector.neo4j.SessionPosition.Run;
+import dev.shunter.connector.neo4j.bolt.BoltConnection;
+import dev.shunter.connector.neo4j.cypher.CypherStatement;
+import dev.shunter.connector.neo4j.cypher.RowList;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.evaluator.ExpressionCompiler;
+import dev.shunter.core.plan.Assignment;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.vector.BatchSink;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
@@ -134,7 +135,9 @@ final class RowWiseRead {
   }
 
   private Run runStatement(
-      CypherStatement statement, Map<String, ?> parameters, BoltConnection.RecordConsumer consumer) {
+      CypherStatement statement,
+      Map<String, ?> parameters,
+      BoltConnection.RecordConsumer consumer) {
     Run run = position.createRun();
     run.runStatement(statement.text(), parameters, !(plan instanceof PlanNode.Scan), consumer);
     return run;
@@ -184,7 +187,9 @@ final class RowWiseRead {
         Batch rows = evaluateNode(input, scannedRows);
         yield new Batch(
             assignments.stream()
-                .map(assignment -> ExpressionCompiler.compile(assignment.expression(), input.columns()))
+                .map(
+                    assignment ->
+                        ExpressionCompiler.compile(assignment.expression(), input.columns()))
                 .map(expression -> expression.evaluate(rows, arguments.context()))
                 .toList(),
             rows.rowCount());

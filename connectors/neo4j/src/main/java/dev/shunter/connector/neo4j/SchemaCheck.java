@@ -1,23 +1,23 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.connector.TableState;
-import java.util.HashMap;
-import java.util.List;
-import dev.shunter.core.catalog.Table;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
-import dev.shunter.connector.neo4j.schema.GraphTable;
-import dev.shunter.connector.neo4j.cypher.CypherStatement;
+
 import dev.shunter.connector.neo4j.schema.GraphIndex;
+import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.GraphValues;
 import dev.shunter.connector.neo4j.schema.UniqueKey;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.TableState;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** Verifies what statements assume about constraints and indexes, once per commit. Thread-safe. */
 final class SchemaCheck {

@@ -1,16 +1,16 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
+import dev.shunter.connector.neo4j.schema.GraphQueries;
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
 import java.util.Map;
-import dev.shunter.connector.neo4j.schema.GraphQueries;
-import java.util.function.BiConsumer;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Whether a server has Shunter's plugin, and the positions of its change log. Thread-safe. */
 final class ServerPlugin {
@@ -73,7 +73,8 @@ final class ServerPlugin {
 
   LogPosition readPosition(StatementRunner runner) {
     AtomicReference<@Nullable LogPosition> result = new AtomicReference<>();
-    runner.runStatements(List.of(createPositionRequest((position, _) -> result.set(position))), false);
+    runner.runStatements(
+        List.of(createPositionRequest((position, _) -> result.set(position))), false);
     return requirePosition(result.get());
   }
 

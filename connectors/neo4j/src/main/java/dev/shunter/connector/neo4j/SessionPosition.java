@@ -1,17 +1,17 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.core.connector.SnapshotChangedException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.stream.Gatherers;
 import dev.shunter.connector.neo4j.LoggedTable.Call;
 import dev.shunter.connector.neo4j.LoggedTable.ChangedRow;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.RecordConsumer;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Summary;
+import dev.shunter.core.connector.SnapshotChangedException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** The position in the change log whose rows all statements of a session return. Thread-safe. */
 final class SessionPosition {
@@ -111,7 +111,8 @@ final class SessionPosition {
       BiConsumer<LoggedScan, ChangedRow> consumer) {
     List<Call> calls =
         scans.stream()
-            .map(scan -> scan.getTable().createOldRowsCall(start, row -> consumer.accept(scan, row)))
+            .map(
+                scan -> scan.getTable().createOldRowsCall(start, row -> consumer.accept(scan, row)))
             .toList();
     calls.stream()
         .map(Call::getRequest)

@@ -1,13 +1,9 @@
 package dev.shunter.connector.neo4j;
 
 import dev.shunter.core.concurrent.ParallelTasks;
-import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.PushdownRejectedException;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
-import dev.shunter.core.connector.SpareConnections;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -80,7 +75,8 @@ final class SnapshotProof {
               .getBackend()
               .getTableSizes()
               .areSmall(reads.stream().flatMap(read -> read.getStatement().tables().stream()))) {
-        throw new PushdownRejectedException(failure.getBackend(), "only scans of these tables fit between two commits");
+        throw new PushdownRejectedException(
+            failure.getBackend(), "only scans of these tables fit between two commits");
       }
       throw failure;
     }
@@ -121,7 +117,9 @@ final class SnapshotProof {
       action.accept(ownCount);
       return;
     }
-    options.spareConnections().borrowConnections(desiredCount - ownCount, count -> action.accept(ownCount + count));
+    options
+        .spareConnections()
+        .borrowConnections(desiredCount - ownCount, count -> action.accept(ownCount + count));
   }
 
   static long sumDurations(List<StatementRead> reads) {

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Runs statements on pooled connections until a deadline or a cancellation. Thread-safe. */
@@ -116,7 +115,9 @@ final class StatementRunner {
         }
         List<Summary> summaries = connection.runStatements(requests, getTimeoutMillis());
         backend.getBookmarks().recordBookmark(summaries.getLast().bookmark());
-        backend.getRepeatAllowance().recordStatement(summaries.stream().mapToLong(Summary::durationNanos).sum());
+        backend
+            .getRepeatAllowance()
+            .recordStatement(summaries.stream().mapToLong(Summary::durationNanos).sum());
         return summaries;
       } catch (IOException exception) {
         connection.close();
@@ -155,7 +156,8 @@ final class StatementRunner {
       return createTimeout();
     }
     // The server has restarted without the plugin.
-    if (code.endsWith("ProcedureNotFound") && String.valueOf(exception.getMessage()).contains("shunter.")) {
+    if (code.endsWith("ProcedureNotFound")
+        && String.valueOf(exception.getMessage()).contains("shunter.")) {
       return backend.getPlugin().markUnavailable();
     }
     // A server that has terminated a transaction because it shuts down refuses the retry.

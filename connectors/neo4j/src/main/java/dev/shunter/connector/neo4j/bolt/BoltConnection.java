@@ -174,7 +174,8 @@ public final class BoltConnection extends BackendConnection {
       long endNanos = System.nanoTime();
       long executionNanos = getNanos(footer, "t_last");
       long serverNanos = getNanos(header, "t_first") + executionNanos;
-      summaries.add(new Summary(bookmark, Math.max(serverNanos, endNanos - startNanos), executionNanos));
+      summaries.add(
+          new Summary(bookmark, Math.max(serverNanos, endNanos - startNanos), executionNanos));
       startNanos = endNanos;
     }
     return summaries;

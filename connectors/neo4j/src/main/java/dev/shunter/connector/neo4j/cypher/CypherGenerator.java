@@ -70,7 +70,10 @@ public final class CypherGenerator {
 
   /** Any other {@code identity} than NONE needs a filter and projection of one table. */
   public static CypherStatement generateStatement(
-      PlanNode fragment, @Nullable FragmentArguments arguments, boolean prefersRowList, RowIdentity identity) {
+      PlanNode fragment,
+      @Nullable FragmentArguments arguments,
+      boolean prefersRowList,
+      RowIdentity identity) {
     return translateFragment(fragment, arguments, prefersRowList, false, identity);
   }
 
@@ -88,7 +91,8 @@ public final class CypherGenerator {
     boolean isScan = isRowWise(fragment) && !statement.isSearch();
     int scanPartCount = isScan ? partCounter.applyAsInt(statement.tables()) : 1;
     return scanPartCount > 1
-        ? translateFragment(fragment, arguments, prefersRowList, true, RowIdentity.NONE).splitByNodes(scanPartCount)
+        ? translateFragment(fragment, arguments, prefersRowList, true, RowIdentity.NONE)
+            .splitByNodes(scanPartCount)
         : statement.splitByKeys();
   }
 
@@ -134,7 +138,8 @@ public final class CypherGenerator {
         (arguments == null || isPartitioned || identity == RowIdentity.CHECKED
                 ? RowExpression.formatLiteral(terms)
                 : RowExpression.formatParameterized(terms, context))
-            + unknownProperties + identity.formatSuffix(generator.scanVariables);
+            + unknownProperties
+            + identity.formatSuffix(generator.scanVariables);
     return context.createStatement(
         clauses + "\nRETURN " + row + " AS row" + block.getOrderClause(),
         isRowList ? clauses + RowList.formatReturn(row) : null,

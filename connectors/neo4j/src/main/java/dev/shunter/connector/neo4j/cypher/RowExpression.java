@@ -45,7 +45,8 @@ final class RowExpression {
   private static @Nullable String findEntityVariable(Term term) {
     return term.origin() instanceof Origin origin
             && origin.column().source() == Source.ENTITY
-            && !term.isElementId() && !origin.column().isRowId()
+            && !term.isElementId()
+            && !origin.column().isRowId()
             && origin.formatAccess().equals(term.uncheckedText())
         ? origin.variable()
         : null;

@@ -1,12 +1,12 @@
 package dev.shunter.connector.neo4j.schema;
 
-import dev.shunter.core.catalog.TableColumn;
-import dev.shunter.core.type.Type;
-import java.util.ArrayList;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.inference.InferredColumns;
 import dev.shunter.core.inference.SchemaKey;
+import dev.shunter.core.type.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;

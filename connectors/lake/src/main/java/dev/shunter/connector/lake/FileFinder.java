@@ -50,15 +50,24 @@ final class FileFinder {
     fragments.forEach(fragment -> Plans.visitAll(fragment, nodes::add));
     for (PlanNode node : nodes) {
       if (node instanceof PlanNode.Scan scan
-          && scan.table().handle() instanceof TableHandle table) {
-        if (table.log() != null) {
-          keys.add(new ListingKey.Log(table.prefix(), table.log()));
-        } else if (table.listingNames().isEmpty()) {
-          keys.add(createWholeKey(table.prefix()));
-        }
+          && scan.table().handle() instanceof TableHandle table
+          && (table.log() != null || table.listingNames().isEmpty())) {
+        keys.add(createTableKey(table));
       }
     }
     return keys;
+  }
+
+  /** Returns the listing that names all files of {@code table}. */
+  static ListingKey createTableKey(TableHandle table) {
+    return table.log() == null
+        ? createWholeKey(table.prefix())
+        : new ListingKey.Log(table.prefix(), table.log());
+  }
+
+  /** Tests whether {@link #findFiles} can avoid a listing of the whole table. */
+  static boolean canNarrowListings(LakeFragment fragment) {
+    return !needsAllFiles(fragment) && hasListingCondition(fragment, Set.of());
   }
 
   /** Returns the files in path order. */
@@ -68,7 +77,7 @@ final class FileFinder {
         handle.log() == null
             ? walkDirectories(snapshot, tableFiles, scope).stream()
             : snapshot
-                .pinListings(List.of(new ListingKey.Log(handle.prefix(), handle.log())))
+                .pinListings(List.of(createTableKey(handle)))
                 .getFirst()
                 .getEntries(fragment.getTable(), true, tableFiles, scope)
                 .files()
@@ -114,7 +123,7 @@ final class FileFinder {
       return files;
     }
     Table table = fragment.getTable();
-    if (origin == ColumnOrigin.ALL_FILES || fragment.readsAllColumns()) {
+    if (needsAllFiles(fragment)) {
       rejectNewColumn(!tableFiles.readCurrentColumns(table, scope).equals(table.columns()));
     } else if (!files.isEmpty()) {
       tableFiles.verifyColumns(table, unverifiedColumns, scope);
@@ -181,19 +190,29 @@ final class FileFinder {
 
   private Directory createKey(String prefix, Set<String> decidedNames, LakeSnapshot snapshot) {
     Directory recursiveKey = createWholeKey(prefix);
-    TableHandle handle = fragment.getHandle();
-    boolean canPrune =
-        !handle.listingNames().isEmpty()
-            && !snapshot.isFree(recursiveKey)
-            && fragment.getPredicate().getConjuncts().stream()
-                .flatMap(conjunct -> conjunct.inputs().stream())
-                .map(column -> fragment.getTableColumn(column).name())
-                .anyMatch(
-                    name -> handle.listingNames().contains(name) && !decidedNames.contains(name));
-    return canPrune ? new Directory(prefix, false) : recursiveKey;
+    return !snapshot.isFree(recursiveKey) && hasListingCondition(fragment, decidedNames)
+        ? new Directory(prefix, false)
+        : recursiveKey;
   }
 
-  private boolean canMatch(DataFile file) {
+  private static boolean hasListingCondition(LakeFragment fragment, Set<String> decidedNames) {
+    Set<String> listingNames = fragment.getHandle().listingNames();
+    return !listingNames.isEmpty()
+        && fragment.getPredicate().getConjuncts().stream()
+            .flatMap(conjunct -> conjunct.inputs().stream())
+            .map(column -> fragment.getTableColumn(column).name())
+            .anyMatch(name -> listingNames.contains(name) && !decidedNames.contains(name));
+  }
+
+  /** Tests whether a file in any partition can change the columns that {@code fragment} reads. */
+  private static boolean needsAllFiles(LakeFragment fragment) {
+    ColumnOrigin origin = fragment.getHandle().columnOrigin();
+    return origin == ColumnOrigin.ALL_FILES
+        || (origin == ColumnOrigin.LISTED_FILES && fragment.readsAllColumns());
+  }
+
+  /** Tests, without I/O, whether {@code file} can hold a row that passes the predicate. */
+  boolean canMatch(DataFile file) {
     if (file.logEntry() instanceof LogEntry entry) {
       return zoneTest.canMatch(column -> entry.getRange(fragment.getTableColumn(column)));
     }

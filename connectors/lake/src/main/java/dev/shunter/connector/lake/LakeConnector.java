@@ -21,6 +21,7 @@ import dev.shunter.connector.lake.table.TableVersions;
 import dev.shunter.connector.lake.table.UnfinishedFiles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.FactRecordingConnector;
@@ -47,6 +48,7 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
   private final @Nullable IcebergCatalog catalog;
   private final LakeResources resources;
   private final SupportedFormats formats;
+  private final @Nullable CopySource copySource;
   private volatile @Nullable FragmentDistributor distributor;
 
   LakeConnector(String backendName, ObjectStore store, LakeConfiguration configuration) {
@@ -79,8 +81,11 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
             footers,
             new SharedListings(store),
             tableFiles,
+            new TableStates(tableFiles, store),
             new ChunkCopies(configuration.getCopyByteCount()),
             new KeyIndex());
+    copySource =
+        Objects.equals(configuration.copies(), false) ? null : new LakeCopySource(resources, store);
   }
 
   @Override
@@ -188,7 +193,12 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
 
   @Override
   public BackendSession openSession(SessionOptions options) {
-    return new LakeSession(resources, options, Set.of());
+    return new LakeSession(resources, options, Set.of(), List.of());
+  }
+
+  @Override
+  public @Nullable CopySource findCopySource() {
+    return copySource;
   }
 
   @Override

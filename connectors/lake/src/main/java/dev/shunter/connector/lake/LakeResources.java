@@ -12,5 +12,6 @@ record LakeResources(
     FooterCache footers,
     SharedListings listings,
     TableFiles tableFiles,
+    TableStates tableStates,
     ChunkCopies copies,
     KeyIndex keyIndex) {}

@@ -1,19 +1,20 @@
 package dev.shunter.connector.lake;
 
-import com.google.common.collect.Sets;
 import dev.shunter.connector.lake.snapshot.LakeSnapshot;
 import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.connector.lake.table.TableHandle;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.FragmentDistributor;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
@@ -21,35 +22,47 @@ import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Runs fragments over the files of one snapshot. */
-final class LakeSession implements BackendSession {
+final class LakeSession implements StateSession {
   private final LakeResources resources;
   private final SpareConnections spareConnections;
   private final long deadlineNanos;
   private final CancellationToken cancellation = new CancellationToken();
   private final ReadScope scope;
   private final LakeSnapshot snapshot;
+  private final List<Table> copiedTables;
 
   /** A retry whose snapshot breaks runs to its end, so that the next one knows every listing. */
   private final boolean isVerifiedAtEnd;
 
-  /** Takes the listings that an earlier attempt of the query needed, to pin them together. */
-  LakeSession(LakeResources resources, SessionOptions options, Set<ListingKey> expectedKeys) {
+  /**
+   * Creates a session.
+   *
+   * @param expectedKeys the listings that an earlier attempt of the query needed, to pin them
+   *     together
+   * @param copiedTables those whose states {@link #readStates} returns
+   */
+  LakeSession(
+      LakeResources resources,
+      SessionOptions options,
+      Set<ListingKey> expectedKeys,
+      List<Table> copiedTables) {
+    this.copiedTables = copiedTables;
     this.resources = resources;
     spareConnections = options.spareConnections();
     deadlineNanos = options.deadlineNanos();
     scope = ReadScope.createWithDeadline(deadlineNanos);
     cancellation.addListener(scope::abort);
-    snapshot =
-        new LakeSnapshot(
-            resources.backendName(),
-            resources.listings(),
-            Set.copyOf(
-                Sets.union(expectedKeys, FileFinder.findCertainKeys(options.plannedFragments()))),
-            scope);
+    Set<ListingKey> keys = new HashSet<>(expectedKeys);
+    keys.addAll(FileFinder.findCertainKeys(options.plannedFragments()));
+    copiedTables.forEach(table -> keys.add(TableStates.createKey(table)));
+    snapshot = new LakeSnapshot(resources.backendName(), resources.listings(), keys, scope);
     isVerifiedAtEnd = options.isMultiStatement() && !expectedKeys.isEmpty();
   }
 
@@ -130,8 +143,21 @@ final class LakeSession implements BackendSession {
     if (snapshot.isBroken()) {
       Set<ListingKey> keys = Set.copyOf(snapshot.getPinnedKeys());
       throw new SnapshotChangedException(
-          resources.backendName(), options -> new LakeSession(resources, options, keys));
+          resources.backendName(),
+          options -> new LakeSession(resources, options, keys, copiedTables));
     }
+  }
+
+  @Override
+  public Map<Table, TableState> readStates() {
+    Map<Table, TableState> states = new HashMap<>();
+    for (Table table : copiedTables) {
+      if (resources.tableStates().readState(table, snapshot, scope) instanceof TableState state) {
+        states.put(table, state);
+      }
+    }
+    verifySnapshot();
+    return states;
   }
 
   @Override

@@ -101,6 +101,15 @@ final class DeltaEntry implements LogEntry {
   }
 
   @Override
+  public Object identifyRows() {
+    return List.of(
+        schema,
+        mappingMode,
+        partitionValues,
+        deletionVector == null ? "" : deletionVector.getUniqueId());
+  }
+
+  @Override
   public RoaringBitmap readDeletedRows(ParquetFile file, ReadScope scope) {
     return deletedRows.get();
   }

@@ -10,8 +10,11 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types.NestedField;
@@ -82,6 +85,18 @@ final class IcebergEntry implements LogEntry {
     return partitionValues.containsKey(definition.fieldId())
         ? partitionValues.get(definition.fieldId())
         : definition.initialDefault();
+  }
+
+  @Override
+  public Object identifyRows() {
+    Set<Object> deleteIds =
+        task.deletes().stream()
+            .map(
+                delete ->
+                    List.of(
+                        table.describeFile(delete), Optional.ofNullable(delete.contentOffset())))
+            .collect(Collectors.toSet());
+    return List.of(table.identifySchema(), partitionValues, deleteIds);
   }
 
   @Override

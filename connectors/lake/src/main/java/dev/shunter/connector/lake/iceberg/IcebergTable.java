@@ -155,6 +155,12 @@ final class IcebergTable implements FileIO {
     return describeFile(file.location(), file.fileSizeInBytes(), commitId);
   }
 
+  /** Returns a value that is equal for two versions which read the same columns from a file. */
+  Object identifySchema() {
+    return List.of(
+        getSchema().asStruct(), metadata.property(TableProperties.DEFAULT_NAME_MAPPING, ""));
+  }
+
   private StoredObject describeFile(String location, long size, String commitId) {
     return StoredObject.createImmutable(
         resolvePath(location), size, metadata.uuid() + "@" + commitId);

@@ -2,35 +2,22 @@ package dev.shunter.connector.lake.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.table.TableEntries;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.connector.SnapshotChangedException;
-import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The listings of one session, which all describe the store at one instant. Thread-safe. */
 public final class LakeSnapshot {
-  private static final int CONCURRENT_LISTING_COUNT = 8;
-
-  /** The search for a common instant fails only after both this time and this many rounds. */
-  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(2);
-
-  private static final int MINIMUM_ROUND_COUNT = 8;
-
-  private final String backendName;
   private final SharedListings listings;
-  private final ReadScope scope;
+  private final InstantSearch search;
+  private final long earliestNanos;
   private final Set<ListingKey> expectedKeys;
   private final Map<ListingKey, Listing> pinnedListings = new ConcurrentHashMap<>();
   private volatile boolean isBroken;
@@ -38,10 +25,19 @@ public final class LakeSnapshot {
   /** The first call of {@link #pinListings} also pins {@code expectedKeys}. */
   public LakeSnapshot(
       String backendName, SharedListings listings, Set<ListingKey> expectedKeys, ReadScope scope) {
-    this.backendName = backendName;
-    this.listings = listings;
+    this(new InstantSearch(backendName, listings, scope), expectedKeys, listings.getNanos());
+  }
+
+  private LakeSnapshot(InstantSearch search, Set<ListingKey> expectedKeys, long earliestNanos) {
+    this.search = search;
+    listings = search.listings();
     this.expectedKeys = expectedKeys;
-    this.scope = scope;
+    this.earliestNanos = earliestNanos;
+  }
+
+  /** Creates an independent snapshot that may use all listings which this one may use. */
+  public LakeSnapshot createSibling(Set<ListingKey> keys) {
+    return new LakeSnapshot(search, keys, earliestNanos);
   }
 
   /** Returns the objects of each key. They agree with earlier results unless {@link #isBroken}. */
@@ -51,19 +47,20 @@ public final class LakeSnapshot {
     missingKeys.removeIf(pinnedListings::containsKey);
     if (!missingKeys.isEmpty()) {
       // Keys that need two listings go first, so that the others need only one.
-      var _ =
-          fetchListings(
-              missingKeys.stream().filter(key -> !listings.hasRecentListing(key)).toList());
-      addListings(fetchListings(missingKeys));
+      List<ListingKey> outdatedKeys =
+          missingKeys.stream().filter(key -> !listings.hasRecentListing(key)).toList();
+      long startNanos =
+          search.fetchListings(outdatedKeys, earliestNanos).values().stream()
+              .mapToLong(Listing::endNanos)
+              .reduce(earliestNanos, Math::max);
+      addListings(search.fetchListings(missingKeys, startNanos));
     }
     return keys.stream().map(key -> requireNonNull(pinnedListings.get(key)).objects()).toList();
   }
 
   /** Tests whether pinning {@code key} now would cause no request of its own. */
   public boolean isFree(ListingKey key) {
-    return pinnedListings.containsKey(key)
-        || expectedKeys.contains(key)
-        || (pinnedListings.isEmpty() && expectedKeys.isEmpty() && listings.isListedSoon(key));
+    return pinnedListings.containsKey(key) || expectedKeys.contains(key);
   }
 
   /** Returns the entries of an earlier listing. They may be outdated, so they are only a hint. */
@@ -81,29 +78,9 @@ public final class LakeSnapshot {
     return isBroken;
   }
 
-  /** Repeats the listings that end too early, until the intervals of all of them intersect. */
-  private synchronized void addListings(Map<ListingKey, Listing> candidates) {
-    candidates.putAll(pinnedListings);
-    long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
-    for (int round = 0; ; round++) {
-      long instantNanos =
-          candidates.values().stream().mapToLong(Listing::sinceNanos).max().orElseThrow();
-      List<ListingKey> unprovenKeys =
-          candidates.entrySet().stream()
-              .filter(entry -> entry.getValue().untilNanos() < instantNanos)
-              .map(Map.Entry::getKey)
-              .toList();
-      if (unprovenKeys.isEmpty()) {
-        break;
-      }
-      if (round >= MINIMUM_ROUND_COUNT && System.nanoTime() - deadlineNanos > 0) {
-        throw SnapshotChangedException.createNonRetryable(
-            backendName,
-            "files kept changing during the listings of \"%s\"; write less often, filter by partition, start temporary names with \"_\", or use Delta Lake or Iceberg"
-                .formatted(unprovenKeys.getFirst().prefix()));
-      }
-      candidates.putAll(fetchListings(unprovenKeys));
-    }
+  private synchronized void addListings(Map<ListingKey, Listing> added) {
+    added.putAll(pinnedListings);
+    Map<ListingKey, Listing> candidates = search.findListings(added);
     pinnedListings.forEach(
         (key, pinned) -> {
           if (!pinned.objects().hasSameContent(requireNonNull(candidates.get(key)).objects())) {
@@ -111,17 +88,5 @@ public final class LakeSnapshot {
           }
         });
     pinnedListings.putAll(candidates);
-  }
-
-  private Map<ListingKey, Listing> fetchListings(Collection<ListingKey> keys) {
-    Map<ListingKey, Listing> results = new HashMap<>();
-    for (List<ListingKey> group : Iterables.partition(keys, CONCURRENT_LISTING_COUNT)) {
-      List<CompletableFuture<Listing>> requests =
-          group.stream().map(listings::requestListing).toList();
-      for (int index = 0; index < group.size(); index++) {
-        results.put(group.get(index), scope.awaitResult(requests.get(index)));
-      }
-    }
-    return results;
   }
 }

@@ -14,6 +14,11 @@ public sealed interface ListingKey {
   /** Returns the objects that can affect an answer. */
   List<StoredObject> listObjects(ObjectStore store);
 
+  /** Returns the narrowest key that lists the directory of {@code path}, which this key covers. */
+  default ListingKey narrowTo(String path) {
+    return this;
+  }
+
   /** A directory or a file of a plain Parquet table. */
   record Directory(String prefix, boolean isRecursive) implements ListingKey {
     @Override
@@ -23,6 +28,16 @@ public sealed interface ListingKey {
           .stream()
           .filter(object -> TableFiles.isSignificant(object, prefix))
           .toList();
+    }
+
+    @Override
+    public ListingKey narrowTo(String path) {
+      String directory = path.substring(0, path.lastIndexOf('/') + 1);
+      return isRecursive
+              && directory.startsWith(prefix)
+              && !DataPaths.isHidden(directory.substring(prefix.length()))
+          ? new Directory(directory, true)
+          : this;
     }
   }
 

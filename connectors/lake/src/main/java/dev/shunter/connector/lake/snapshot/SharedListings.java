@@ -6,7 +6,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
-import dev.shunter.core.connector.SharingPacer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,18 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists objects for concurrent queries with one request in flight per key. A query only shares a
- * listing that starts after its own call, so it never sees an outdated list.
+ * listing that starts after the query did, so it never sees an outdated list.
  */
 public final class SharedListings {
   private static final int MAXIMUM_OBJECT_COUNT = 500_000;
-  private static final int PAGE_OBJECT_COUNT = 1000;
-  private static final int MAXIMUM_PACER_COUNT = 4096;
 
-  /** A listing that has not started, so that further queries can join it. */
-  private static final class Request {
-    final CompletableFuture<Listing> result = new CompletableFuture<>();
-    int queryCount;
-  }
+  private record RunningListing(long startNanos, CompletableFuture<Listing> result) {}
 
   private final ObjectStore store;
   private final long originNanos = System.nanoTime();
@@ -36,9 +29,8 @@ public final class SharedListings {
   /** The keys that have a running listing loop. */
   private final Set<ListingKey> runningKeys = new HashSet<>();
 
-  private final Map<ListingKey, Request> unstartedListings = new HashMap<>();
-  private final Cache<ListingKey, SharingPacer> pacers =
-      Caffeine.newBuilder().maximumSize(MAXIMUM_PACER_COUNT).executor(Runnable::run).build();
+  private final Map<ListingKey, CompletableFuture<Listing>> unstartedListings = new HashMap<>();
+  private final Map<ListingKey, RunningListing> runningListings = new HashMap<>();
   private final Cache<ListingKey, Listing> previousListings =
       Caffeine.newBuilder()
           .maximumWeight(MAXIMUM_OBJECT_COUNT)
@@ -52,34 +44,31 @@ public final class SharedListings {
     this.store = store;
   }
 
-  synchronized CompletableFuture<Listing> requestListing(ListingKey key) {
+  /** Returns the time on the clock of {@link Listing}s. */
+  long getNanos() {
+    return System.nanoTime() - originNanos;
+  }
+
+  /** Returns a listing that started after {@code earliestNanos}. */
+  synchronized CompletableFuture<Listing> requestListing(ListingKey key, long earliestNanos) {
+    if (previousListings.getIfPresent(key) instanceof Listing previous
+        && previous.untilNanos() > earliestNanos) {
+      return CompletableFuture.completedFuture(previous);
+    }
+    if (runningListings.get(key) instanceof RunningListing running
+        && running.startNanos > earliestNanos) {
+      return running.result;
+    }
     if (runningKeys.add(key)) {
       Thread.startVirtualThread(() -> runListings(key));
     }
-    Request request = unstartedListings.computeIfAbsent(key, _ -> new Request());
-    request.queryCount++;
-    return request.result;
-  }
-
-  /**
-   * Tests whether other queries are about to list {@code key} anyway, in a single request. Under
-   * load, that is expected after each listing that several of them shared.
-   */
-  synchronized boolean isListedSoon(ListingKey key) {
-    boolean isExpected =
-        unstartedListings.containsKey(key)
-            || (pacers.getIfPresent(key) instanceof SharingPacer pacer
-                && pacer.wasShared()
-                && pacer.getGatherNanos(System.nanoTime()) > 0);
-    return isExpected
-        && findPreviousObjects(key) instanceof ListedObjects previous
-        && previous.getObjects().size() <= PAGE_OBJECT_COUNT;
+    return unstartedListings.computeIfAbsent(key, _ -> new CompletableFuture<>());
   }
 
   /** Tests whether the next listing of {@code key} can confirm the previous one. */
   boolean hasRecentListing(ListingKey key) {
     return previousListings.getIfPresent(key) instanceof Listing previous
-        && previous.canBeConfirmedAt(System.nanoTime() - originNanos);
+        && previous.canBeConfirmedAt(getNanos());
   }
 
   @Nullable ListedObjects findPreviousObjects(ListingKey key) {
@@ -89,37 +78,36 @@ public final class SharedListings {
   }
 
   private void runListings(ListingKey key) {
-    SharingPacer pacer = pacers.get(key, _ -> new SharingPacer());
     do {
-      pacer.waitForTurn();
-      Request request = takeRequest(key);
+      RunningListing running = startListing(key);
       try {
-        long startNanos = System.nanoTime();
-        Listing listing = listObjects(key);
-        pacer.recordStatement(System.nanoTime() - startNanos, 0, request.queryCount);
+        Listing listing = listObjects(key, running.startNanos);
         previousListings.put(key, listing);
-        request.result.complete(listing);
+        running.result.complete(listing);
       } catch (RuntimeException | Error e) {
-        request.result.completeExceptionally(e);
+        running.result.completeExceptionally(e);
       }
     } while (!stopIfIdle(key));
   }
 
-  private Listing listObjects(ListingKey key) {
-    long startNanos = System.nanoTime() - originNanos;
+  private Listing listObjects(ListingKey key, long startNanos) {
     List<StoredObject> objects = key.listObjects(store);
-    long endNanos = System.nanoTime() - originNanos;
+    long endNanos = getNanos();
     Listing previous = previousListings.getIfPresent(key);
     return previous == null
         ? Listing.createFirst(objects, startNanos, endNanos)
         : previous.createNext(objects, startNanos, endNanos, store.hasDirectoryVersions());
   }
 
-  private synchronized Request takeRequest(ListingKey key) {
-    return requireNonNull(unstartedListings.remove(key));
+  private synchronized RunningListing startListing(ListingKey key) {
+    RunningListing running =
+        new RunningListing(getNanos(), requireNonNull(unstartedListings.remove(key)));
+    runningListings.put(key, running);
+    return running;
   }
 
   private synchronized boolean stopIfIdle(ListingKey key) {
+    runningListings.remove(key);
     return !unstartedListings.containsKey(key) && runningKeys.remove(key);
   }
 }

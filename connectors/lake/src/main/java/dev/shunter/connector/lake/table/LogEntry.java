@@ -21,6 +21,9 @@ public interface LogEntry {
   /** Returns the partition value or the default of a column that is not read from the file. */
   @Nullable Object getConstant(TableColumn column);
 
+  /** Returns a value that is equal for two entries which give one file the same rows. */
+  Object identifyRows();
+
   /** Returns the positions in the file of its deleted rows. */
   RoaringBitmap readDeletedRows(ParquetFile file, ReadScope scope);
 }

@@ -1,0 +1,186 @@
+package dev.shunter.connector.lake;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Sets;
+import dev.shunter.connector.lake.snapshot.LakeSnapshot;
+import dev.shunter.connector.lake.snapshot.ListingKey;
+import dev.shunter.connector.lake.store.ObjectStore;
+import dev.shunter.connector.lake.store.ReadScope;
+import dev.shunter.connector.lake.table.DataFile;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.ChangeTracking;
+import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SpareConnections;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.connector.TableState;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.vector.Batch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Proves copies of tables by their listed files. See journal/part-barriers.md. */
+final class LakeCopySource implements CopySource {
+  private static final int MAXIMUM_THREAD_COUNT = 16;
+
+  private final LakeResources resources;
+  private final ObjectStore store;
+  private final TableStates tableStates;
+  private final LoadingCache<PlanNode.Filter, Optional<LakeFragment>> narrowingFragments =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .build(
+              filter ->
+                  Optional.ofNullable(LakeFragment.translateFragment(filter))
+                      .filter(FileFinder::canNarrowListings));
+
+  LakeCopySource(LakeResources resources, ObjectStore store) {
+    this.resources = resources;
+    this.store = store;
+    tableStates = resources.tableStates();
+  }
+
+  @Override
+  public ChangeTracking findTracking(Table table) {
+    return ChangeTracking.Coarse.PARTS;
+  }
+
+  /** Scopes with different filters are never equal, but share their listings. */
+  @Override
+  public @Nullable Object findPartitions(PlanNode.Filter filter, EvaluationContext context) {
+    if (!(narrowingFragments.get(filter).orElse(null) instanceof LakeFragment fragment)) {
+      return null;
+    }
+    // The cancellation of one query must not fail a shared barrier.
+    EvaluationContext sharedContext = context.withCancellation(new CancellationToken());
+    return new FileFinder(
+        fragment, fragment.getPredicate().createZoneTest(sharedContext), sharedContext);
+  }
+
+  @Override
+  public Map<Scope, TableState> readBarrier(Set<Scope> scopes, long deadlineNanos) {
+    return readBarrier(scopes, scopes, deadlineNanos);
+  }
+
+  @Override
+  public Map<Scope, TableState> readBarrier(
+      Set<Scope> scopes, Set<Scope> jointScopes, long deadlineNanos) {
+    List<Set<Scope>> groups = new ArrayList<>();
+    Sets.difference(scopes, jointScopes).forEach(scope -> groups.add(Set.of(scope)));
+    if (!jointScopes.isEmpty()) {
+      groups.add(jointScopes);
+    }
+    ReadScope readScope = ReadScope.createWithDeadline(deadlineNanos);
+    LakeSnapshot origin =
+        new LakeSnapshot(resources.backendName(), resources.listings(), Set.of(), readScope);
+    Map<Scope, TableState> states = new ConcurrentHashMap<>();
+    Map<Table, Boolean> isReadableByTable = new ConcurrentHashMap<>();
+    try {
+      readScope.runTasks(
+          groups.size(),
+          MAXIMUM_THREAD_COUNT,
+          index ->
+              readStates(groups.get(index), origin, readScope)
+                  .forEach(
+                      (scope, state) -> {
+                        states.put(scope, state);
+                        if (!state.parts().isEmpty()
+                            && isReadableByTable.putIfAbsent(scope.table(), true) == null) {
+                          isReadableByTable.put(
+                              scope.table(), tableStates.canReadFile(state, readScope));
+                        }
+                      }));
+    } finally {
+      readScope.abortRequests();
+    }
+    states.keySet().removeIf(scope -> !isReadableByTable.getOrDefault(scope.table(), true));
+    return states;
+  }
+
+  @Override
+  public StateSession openSession(SessionOptions options, List<Table> tables) {
+    return new LakeSession(resources, options, Set.of(), tables);
+  }
+
+  @Override
+  public void loadParts(
+      PlanNode fragment, Set<?> parts, long deadlineNanos, BiConsumer<Object, Batch> sink) {
+    LakeFragment scan = requireNonNull(LakeFragment.translateFragment(fragment));
+    EvaluationContext context = FragmentArguments.NONE.context();
+    FileFinder finder = new FileFinder(scan, scan.getPredicate().createZoneTest(context), context);
+    ReadScope scope = ReadScope.createWithDeadline(deadlineNanos);
+    try {
+      for (Object part : parts) {
+        DataFile file = ((FilePart) part).getFile();
+        if (finder.canMatch(file)) {
+          store.awaitStableVersion(file.object(), scope);
+          new TableScan(
+                  resources,
+                  scan,
+                  FragmentArguments.NONE,
+                  SpareConnections.NONE,
+                  scope,
+                  batch -> sink.accept(part, batch))
+              .scanFiles(List.of(file));
+        }
+      }
+    } finally {
+      scope.abortRequests();
+    }
+  }
+
+  @Override
+  public String describeFeed() {
+    return "Changes are detected by listing a table's files, or its Delta Lake or Iceberg log.";
+  }
+
+  /** Reads the states that {@code scopes} had at one instant. */
+  private Map<Scope, TableState.Parts> readStates(
+      Set<Scope> scopes, LakeSnapshot origin, ReadScope readScope) {
+    Set<ListingKey> keys =
+        scopes.stream()
+            .filter(scope -> scope.partitions() == null)
+            .map(scope -> TableStates.createKey(scope.table()))
+            .collect(Collectors.toSet());
+    while (true) {
+      LakeSnapshot snapshot = origin.createSibling(keys);
+      Map<Scope, TableState.Parts> states = new HashMap<>();
+      for (Scope scope : scopes) {
+        if (readState(scope, snapshot, readScope) instanceof TableState.Parts state) {
+          states.put(scope, state);
+        }
+      }
+      if (!snapshot.isBroken()) {
+        return states;
+      }
+      keys = snapshot.getPinnedKeys();
+    }
+  }
+
+  private TableState.@Nullable Parts readState(
+      Scope scope, LakeSnapshot snapshot, ReadScope readScope) {
+    if (!(scope.partitions() instanceof FileFinder finder)) {
+      return tableStates.readState(scope.table(), snapshot, readScope);
+    }
+    return TableStates.readUnlessOutdated(
+        () ->
+            new TableState.Parts(
+                FilePart.createParts(finder.findFiles(snapshot, resources.tableFiles(), readScope)),
+                part -> finder.canMatch(((FilePart) part).getFile())));
+  }
+}

@@ -56,6 +56,16 @@ public interface CopySource {
   Map<Scope, TableState> readBarrier(Set<Scope> scopes, long deadlineNanos);
 
   /**
+   * As {@link #readBarrier(Set, long)}, but only the states of {@code jointScopes}, a subset of
+   * {@code scopes}, must belong to one instant. An engine without snapshots needs further requests
+   * to prove that.
+   */
+  default Map<Scope, TableState> readBarrier(
+      Set<Scope> scopes, Set<Scope> jointScopes, long deadlineNanos) {
+    return readBarrier(scopes, deadlineNanos);
+  }
+
+  /**
    * As {@link Connector#openSession}, for a query that may also read copies of {@code tables}. If
    * it reads none, it calls {@link BackendSession#verifySnapshot} as usual.
    */

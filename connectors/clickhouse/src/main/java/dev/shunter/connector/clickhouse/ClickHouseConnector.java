@@ -1,7 +1,7 @@
 package dev.shunter.connector.clickhouse;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseCatalog;
-import dev.shunter.connector.clickhouse.copy.PartCopies;
+import dev.shunter.connector.clickhouse.copy.TrackedTable;
 import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
 import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
@@ -14,12 +14,13 @@ import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.MaintenanceTask;
-import dev.shunter.core.connector.RangeCopies;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PreparedFragment;
 import java.util.Map;
@@ -34,7 +35,7 @@ final class ClickHouseConnector implements Connector {
   private final ClickHouseCatalog catalog;
   private final TokenReader tokenReader = new TokenReader();
   private final ZoneMapCache zoneMaps;
-  private final PartCopies copies;
+  private final CopySource copySource;
 
   ClickHouseConnector(
       String backendName, Endpoint endpoint, ClickHouseConfiguration configuration) {
@@ -49,7 +50,7 @@ final class ClickHouseConnector implements Connector {
             Boolean.TRUE.equals(configuration.allowStaleReads()));
     catalog = new ClickHouseCatalog(client, configuration.getDeclarations());
     zoneMaps = new ZoneMapCache(client, tokenReader);
-    copies = new PartCopies(client, tokenReader, zoneMaps);
+    copySource = new ClickHouseCopySource(client, this::openStateSession);
   }
 
   @Override
@@ -98,14 +99,20 @@ final class ClickHouseConnector implements Connector {
   }
 
   @Override
-  public RangeCopies findRangeCopies() {
-    return copies;
+  public CopySource findCopySource() {
+    return copySource;
   }
 
   @Override
   public BackendSession openSession(SessionOptions options) {
+    return openStateSession(options, Map.of());
+  }
+
+  private StateSession openStateSession(
+      SessionOptions options, Map<Table, TrackedTable> copiedTables) {
     return new ReorderingSession(
-        sessionOptions -> new ClickHouseSession(client, tokenReader, zoneMaps, sessionOptions),
+        sessionOptions ->
+            new ClickHouseSession(client, tokenReader, zoneMaps, sessionOptions, copiedTables),
         options);
   }
 

@@ -3,6 +3,7 @@ package dev.shunter.connector.clickhouse;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
+import dev.shunter.connector.clickhouse.copy.TrackedTable;
 import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
 import dev.shunter.connector.clickhouse.dialect.KeyRange;
 import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
@@ -22,11 +23,13 @@ import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.connector.clickhouse.snapshot.TokenReader;
 import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;
-import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
@@ -48,7 +51,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The statements of one attempt in ClickHouse. */
-final class ClickHouseSession implements BackendSession {
+final class ClickHouseSession implements StateSession {
   /** After a cancellation, nothing else ends the verification. */
   private static final long VERIFICATION_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -72,18 +75,33 @@ final class ClickHouseSession implements BackendSession {
   private final SessionSnapshot snapshot;
   private final Set<TableName> sourceNames = ConcurrentHashMap.newKeySet();
 
+  /** The tables whose copies the query may read, as long as their definitions are current. */
+  private final Map<Table, TrackedTable> copiedTables;
+
   ClickHouseSession(
       ClickHouseClient client,
       TokenReader tokenReader,
       ZoneMapCache zoneMaps,
-      SessionOptions options) {
+      SessionOptions options,
+      Map<Table, TrackedTable> tables) {
     this.client = client;
 
     this.zoneMaps = zoneMaps;
     settings = client.getSettings();
-    isMultiStatement = options.isMultiStatement();
+    isMultiStatement = options.isMultiStatement() || !tables.isEmpty();
     runner = new QueryRunner(client, options.connectionCount(), options.deadlineNanos());
-    snapshot = new SessionSnapshot(client, tokenReader);
+    copiedTables = new ConcurrentHashMap<>(tables);
+    snapshot =
+        new SessionSnapshot(
+            client,
+            tokenReader,
+            () ->
+                copiedTables
+                    .values()
+                    .removeAll(
+                        TrackedTable.findOutdatedTables(
+                            copiedTables.values(), tokenReader, runner)));
+    tables.values().forEach(table -> snapshot.expectSource(table.getParts()));
     options.plannedFragments().forEach(fragment -> expectSources(FilteredScan.listScans(fragment)));
   }
 
@@ -170,6 +188,12 @@ final class ClickHouseSession implements BackendSession {
             ? QueryRunner.createUnattended(client, System.nanoTime() + VERIFICATION_TIMEOUT_NANOS)
             : runner;
     reportSchemaChange(() -> snapshot.verifyReads(verifier));
+  }
+
+  @Override
+  public Map<Table, TableState> readStates() {
+    verifySnapshot();
+    return TrackedTable.findStates(copiedTables, snapshot.getVerifiedCut());
   }
 
   @Override

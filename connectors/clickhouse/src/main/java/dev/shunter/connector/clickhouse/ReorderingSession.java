@@ -1,10 +1,12 @@
 package dev.shunter.connector.clickhouse;
 
 import dev.shunter.connector.clickhouse.snapshot.SessionSnapshot;
-import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.connector.TableState;
 import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * merges mix the pinned rows of a table with later ones, so that no statement after it can succeed.
  * The other order needs the pinned parts only for the duration of the short statements.
  */
-final class ReorderingSession implements BackendSession {
+final class ReorderingSession implements StateSession {
   /** The results are held outside the query's memory, so they must stay small. */
   private static final long MAXIMUM_BYTE_COUNT = 16 << 20;
 
@@ -81,6 +83,11 @@ final class ReorderingSession implements BackendSession {
   @Override
   public void verifySnapshot() {
     session.verifySnapshot();
+  }
+
+  @Override
+  public Map<Table, TableState> readStates() {
+    return session.readStates();
   }
 
   @Override

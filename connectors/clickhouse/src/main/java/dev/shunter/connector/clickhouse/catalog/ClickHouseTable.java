@@ -7,8 +7,10 @@ import dev.shunter.connector.clickhouse.snapshot.SourceAccess;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.connector.RangeCopies;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.ReadGuarantees;
+import dev.shunter.core.type.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,11 +43,8 @@ public record ClickHouseTable(
     Source.Definition columnDefinition,
     boolean canListRowPolicies,
     boolean allowsPushdown)
-    implements Table.UnenforcedKey,
-        Table.DisjunctivePruning,
-        Table.Stored,
-        RangeCopies.Handle,
-        ReadGuarantees.Handle {
+    implements Table.UnenforcedKey, Table.DisjunctivePruning, Table.Stored, ReadGuarantees.Handle {
+
   /** How the relation's engine combines the rows with one sort key. */
   public enum RowMerging {
     NONE,
@@ -99,6 +98,36 @@ public record ClickHouseTable(
 
   public boolean isFinal() {
     return merging != RowMerging.NONE;
+  }
+
+  /** Returns {@code table} with the virtual column {@code _part} after its own columns. */
+  public static Table addPartColumn(Table table) {
+    ClickHouseTable handle = getHandle(table);
+    SqlTable stored = handle.sqlTable;
+    List<String> storageTypes = new ArrayList<>(stored.storageTypes());
+    storageTypes.add("LowCardinality(String)");
+    List<TableColumn> columns = new ArrayList<>(table.columns());
+    columns.add(new TableColumn("_part", Type.TEXT, false));
+    return new Table(
+        table.backend(),
+        table.schema(),
+        table.name(),
+        columns,
+        table.primaryKey(),
+        table.accessPaths(),
+        new ClickHouseTable(
+            new SqlTable(stored.sqlName(), storageTypes, stored.kind()),
+            handle.merging,
+            handle.hasExactIndex,
+            handle.pruning,
+            handle.computedColumns,
+            handle.distinguishingColumnIndexes,
+            handle.shardFilters,
+            handle.viewQuery,
+            handle.sources,
+            handle.columnDefinition,
+            handle.canListRowPolicies,
+            handle.allowsPushdown));
   }
 
   public static SqlTable getSqlTable(Table table) {

@@ -116,7 +116,7 @@ public final class QueryRunner {
 
   /** Runs a query with a small result. */
   public List<Row> queryRows(String text, Type... resultTypes) {
-    return queryRows(text, List.of(resultTypes), readTimeoutMillis);
+    return queryRows(text + getOverrideClause(), List.of(resultTypes), readTimeoutMillis);
   }
 
   /** Runs a query of {@code columnCount} text columns; null if it fails with {@code errorName}. */
@@ -134,6 +134,8 @@ public final class QueryRunner {
   /**
    * As {@link #queryRows}, for a query that other sessions wait for. After a read timeout, it is
    * repeated on a new connection with twice the timeout, until the deadline.
+   *
+   * @param text ends with {@link ServerSettings#getOverrideClause} if it scans a user's table
    */
   public List<Row> queryRowsWithRetries(String text, Type... resultTypes) {
     for (int timeoutMillis = Endpoint.RESPONSE_TIMEOUT_MILLIS;
@@ -148,7 +150,7 @@ public final class QueryRunner {
         client.getPool().closeIdleConnections();
       }
     }
-    return queryRows(text, resultTypes);
+    return queryRows(text, List.of(resultTypes), readTimeoutMillis);
   }
 
   private List<Row> queryRows(String text, List<Type> resultTypes, int timeoutMillis) {
@@ -158,15 +160,15 @@ public final class QueryRunner {
   }
 
   public void runQuery(Query query, BatchSink sink) {
-    runQuery(query, sink, readTimeoutMillis);
+    runQuery(query.appendClause(getOverrideClause()), sink, readTimeoutMillis);
+  }
+
+  private String getOverrideClause() {
+    return administrativeParameters == null ? getSettings().getOverrideClause() : "";
   }
 
   private void runQuery(Query query, BatchSink sink, int timeoutMillis) {
-    Query completeQuery =
-        administrativeParameters == null
-            ? query.appendClause(getSettings().getOverrideClause())
-            : query;
-    while (!tryQuery(completeQuery, sink, timeoutMillis)) {
+    while (!tryQuery(query, sink, timeoutMillis)) {
       // One stale connection suggests a restart, which has invalidated the others too.
       client.getPool().closeIdleConnections();
     }

@@ -22,6 +22,9 @@ public record Part(
     long mutation,
     long rowCount,
     String hash) {
+  /** The name and the hash of a row of {@code system.parts}. */
+  public static final String LISTED_NAME = "concat(name, '#', hash_of_all_files, part_type)";
+
   /** A prefix that ends with a slash identifies a shard, or a table below a Merge table. */
   private static final Pattern NAME =
       Pattern.compile("((?:.*/)?[^_/]+)_(\\d+)_(\\d+)_\\d+(?:_(\\d+))?(#.*|)", Pattern.DOTALL);
@@ -45,6 +48,11 @@ public record Part(
 
   public static long countRows(List<Part> parts) {
     return parts.stream().mapToLong(Part::rowCount).sum();
+  }
+
+  /** Tests whether each column has its own files, so that the hash covers the columns' names. */
+  public boolean isWide() {
+    return hash.endsWith("Wide");
   }
 
   /** Tests whether this part holds a lightweight update, which applies to every read. */

@@ -2,6 +2,7 @@ package dev.shunter.connector.clickhouse.snapshot;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Proves that no change of a source was reversed in an interval. The parts of a table recur once an
@@ -14,20 +15,35 @@ import java.util.Set;
  */
 public record ReversalGuard(
     Source.Counters counters, Set<String> tableNames, boolean canMergesRemoveRows) {
+  private static final String STATEMENT_TEXT =
+      "replaceRegexpAll(toValidUTF8(query), '[[:space:]]+', ' ')";
+  private static final String RUNNING_STATEMENTS =
+      "system.processes WHERE query_kind IN ('Drop', 'Rename') OR (query_kind = 'Alter' AND query ILIKE '%PART%')";
+  private static final String EVENTS =
+      "system.events WHERE event IN ('OtherQueryTimeMicroseconds', 'MutationTotalParts', 'Merge')";
+
   /**
    * A statement raises its counter only when it ends, so the running ones are read first. Mutations
    * and merges raise theirs when they start on a part.
    */
   public static final String COUNTER_QUERY =
-      """
-      SELECT 'Running' AS name, replaceRegexpAll(toValidUTF8(query), '[[:space:]]+', ' ') AS _value FROM system.processes \
-      WHERE query_kind IN ('Drop', 'Rename') OR (query_kind = 'Alter' AND query ILIKE '%PART%') \
-      UNION ALL SELECT event, toString(value) FROM system.events \
-      WHERE event IN ('OtherQueryTimeMicroseconds', 'MutationTotalParts', 'Merge')\
-      """;
+      "SELECT 'Running' AS name, %s AS _value FROM %s UNION ALL SELECT event, toString(value) FROM %s"
+          .formatted(STATEMENT_TEXT, RUNNING_STATEMENTS, EVENTS);
+
+  static final List<String> LOCAL_TOKEN_QUERIES =
+      List.of(
+          "'', concat('Running ', %s), '', toInt64(0) FROM %s"
+              .formatted(STATEMENT_TEXT, RUNNING_STATEMENTS),
+          "'', concat(event, ' ', toString(value)), '', toInt64(0) FROM " + EVENTS);
 
   private static final String RUNNING_PREFIX = "Running ";
   private static final String MERGE_PREFIX = "Merge ";
+
+  static Stream<ReversalGuard> streamGuards(Stream<? extends Source> sources) {
+    return sources
+        .filter(Source.Parts.class::isInstance)
+        .map(source -> ((Source.Parts) source).guard());
+  }
 
   /** Tests whether nothing could reverse a change between two readings of {@link #counters}. */
   boolean excludesReversal(ChangeToken earlier, ChangeToken later) {

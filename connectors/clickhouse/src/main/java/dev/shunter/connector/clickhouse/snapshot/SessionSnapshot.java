@@ -26,10 +26,10 @@ import java.util.stream.Stream;
  * has the argument. Thread-safe.
  */
 public final class SessionSnapshot {
-  private static final int MAXIMUM_CUT_READING_COUNT = 100;
-  private static final String REMEDY =
+
+  static final String REMEDY =
       "insert in larger batches, declare version_columns for append-only tables, or give a ClickHouse user with readonly = 1 the setting readonly = 2";
-  private static final String OTHER_STATEMENTS =
+  static final String OTHER_STATEMENTS =
       "statements other than SELECT and INSERT, mutations or merges";
 
   public static final String CONFLICT_HINT = "To avoid this error, " + REMEDY + ".";
@@ -63,6 +63,7 @@ public final class SessionSnapshot {
   private final ClickHouseClient client;
   private final String backendName;
   private final TokenReader tokenReader;
+  private final Runnable catalogCheck;
   private final long creationNanos = System.nanoTime();
 
   /** Precedes the statements whose proofs need counters. */
@@ -82,7 +83,9 @@ public final class SessionSnapshot {
   private final List<Read> reads = new ArrayList<>();
   private Map<Tracked, ChangeToken> cut = Map.of();
 
-  public SessionSnapshot(ClickHouseClient client, TokenReader tokenReader) {
+  /** {@code catalogCheck} is passed to {@link CutReader#readCut}. */
+  public SessionSnapshot(ClickHouseClient client, TokenReader tokenReader, Runnable catalogCheck) {
+    this.catalogCheck = catalogCheck;
     this.client = client;
     this.tokenReader = tokenReader;
     backendName = client.getBackendName();
@@ -192,14 +195,36 @@ public final class SessionSnapshot {
     }
   }
 
+  /**
+   * Returns the tokens of the expected sources in the state that {@link #verifyReads} has
+   * confirmed; none if that can be the moment of a read without a pin.
+   */
+  public synchronized Map<Tracked, ChangeToken> getVerifiedCut() {
+    return reads.stream().anyMatch(Read::canBeLate) ? Map.of() : cut;
+  }
+
   /** Confirms, after the last statement, that all of them saw one state. */
   public synchronized void verifyReads(QueryRunner runner) {
+    // An ALTER that applied to a statement is either still pending, or has rewritten the parts.
+    Map<Tracked, ChangeToken> mappedTokens =
+        tokenReader.readTokens(List.copyOf(mappedDefinitions), runner);
+    Stream<Source.Assumption> listedDefinitions =
+        definitions.stream()
+            .filter(
+                definition -> definition instanceof Source.Listed && !isImplied(definition, cut));
     long startNanos = System.nanoTime();
-    List<Tracked> readSources = cutSources.stream().filter(this::isRead).toList();
-    mappedDefinitions.forEach(definition -> verifyMappedTable(definition, startNanos, runner));
     Map<Tracked, ChangeToken> current =
-        tokenReader.readTokensSince(readSources, startNanos, runner);
-    verifyDefinitions(current, runner);
+        tokenReader.readTokensSince(
+            Stream.concat(cutSources.stream().filter(this::isRead), listedDefinitions).toList(),
+            startNanos,
+            runner);
+    if (mappedDefinitions.stream()
+        .anyMatch(
+            definition ->
+                isViolated(definition, mappedTokens) || isMutated(definition.name(), current))) {
+      throw createConflict();
+    }
+    verifyDefinitions(current, startNanos, runner);
     List<Read> changedReads =
         reads.stream().filter(read -> !isUnchanged(read.source, current)).toList();
     boolean isOneLateRead = changedReads.size() == 1 && changedReads.getFirst().canBeLate();
@@ -223,15 +248,9 @@ public final class SessionSnapshot {
     Stream<Source> sources =
         reads.stream().filter(read -> hasLateRead || !excludesInserts(read)).map(Read::source);
     return Stream.concat(
-            streamGuards(sources),
+            ReversalGuard.streamGuards(sources),
             exchangeableTables.stream().map(Source.Exchangeable::createGuard))
         .toList();
-  }
-
-  private static Stream<ReversalGuard> streamGuards(Stream<? extends Source> sources) {
-    return sources
-        .filter(Source.Parts.class::isInstance)
-        .map(source -> ((Source.Parts) source).guard());
   }
 
   private SqlException createReversalConflict() {
@@ -249,20 +268,10 @@ public final class SessionSnapshot {
                 .formatted(OTHER_STATEMENTS, remedy));
   }
 
-  /** An ALTER that applied to a statement is either still pending, or has rewritten the parts. */
-  private void verifyMappedTable(
-      Source.Definition definition, long startNanos, QueryRunner runner) {
-    List<Tracked> sources =
-        cutSources.stream()
-            .filter(source -> source.name().equals(definition.name()) && isRead(source))
-            .toList();
-    Map<Tracked, ChangeToken> current =
-        tokenReader.readTokensInOrder(definition, sources, startNanos, runner);
-    if (isViolated(definition, current)
-        || sources.stream()
-            .anyMatch(source -> getToken(current, source).hasMutatedParts(getToken(cut, source)))) {
-      throw createConflict();
-    }
+  private boolean isMutated(TableName name, Map<Tracked, ChangeToken> current) {
+    return cutSources.stream()
+        .filter(source -> source.name().equals(name) && isRead(source))
+        .anyMatch(source -> getToken(current, source).hasMutatedParts(getToken(cut, source)));
   }
 
   /** Tests whether {@code read} saw the cut, although its source has changed since. */
@@ -297,14 +306,15 @@ public final class SessionSnapshot {
     }
   }
 
-  private void verifyDefinitions(Map<Tracked, ChangeToken> current, QueryRunner runner) {
+  private void verifyDefinitions(
+      Map<Tracked, ChangeToken> current, long startNanos, QueryRunner runner) {
     List<Tracked> unverified =
         definitions.stream()
             .filter(definition -> !isImplied(definition, current))
             .map(Tracked.class::cast)
             .toList();
     tokenReader
-        .readTokens(unverified, runner)
+        .readTokensSince(unverified, startNanos, runner)
         .forEach(
             (source, token) -> {
               if (!((Source.Assumption) source).isSatisfiedBy(token)) {
@@ -346,56 +356,8 @@ public final class SessionSnapshot {
     return new SnapshotChangedException(backendName).withHint(CONFLICT_HINT);
   }
 
-  /**
-   * ClickHouse lists one table after another. Tokens were current at one moment if two consecutive
-   * readings agree, or if all but one stay the same from the reading before to the one after. Equal
-   * tokens show that a source stayed the same only if no change was reversed meanwhile.
-   */
   private Map<Tracked, ChangeToken> readCut(QueryRunner runner) {
-    boolean isAtomic = cutSources.size() == 1 && cutSources.stream().allMatch(Source::isAtomic);
-    if (isAtomic) {
-      return tokenReader.readTokens(cutSources, runner);
-    }
-    List<ReversalGuard> guards = streamGuards(cutSources.stream()).toList();
-    CounterBaseline baseline = new CounterBaseline(client, tokenReader);
-    baseline.resetToLatest(guards, runner);
-    Map<Tracked, ChangeToken> previous = tokenReader.getLatestTokens(cutSources);
-    List<Tracked> previouslyChanged = List.of();
-    for (int readingCount = 0; readingCount < MAXIMUM_CUT_READING_COUNT; readingCount++) {
-      Map<Tracked, ChangeToken> current = tokenReader.readTokens(cutSources, runner);
-      List<Tracked> changed = listChangedSources(previous, current);
-      if (changed.isEmpty()
-          || (changed.size() == 1
-              && changed.getFirst().isAtomic()
-              && changed.equals(previouslyChanged))) {
-        if (baseline.excludesReversals(guards, runner)) {
-          return changed.isEmpty() ? current : previous;
-        }
-        baseline.resetToLatest(guards, runner);
-        // The reading of the next cut must follow the new baseline.
-        changed = List.of();
-      }
-      previous = current;
-      previouslyChanged = changed;
-    }
-    throw SnapshotChangedException.createNonRetryable(
-        backendName,
-        "the writes to "
-            + cutSources.stream().map(Source::name).toList()
-            + ", or the server's "
-            + OTHER_STATEMENTS
-            + ", never pause; "
-            + REMEDY);
-  }
-
-  private List<Tracked> listChangedSources(
-      Map<Tracked, ChangeToken> previous, Map<Tracked, ChangeToken> current) {
-    return cutSources.stream()
-        .filter(
-            source ->
-                !(previous.get(source) instanceof ChangeToken token
-                    && getToken(current, source).hasSameRows(token)))
-        .toList();
+    return new CutReader(client, tokenReader).readCut(cutSources, catalogCheck, runner);
   }
 
   /** Moves to a later cut, if the statements so far would have returned the same rows under it. */

@@ -71,9 +71,14 @@ public sealed interface Source {
      * and row count, or 0.
      */
     String formatTokenQuery(Stream<String> rowKeys);
+
+    /** Returns queries whose union has the rows of {@link #formatTokenQuery}. */
+    default List<String> listTokenQueries(Stream<String> rowKeys) {
+      return List.of(formatTokenQuery(rowKeys));
+    }
   }
 
-  /** A source whose token is in a system table, so that reading it is always short. */
+  /** A source whose token query scans only system tables, so that it is always short. */
   sealed interface Listed extends Tracked {}
 
   /** A source whose token is a list of parts, and can recur. */
@@ -90,6 +95,8 @@ public sealed interface Source {
    */
   record ListedParts(TableName name, TableName storage, boolean isPlain, ReversalGuard guard)
       implements Listed, Parts {
+    private static final String COLUMNS = "table, path, " + Part.LISTED_NAME + ", toInt64(rows)";
+
     @Override
     public Object getBatchKey() {
       return List.of(getClass(), storage.database());
@@ -102,8 +109,18 @@ public sealed interface Source {
 
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      return "table, path, name || '#' || hash_of_all_files, toInt64(rows) FROM system.parts WHERE database = %s AND table IN (%s) AND active"
+      return COLUMNS + formatFromClause(rowKeys);
+    }
+
+    private String formatFromClause(Stream<String> rowKeys) {
+      return " FROM system.parts WHERE database = %s AND table IN (%s) AND active"
           .formatted(quoteText(storage.database()), quoteTexts(rowKeys));
+    }
+
+    /** As {@link #formatTokenQuery}, in a scalar subquery, which precedes a statement's scans. */
+    String formatEarlyTokenQuery(Stream<String> rowKeys) {
+      return "(arrayJoin((SELECT groupArray((%s))%s)) AS _row).1, _row.2, _row.3, _row.4"
+          .formatted(COLUMNS, formatFromClause(rowKeys));
     }
   }
 
@@ -229,10 +246,16 @@ public sealed interface Source {
       return "'', concat(_shard.name, ' ', toString(shardNum()), ' ', _shard._value), '', toInt64(0) FROM "
           + fromClause;
     }
+
+    /** ClickHouse plans the branches in half the time if they are in no subquery. */
+    @Override
+    public List<String> listTokenQueries(Stream<String> rowKeys) {
+      return equals(LOCAL) ? ReversalGuard.LOCAL_TOKEN_QUERIES : List.of(formatTokenQuery(rowKeys));
+    }
   }
 
   /** The user's right to read {@code columns}. Without it, the token query fails. */
-  record Grant(TableName name, List<String> columns) implements Tracked {
+  record Grant(TableName name, List<String> columns) implements Listed {
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
       return "'', toString(ignore(%s)), '', toInt64(0) FROM %s WHERE 0"
@@ -373,16 +396,8 @@ public sealed interface Source {
 
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
-      String rows =
-          "FROM system.tables WHERE database = %s AND name IN (%s)"
-              .formatted(quoteText(name.database()), quoteTexts(rowKeys));
-      // An ALTER that ends during the statement must show in the parts or here. So this aspect is
-      // in
-      // a scalar subquery, which precedes the statement's other reads.
-      return aspect == Aspect.STORED_COLUMNS
-          ? "_row.1, _row.2, '', toInt64(0) FROM (SELECT arrayJoin((SELECT groupArray((name, %s)) %s)) AS _row)"
-              .formatted(aspect.expression, rows)
-          : "name, %s, '', toInt64(0) %s".formatted(aspect.expression, rows);
+      return "name, %s, '', toInt64(0) FROM system.tables WHERE database = %s AND name IN (%s)"
+          .formatted(aspect.expression, quoteText(name.database()), quoteTexts(rowKeys));
     }
   }
 }

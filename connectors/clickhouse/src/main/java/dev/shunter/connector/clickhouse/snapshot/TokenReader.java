@@ -1,17 +1,15 @@
 package dev.shunter.connector.clickhouse.snapshot;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.Source.Tracked;
 import dev.shunter.connector.sql.RowCollector.Row;
-import dev.shunter.core.connector.SharingPacer;
 import dev.shunter.core.type.Type;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,10 +19,8 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +34,15 @@ public final class TokenReader {
 
   private record Reading(ChangeToken token, long startNanos, boolean equalsPrevious) {}
 
+  /** The branches of a UNION ALL that read {@code sources}, which have one batch key. */
+  private record TokenQuery(List<Tracked> sources, List<String> branches, boolean isEarly) {}
+
   /** The sources that wait for the next statement. One waiting thread runs it for all. */
   private static final class ReadQueue {
     final Set<Tracked> sources = ConcurrentHashMap.newKeySet();
-    final AtomicInteger requestCount = new AtomicInteger();
+
     final AtomicReference<@Nullable CompletableFuture<Boolean>> runningRound =
         new AtomicReference<>();
-    final SharingPacer pacer = new SharingPacer();
   }
 
   private final Cache<Object, ReadQueue> queues =
@@ -87,22 +85,36 @@ public final class TokenReader {
     return getLatestTokens(sources);
   }
 
-  /** As {@link #readTokensSince}, but {@code first} was read no later than any other source. */
-  public Map<Tracked, ChangeToken> readTokensInOrder(
-      Tracked first, Collection<Tracked> others, long earliestNanos, QueryRunner runner) {
-    readTokensSince(
-        Stream.concat(Stream.of(first), others.stream()).toList(), earliestNanos, runner);
-    Reading firstReading = requireNonNull(readings.getIfPresent(first));
-    Map<Tracked, ChangeToken> tokens = readTokensSince(others, firstReading.startNanos - 1, runner);
-    tokens.put(first, firstReading.token);
-    return tokens;
+  /**
+   * Lists the parts of {@code sources} twice in one statement, so that no round trip separates the
+   * two readings. Returns the earlier and the later one.
+   */
+  List<Map<Tracked, ChangeToken>> readPartsTwice(Collection<Tracked> sources, QueryRunner runner) {
+    List<TokenQuery> laterQueries = createQueries(sources);
+    List<TokenQuery> queries = new ArrayList<>(laterQueries);
+    for (TokenQuery query : laterQueries) {
+      Source.ListedParts first = (Source.ListedParts) query.sources.getFirst();
+      queries.add(
+          new TokenQuery(
+              query.sources,
+              List.of(first.formatEarlyTokenQuery(query.sources.stream().map(Tracked::getRowKey))),
+              true));
+    }
+    Map<Tracked, ChangeToken> earlier = new HashMap<>();
+    Map<Tracked, ChangeToken> later = new HashMap<>();
+    runQueries(queries, runner)
+        .forEach((query, tokens) -> (query.isEarly ? earlier : later).putAll(tokens));
+    return List.of(earlier, later);
   }
 
   private void awaitReading(
       ReadQueue queue, List<Tracked> sources, long earliestNanos, QueryRunner runner) {
-    queue.requestCount.incrementAndGet();
+
     while (!sources.stream().allMatch(source -> isReadSince(source, earliestNanos))) {
-      queue.sources.addAll(sources);
+      // A revoked grant fails its statement, which must not be another session's.
+      sources.stream()
+          .filter(source -> !(source instanceof Source.Grant))
+          .forEach(queue.sources::add);
       CompletableFuture<Boolean> round = new CompletableFuture<>();
       if (queue.runningRound.compareAndExchange(null, round)
           instanceof CompletableFuture<Boolean> running) {
@@ -121,16 +133,23 @@ public final class TokenReader {
   }
 
   private void runRound(ReadQueue queue, List<Tracked> ownSources, QueryRunner runner) {
-    queue.pacer.waitForTurn();
+
     Set<Tracked> sources = new HashSet<>(ownSources);
     sources.addAll(queue.sources);
     queue.sources.removeAll(sources);
-    int requestCount = queue.requestCount.getAndSet(0);
     long startNanos = System.nanoTime();
-    List<List<Tracked>> batches =
-        List.copyOf(sources.stream().collect(Collectors.groupingBy(Tracked::getBatchKey)).values());
-    queryTokens(batches, startNanos, runner);
-    queue.pacer.recordStatement(System.nanoTime() - startNanos, batches.size(), requestCount);
+    for (Map<Tracked, ChangeToken> tokens : runQueries(createQueries(sources), runner).values()) {
+      tokens.forEach((source, token) -> recordReading(source, token, startNanos));
+    }
+  }
+
+  /** Equal tokens share an instance, which makes later comparisons fast. */
+  private void recordReading(Tracked source, ChangeToken token, long startNanos) {
+    readings.put(
+        source,
+        readings.getIfPresent(source) instanceof Reading previous && previous.token.equals(token)
+            ? new Reading(previous.token, startNanos, true)
+            : new Reading(token, startNanos, false));
   }
 
   private boolean isReadSince(Tracked source, long earliestNanos) {
@@ -138,7 +157,10 @@ public final class TokenReader {
         && reading.startNanos - earliestNanos > 0;
   }
 
-  /** A token must count the rows that a scan sees through views and row policies. */
+  /**
+   * A token must count the rows that a scan sees through views and row policies. System tables need
+   * no overrides, which ClickHouse would apply to each branch of the statement.
+   */
   private static String formatSettingsClause(Tracked source, ServerSettings settings) {
     StringJoiner clause = new StringJoiner(", ", " SETTINGS ", "").setEmptyValue("");
     if (source instanceof Source.Listed || source.equals(Source.Counters.LOCAL)) {
@@ -150,44 +172,49 @@ public final class TokenReader {
     if (source instanceof Source.ScannedParts || source instanceof Source.Versioned) {
       settings.listTextIndexSettings().forEach(clause::add);
     }
-    return clause.toString();
+    return clause + settings.getOverrideClause();
   }
 
-  private void queryTokens(List<List<Tracked>> batches, long startNanos, QueryRunner runner) {
-    StringJoiner query =
+  private static List<TokenQuery> createQueries(Collection<Tracked> sources) {
+    return sources.stream().collect(Collectors.groupingBy(Tracked::getBatchKey)).values().stream()
+        .map(
+            batch ->
+                new TokenQuery(
+                    batch,
+                    batch.getFirst().listTokenQueries(batch.stream().map(Tracked::getRowKey)),
+                    false))
+        .toList();
+  }
+
+  private static Map<TokenQuery, Map<Tracked, ChangeToken>> runQueries(
+      List<TokenQuery> queries, QueryRunner runner) {
+    StringJoiner text =
         new StringJoiner(
             " UNION ALL ",
             "",
-            formatSettingsClause(batches.getFirst().getFirst(), runner.getSettings()));
-    for (int index = 0; index < batches.size(); index++) {
-      List<Tracked> batch = batches.get(index);
-      query.add(
-          "SELECT toInt64("
-              + index
-              + "), "
-              + batch.getFirst().formatTokenQuery(batch.stream().map(Tracked::getRowKey)));
+            formatSettingsClause(queries.getFirst().sources.getFirst(), runner.getSettings()));
+    for (int index = 0; index < queries.size(); index++) {
+      for (String branch : queries.get(index).branches) {
+        text.add("SELECT toInt64(" + index + "), " + branch);
+      }
     }
     Map<List<Object>, List<Row>> rowsByKey =
         runner
             .queryRowsWithRetries(
-                query.toString(), Type.BIGINT, Type.TEXT, Type.TEXT, Type.TEXT, Type.BIGINT)
+                text.toString(), Type.BIGINT, Type.TEXT, Type.TEXT, Type.TEXT, Type.BIGINT)
             .stream()
             .collect(Collectors.groupingBy(row -> List.of(row.getLong(0), row.getString(1))));
-    for (int index = 0; index < batches.size(); index++) {
-      for (Tracked source : batches.get(index)) {
-        ChangeToken token =
-            createToken(
-                source,
-                rowsByKey.getOrDefault(List.of((long) index, source.getRowKey()), List.of()));
-        // Equal tokens share an instance, which makes later comparisons fast.
-        readings.put(
-            source,
-            readings.getIfPresent(source) instanceof Reading previous
-                    && previous.token.equals(token)
-                ? new Reading(previous.token, startNanos, true)
-                : new Reading(token, startNanos, false));
+    Map<TokenQuery, Map<Tracked, ChangeToken>> tokensByQuery = new HashMap<>();
+    for (int index = 0; index < queries.size(); index++) {
+      Map<Tracked, ChangeToken> tokens = new HashMap<>();
+      for (Tracked source : queries.get(index).sources) {
+        List<Row> rows =
+            rowsByKey.getOrDefault(List.of((long) index, source.getRowKey()), List.of());
+        tokens.put(source, createToken(source, rows));
       }
+      tokensByQuery.put(queries.get(index), tokens);
     }
+    return tokensByQuery;
   }
 
   private static ChangeToken createToken(Tracked source, List<Row> rows) {

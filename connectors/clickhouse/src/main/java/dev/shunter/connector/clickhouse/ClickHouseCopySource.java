@@ -1,0 +1,150 @@
+package dev.shunter.connector.clickhouse;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.shunter.connector.clickhouse.copy.PartLoader;
+import dev.shunter.connector.clickhouse.copy.TableLoadSession;
+import dev.shunter.connector.clickhouse.copy.TrackedTable;
+import dev.shunter.connector.clickhouse.http.ClickHouseClient;
+import dev.shunter.connector.clickhouse.http.QueryRunner;
+import dev.shunter.connector.clickhouse.pruning.FilteredScan;
+import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
+import dev.shunter.connector.clickhouse.snapshot.CutReader;
+import dev.shunter.connector.clickhouse.snapshot.Source;
+import dev.shunter.connector.clickhouse.snapshot.TokenReader;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.ChangeTracking;
+import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.connector.TableState;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.vector.Batch;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Proves copies of MergeTree tables by their parts. See journal/part-barriers.md. */
+final class ClickHouseCopySource implements CopySource {
+  private final ClickHouseClient client;
+  private final BiFunction<SessionOptions, Map<Table, TrackedTable>, StateSession> sessionFactory;
+
+  /** Not that of the sessions, so that a barrier never waits for their readings. */
+  private final TokenReader tokenReader = new TokenReader();
+
+  private final LoadingCache<Table, Optional<TrackedTable>> trackedTables =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .build(table -> Optional.ofNullable(TrackedTable.tryCreate(table)));
+
+  ClickHouseCopySource(
+      ClickHouseClient client,
+      BiFunction<SessionOptions, Map<Table, TrackedTable>, StateSession> sessionFactory) {
+    this.client = client;
+    this.sessionFactory = sessionFactory;
+  }
+
+  @Override
+  public @Nullable ChangeTracking findTracking(Table table) {
+    return findTable(table) instanceof TrackedTable tracked ? tracked.getTracking() : null;
+  }
+
+  @Override
+  public Map<Scope, TableState> readBarrier(Set<Scope> scopes, long deadlineNanos) {
+    return readBarrier(scopes, scopes, deadlineNanos);
+  }
+
+  @Override
+  public Map<Scope, TableState> readBarrier(
+      Set<Scope> scopes, Set<Scope> jointScopes, long deadlineNanos) {
+    QueryRunner runner = QueryRunner.createUnattended(client, deadlineNanos);
+    Map<Scope, TrackedTable> tables = findTables(scopes, Scope::table);
+    Set<Source.Tracked> jointSources = collectParts(findTables(jointScopes, Scope::table));
+    Map<Source.Tracked, ChangeToken> tokens = new HashMap<>();
+    Runnable catalogCheck =
+        () ->
+            tables
+                .values()
+                .removeAll(TrackedTable.findOutdatedTables(tables.values(), tokenReader, runner));
+    if (jointSources.size() > 1) {
+      tokens.putAll(new CutReader(client, tokenReader).readCut(jointSources, catalogCheck, runner));
+    } else {
+      catalogCheck.run();
+    }
+    Set<Source.Tracked> otherSources = collectParts(tables);
+    otherSources.removeAll(tokens.keySet());
+    tokens.putAll(tokenReader.readTokens(otherSources, runner));
+    return TrackedTable.findStates(tables, tokens);
+  }
+
+  @Override
+  public StateSession openSession(SessionOptions options, List<Table> tables) {
+    return sessionFactory.apply(options, findTables(tables, table -> table));
+  }
+
+  @Override
+  public StateSession openLoadSession(SessionOptions options, Table table) {
+    return new TableLoadSession(
+        table,
+        createLoader(table, options.deadlineNanos()),
+        fragment -> ((ClickHouseFragment) fragment).plan());
+  }
+
+  @Override
+  public void loadParts(
+      PlanNode fragment, Set<?> parts, long deadlineNanos, BiConsumer<Object, Batch> sink) {
+    Table table = FilteredScan.listScans(fragment).getFirst().scan().table();
+    createLoader(table, deadlineNanos).loadParts(fragment, parts, sink);
+  }
+
+  @Override
+  public String describeFeed() {
+    if (!client.getSettings().allowsPartCopies()) {
+      return "Tables are not copied. The ClickHouse user needs readonly = 2, and a profile without additional_table_filters and apply_mutations_on_fly.";
+    }
+    return client.isAccepted(
+            "SELECT '' FROM system.parts, system.row_policies WHERE 0", "ACCESS_DENIED")
+        ? "Changes of MergeTree tables are detected by their parts in system.parts."
+        : "Tables are not copied. To detect their changes, run in ClickHouse: "
+            + client.getUser().formatSystemGrant();
+  }
+
+  private PartLoader createLoader(Table table, long deadlineNanos) {
+    if (!(findTable(table) instanceof TrackedTable tracked)) {
+      throw new SnapshotChangedException(client.getBackendName());
+    }
+    return new PartLoader(
+        tracked, tokenReader, QueryRunner.createUnattended(client, deadlineNanos));
+  }
+
+  private @Nullable TrackedTable findTable(Table table) {
+    return client.getSettings().allowsPartCopies() ? trackedTables.get(table).orElse(null) : null;
+  }
+
+  private <K> Map<K, TrackedTable> findTables(Collection<K> keys, Function<K, Table> tableGetter) {
+    Map<K, TrackedTable> tables = new HashMap<>();
+    for (K key : keys) {
+      if (findTable(tableGetter.apply(key)) instanceof TrackedTable tracked) {
+        tables.put(key, tracked);
+      }
+    }
+    return tables;
+  }
+
+  private static Set<Source.Tracked> collectParts(Map<Scope, TrackedTable> tables) {
+    return tables.values().stream()
+        .map(TrackedTable::getParts)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+}

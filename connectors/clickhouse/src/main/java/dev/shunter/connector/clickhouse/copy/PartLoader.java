@@ -1,0 +1,158 @@
+package dev.shunter.connector.clickhouse.copy;
+
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
+import static java.util.Objects.requireNonNull;
+
+import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
+import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
+import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
+import dev.shunter.connector.clickhouse.http.PartReplacedException;
+import dev.shunter.connector.clickhouse.http.QueryRunner;
+import dev.shunter.connector.clickhouse.pruning.FilteredScan;
+import dev.shunter.connector.clickhouse.snapshot.Part;
+import dev.shunter.connector.clickhouse.snapshot.Source;
+import dev.shunter.connector.clickhouse.snapshot.TokenReader;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PushdownRejectedException;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.vector.BatchSink;
+import dev.shunter.core.vector.Vector;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Loads the rows of listed parts. ClickHouse takes a statement's storage snapshot before it
+ * evaluates scalar subqueries. So a part that was listed before the statement, and that such a
+ * subquery still lists, is in the snapshot, and later merges and mutations do not matter.
+ */
+public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunner runner) {
+  private static final String SNAPSHOT_CHECK =
+      """
+      toUInt8(if((SELECT countIf(%3$s = %4$s) FROM system.tables WHERE database = %1$s AND name = %2$s) = 1 \
+      AND (SELECT countIf(%5$s IN (%6$s)) = %7$d AND countIf(%8$s) = 0 FROM system.parts WHERE database = %1$s AND table = %2$s AND active) \
+      AND (SELECT count() FROM system.row_policies WHERE database = %1$s AND table IN ('', %2$s)) = 0, '1', '%9$s'))\
+      """;
+
+  /** Implements {@link CopySource#loadParts}. */
+  public void loadParts(PlanNode fragment, Set<?> parts, BiConsumer<Object, Batch> sink) {
+    Map<String, StoredPart> partsByName =
+        parts.stream()
+            .map(StoredPart.class::cast)
+            .collect(Collectors.toMap(stored -> stored.part().name(), stored -> stored));
+    String check =
+        formatSnapshotCheck(
+            partsByName.values().stream().map(StoredPart::part).toList(),
+            "startsWith(name, 'patch-')");
+    runStatement(
+        addPartColumn(fragment),
+        "%s AND _part IN (%s)".formatted(check, quoteNames(partsByName.keySet().stream())),
+        batch ->
+            splitByPart(
+                batch, (name, rows) -> sink.accept(requireNonNull(partsByName.get(name)), rows)));
+  }
+
+  /** Evaluates {@code fragment} on the whole table, which must still have exactly {@code parts}. */
+  void loadTable(PlanNode fragment, List<Part> parts, BatchSink sink) {
+    String isOtherPart = "name NOT IN (" + quoteNames(parts.stream().map(Part::name)) + ")";
+    runStatement(
+        fragment,
+        formatSnapshotCheck(parts, isOtherPart)
+            + " AND _part IN ("
+            + quoteNames(parts.stream().map(Part::name))
+            + ")",
+        sink);
+  }
+
+  private void runStatement(PlanNode plan, String condition, BatchSink sink) {
+    ScanTranslator translator = new ScanTranslator(runner.getSettings(), Map.of());
+    translator.setSampleCondition(condition);
+    FilteredScan.listScans(plan)
+        .getFirst()
+        .addTemporalRanges(FragmentArguments.NONE.context(), translator);
+    try {
+      ClickHouseDialect.runPlan(plan, FragmentArguments.NONE, translator, runner, sink);
+    } catch (PartReplacedException _) {
+      throw new SnapshotChangedException(runner.getBackendName());
+    }
+    // ClickHouse looks up the row policies of a scan after its scalar subqueries.
+    if (table.hasRowPolicy(tokenReader, runner)) {
+      throw new SnapshotChangedException(runner.getBackendName());
+    }
+  }
+
+  /** {@code isConflicting} selects the rows of {@code system.parts} that must not exist. */
+  private String formatSnapshotCheck(List<Part> parts, String isConflicting) {
+    Source.Definition definition = table.getDefinition();
+    return SNAPSHOT_CHECK.formatted(
+        quoteText(definition.name().database()),
+        quoteText(definition.name().table()),
+        definition.aspect().getExpression(),
+        quoteText(definition.fingerprint()),
+        Part.LISTED_NAME,
+        quoteNames(parts.stream().map(part -> part.name() + part.hash())),
+        parts.size(),
+        isConflicting,
+        PartReplacedException.MESSAGE);
+  }
+
+  /** The list of an IN must not be empty. */
+  private static String quoteNames(Stream<String> names) {
+    return quoteTexts(Stream.concat(Stream.of(""), names));
+  }
+
+  private PlanNode addPartColumn(PlanNode node) {
+    if (!(node instanceof PlanNode.Scan scan)) {
+      return Plans.mapChildren(node, this::addPartColumn);
+    }
+    for (int index : scan.columnIndexes()) {
+      String name = scan.table().columns().get(index).name();
+      if (ClickHouseTable.getHandle(scan.table()).computedColumns().contains(name)) {
+        throw new PushdownRejectedException(
+            runner.getBackendName(),
+            "column \""
+                + name
+                + "\" has a default expression, so its parts do not determine its values");
+      }
+    }
+    Table extended = ClickHouseTable.addPartColumn(scan.table());
+
+    int columnId = scan.columns().stream().mapToInt(Column::id).max().orElse(0) + 1;
+    return new PlanNode.Scan(
+        extended,
+        Stream.concat(scan.columns().stream(), Stream.of(new Column(columnId, "_part", Type.TEXT)))
+            .toList(),
+        Stream.concat(scan.columnIndexes().stream(), Stream.of(scan.table().columns().size()))
+            .toList());
+  }
+
+  /** Passes on each run of rows with one value in the last column, without that column. */
+  private static void splitByPart(Batch batch, BiConsumer<String, Batch> sink) {
+    Vector names = batch.columns().getLast();
+    Batch rows =
+        new Batch(batch.columns().subList(0, batch.columns().size() - 1), batch.rowCount());
+    for (int start = 0, end = 0; start < batch.rowCount(); start = end) {
+      Object name = requireNonNull(names.getValue(start));
+      while (end < batch.rowCount() && name.equals(names.getValue(end))) {
+        end++;
+      }
+      sink.accept(
+          (String) name,
+          end - start == batch.rowCount()
+              ? rows
+              : rows.gather(IntStream.range(start, end).toArray(), end - start));
+    }
+  }
+}

@@ -26,6 +26,23 @@ after the last reading. That one commit could fall between two reads of the docu
 the role `read` allows shows it, but that role may run `dbHash`, whose shared lock on the database waits for every
 open write. The connector runs it over no collection after the first reading. We did not provoke the race.
 
+## Writers with `w: 1`
+
+A snapshot at the latest write waits for the majority commit point, which on a replica set of one member waits for the journal's flush every 100 ms.
+Medians of 40 reads, each right after such an insert, on 8.3.7:
+
+| Before the snapshot read | ms | Verdict |
+|---|---|---|
+| Nothing | 89 | |
+| An `aggregate` with `j: true` | 90 | The server ignores the write concern of a read |
+| An empty transaction, committed with `j: true` | 6.1 | It writes a no-op to the oplog each time |
+| **An empty transaction, aborted with `j: true`** | 5.2 | Chosen. It writes nothing, and the role `read` may do it |
+| Reading inside a transaction with read concern `local` | not built | One command at a time, locks, 60 s at most, data that can be rolled back, and no help for a change stream |
+
+The plan was the last option, with a fallback for long and split reads. The flush instead leaves every read a snapshot read, and it also
+releases the change stream's events. It works on 7.0, 8.0 and 8.3. On 6.0 the abort flushes nothing, with `w: 1` or `majority` (90 ms).
+Flushes never overlap, so a planner adds at most the syncs of one writer with `j: true`.
+
 ## Rules at commit 4f668420
 
 On a replica set or a sharded cluster, every command is a snapshot read, and all commands of a query

@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.sandbox.process.PortAllocator;
@@ -9,7 +11,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Key lists that exceed the size of one command. */
 final class MongoKeyListTest {
@@ -17,11 +18,13 @@ final class MongoKeyListTest {
   void runsTheCommandsOfALargeKeyListConcurrently() throws Exception {
     int splitCount = 3;
     try (MongoDeployment deployment = new MongoDeployment()) {
-      MongoDeployment.Server server = deployment.startPrimary("test", PortAllocator.allocateRange(1));
+      MongoDeployment.Server server =
+          deployment.startPrimary("test", PortAllocator.allocateRange(1));
       server.insertSeries("items", 400, "{_id: {$numberLong: '%d001'}}");
       try (DroppingProxy proxy = new DroppingProxy(server.port());
           ConnectorHarness harness =
-              MongoDeployment.createHarness("mongodb://127.0.0.1:" + proxy.getPort()).discoverTables();
+              MongoDeployment.createHarness("mongodb://127.0.0.1:" + proxy.getPort())
+                  .discoverTables();
           BackendSession session = harness.openSession(true, splitCount)) {
         CountDownLatch missingCommands = new CountDownLatch(splitCount);
         var _ =
@@ -31,10 +34,14 @@ final class MongoKeyListTest {
                   missingCommands.countDown();
                   Uninterruptibles.awaitUninterruptibly(missingCommands, Duration.ofSeconds(15));
                 });
-        String keys = IntStream.range(0, 300_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        String keys =
+            IntStream.range(0, 300_000)
+                .mapToObj(Integer::toString)
+                .collect(Collectors.joining(","));
         AtomicInteger rowCount = new AtomicInteger();
         harness
-            .prepareQuery("SELECT _id FROM items WHERE _id = ANY ('{%s}'::bigint[])".formatted(keys))
+            .prepareQuery(
+                "SELECT _id FROM items WHERE _id = ANY ('{%s}'::bigint[])".formatted(keys))
             .executeIn(
                 session,
                 splitCount,

@@ -32,7 +32,7 @@ final class MongoKeyListTest {
                 "atClusterTime",
                 () -> {
                   missingCommands.countDown();
-                  Uninterruptibles.awaitUninterruptibly(missingCommands, Duration.ofSeconds(15));
+                  var _ = Uninterruptibles.awaitUninterruptibly(missingCommands, Duration.ofSeconds(15));
                 });
         String keys =
             IntStream.range(0, 300_000)

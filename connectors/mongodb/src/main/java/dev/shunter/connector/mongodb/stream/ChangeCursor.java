@@ -85,7 +85,9 @@ final class ChangeCursor implements AutoCloseable {
     // The opening token excludes its own time, so the stream starts at a time that is not needed.
     BsonDocument options =
         new BsonDocument("startAtOperationTime", startTime)
-            .append("showExpandedEvents", BsonBoolean.TRUE);
+            .append("showExpandedEvents", BsonBoolean.TRUE)
+            // If the replica set is a shard, migrations change what a direct connection reads.
+            .append("showMigrationEvents", BsonBoolean.TRUE);
     List<BsonDocument> stages =
         List.of(
             new BsonDocument("$changeStream", options),

@@ -32,7 +32,9 @@ final class MongoKeyListTest {
                 "atClusterTime",
                 () -> {
                   missingCommands.countDown();
-                  var _ = Uninterruptibles.awaitUninterruptibly(missingCommands, Duration.ofSeconds(15));
+                  var _ =
+                      Uninterruptibles.awaitUninterruptibly(
+                          missingCommands, Duration.ofSeconds(15));
                 });
         String keys =
             IntStream.range(0, 300_000)

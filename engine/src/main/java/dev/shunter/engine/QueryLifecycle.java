@@ -1,5 +1,6 @@
 package dev.shunter.engine;
 
+import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.cluster.CommitResult;
 import dev.shunter.cluster.NoQuorumException;
@@ -42,13 +43,14 @@ final class QueryLifecycle {
   private final StatementTicket<Model> ticket;
   private final long startNanos = System.nanoTime();
   private final RepeatTimeBudget repeatBudget = new RepeatTimeBudget();
-  private final Set<String> admittedBackends = ConcurrentHashMap.newKeySet();
+  private final QueryAdmission admission;
   private VersionedModel<Model> model;
   private long planningNanos;
 
   QueryLifecycle(EngineServices services, RequestSource requests) {
     this.services = services;
     this.requests = requests;
+admission = new QueryAdmission(requests.getQueueTimeout().toNanos());
     ticket = services.cluster().beginStatement();
     model = services.cluster().getCurrentModel();
   }
@@ -140,7 +142,7 @@ final class QueryLifecycle {
         Attempt.Kind.QUERY,
         request.user(),
         repeatBudget,
-        admittedBackends);
+        admission);
   }
 
   private Answer runUnobserved(QueryRequest request, Decision decision) {

@@ -1,5 +1,6 @@
 package dev.shunter.engine;
 
+import java.time.Duration;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.report.QueryProgress;
@@ -9,6 +10,9 @@ public interface RequestSource {
   QueryRequest createRequest();
 
   QueryProgress getProgress();
+
+/** Returns how long the query may wait for its first statement to start; zero for no limit. */
+Duration getQueueTimeout();
 
   /** Changes the next request so that it may avoid {@code error}, or throws the client's error. */
   void prepareRetry(SqlException error);

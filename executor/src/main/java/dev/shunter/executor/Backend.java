@@ -1,14 +1,18 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.error.SqlException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.executor.copy.TableCopies;
 import dev.shunter.executor.merge.StatementMerger;
-import dev.shunter.executor.queue.SiteQueue;
-import dev.shunter.executor.queue.Slot;
-import dev.shunter.executor.queue.SlotLimits;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.SiteQueue;
+import dev.shunter.scheduler.queue.Slot;
+import dev.shunter.scheduler.queue.QueueLimits;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** A backend as this node uses it: a connector, connection slots and availability. Thread-safe. */
 public final class Backend {
   private static final int DEFAULT_CONNECTION_LIMIT = 16;
-  private static final Duration CONFLICT_PAUSE = Duration.ofSeconds(30);
+  
 
   private final String name;
   private final Connector connector;
@@ -29,14 +33,14 @@ public final class Backend {
   private volatile boolean isMergingEnabled;
   private volatile @Nullable String unavailabilityReason;
   private volatile long lastResponseNanos = System.nanoTime();
-  private volatile long conflictPauseEndNanos = System.nanoTime();
+  
 
   public Backend(String name, Connector connector) {
     this.name = name;
     this.connector = connector;
     queue =
-        new SiteQueue(name, SlotLimits.createUnshared(DEFAULT_CONNECTION_LIMIT), System::nanoTime);
-    merger = new StatementMerger(connector, queue, System::nanoTime);
+        new SiteQueue(name, QueueLimits.createUnshared(DEFAULT_CONNECTION_LIMIT), System::nanoTime, Timeouts::scheduleAction);
+    merger = new StatementMerger(connector, queue);
     copies = new TableCopies(connector, queue);
   }
 
@@ -50,11 +54,11 @@ public final class Backend {
 
   /** Sets the number of slots, at least 1, of a backend that no other node uses. */
   public void setConnectionLimit(int connectionLimit) {
-    queue.setLimits(SlotLimits.createUnshared(connectionLimit));
+    queue.setLimits(QueueLimits.createUnshared(connectionLimit));
   }
 
   public int getConnectionLimit() {
-    return queue.getLimits().slotCount();
+    return queue.getLimits().connectionCount();
   }
 
   /**
@@ -66,14 +70,39 @@ public final class Backend {
     isMergingEnabled = true;
   }
 
-  /** Runs {@code task} in a long slot, or not at all if none is free. */
+  /** Runs {@code task} as a long statement, or not at all if it would have to wait. */
   public void runInFreeSlot(Runnable task) {
-    if (queue.tryAcquire(new SlotRequest("", 0, true, false)) instanceof Slot slot) {
+    if (queue.tryAcquire(new SlotRequest("", task.getClass().hashCode(), SlotRequest.LONG_NANOS, false)) instanceof Slot slot) {
       try {
         task.run();
       } finally {
         queue.release(slot);
       }
+    }
+  }
+
+  /**
+   * Waits for a slot, and runs {@code task} in it as one statement.
+   *
+   * @throws SqlException 57014 if there is no slot by {@code deadlineNanos}, or the reason of {@code cancellation}
+   */
+  public <T> T runInSlot(SlotRequest request, long deadlineNanos, CancellationToken cancellation, Function<Slot, T> task) {
+    CompletableFuture<Boolean> grant = new CompletableFuture<>();
+    Slot slot = queue.enqueue(request, grant);
+    try {
+      if (!grant.isDone()) {
+        cancellation.addListener(_ -> grant.complete(false));
+      }
+      if (!grant.completeOnTimeout(false, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS).join()) {
+        cancellation.throwIfCancelled();
+        throw SqlException.createStatementTimeout();
+      }
+      queue.startStatement(slot);
+      T result = task.apply(slot);
+      queue.finishStatement(slot, true);
+      return result;
+    } finally {
+      queue.release(slot);
     }
   }
 
@@ -122,18 +151,7 @@ public final class Backend {
     return isMergingEnabled ? merger : null;
   }
 
-  /**
-   * Tests whether the statements of one query may be shared one by one, and then be shown to have
-   * seen the same data. Waiting for others prolongs the query, so that is avoided after a
-   * concurrent write.
-   */
-  boolean canCompareSnapshots() {
-    return connector.hasSnapshotIds() && System.nanoTime() - conflictPauseEndNanos >= 0;
-  }
 
-  void recordSnapshotConflict() {
-    conflictPauseEndNanos = System.nanoTime() + CONFLICT_PAUSE.toNanos();
-  }
 
   public TableCopies getCopies() {
     return copies;

@@ -17,10 +17,9 @@ import dev.shunter.executor.memory.Reservation;
 import dev.shunter.executor.merge.SharedResult;
 import dev.shunter.executor.merge.StatementMerger;
 import dev.shunter.executor.merge.StatementShape;
-import dev.shunter.executor.queue.SiteQueue;
-import dev.shunter.executor.queue.Slot;
-import dev.shunter.executor.queue.SlotLender;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.SiteQueue;
+import dev.shunter.scheduler.queue.Slot;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -58,8 +57,7 @@ final class BackendLease {
   private int slotCount;
   private @Nullable Semaphore connections;
   private @Nullable BackendSession session;
-  private @Nullable String sharedSnapshotId;
-  private @Nullable String releasedSnapshotId;
+  private @Nullable String snapshotId;
   private volatile @Nullable CompletableFuture<Boolean> pendingGrant;
 
   BackendLease(
@@ -128,14 +126,13 @@ final class BackendLease {
     deferredSlots = new DeferredSlots(heldRequest, desiredCount);
   }
 
-  /** If the backend is stalled, waits until it frees a slot or the execution fails. */
-  void waitWhileStalled(SlotRequest slotRequest) {
+  /** Waits until a blocked request could start, or the execution fails, and takes no slot. */
+  void waitWhileBlocked(SlotRequest slotRequest) {
     SiteQueue queue = backend.getQueue();
-    if (queue.isStalled() && !request.isBackground() && !slotRequest.isHedge()) {
+    if (queue.isBlocked(slotRequest) && !request.isBackground()) {
       CompletableFuture<Boolean> grant = new CompletableFuture<>();
       failure.addListener(_ -> grant.complete(false));
-      var shortRequest = new SlotRequest(slotRequest.user(), slotRequest.flow(), false, false);
-      if (queue.acquire(shortRequest, grant) instanceof Slot granted) {
+      if (queue.acquire(slotRequest, grant) instanceof Slot granted) {
         queue.release(granted);
       }
     }
@@ -177,17 +174,10 @@ final class BackendLease {
       CompletableFuture<@Nullable SharedResult> result) {
     StatementMerger merger = backend.getMerger();
     StatementShape shape = fragment.getShape();
-    // A session may hold slots while it waits, so one must be left for the shared statement.
-    boolean canShare =
-        isMultiStatement
-            ? backend.canCompareSnapshots()
-                && backend.getQueue().hasReserve()
-                && !fragment.getSlotRequest().isLong()
-            : !hasSlots();
     if (merger == null
         || shape == null
         || request.isBackground()
-        || !canShare
+        || isMultiStatement || hasSlots()
         || request.retainedSnapshots().containsKey(backend.getName())) {
       return false;
     }
@@ -200,8 +190,8 @@ final class BackendLease {
             request.repeatBudget(),
             slotRequest,
             fragment.getSplitCount(),
-            () -> isMultiStatement || acquireSlots(slotRequest, fragment.getSplitCount(), null),
-            () -> fragment.getCounters().setStatementRunning(true),
+            () -> acquireSlots(slotRequest, fragment.getSplitCount(), null),
+            () -> recordStatementStart(fragment),
             result);
     if (hasJoined) {
       failure.addListener(_ -> result.complete(null));
@@ -209,15 +199,20 @@ final class BackendLease {
     return hasJoined;
   }
 
+  void recordStatementStart(FragmentRun fragment) {
+    request.admission().recordStart();
+    fragment.getCounters().setStatementRunning(true);
+  }
+
   /** Identifies the state that the rows came from, once the session is finished. */
   synchronized @Nullable String findSnapshotId() {
-    return sharedSnapshotId != null ? sharedSnapshotId : releasedSnapshotId;
+    return snapshotId;
   }
 
   /** Must precede the use of a shared statement's rows. */
   synchronized void adoptSnapshot(SharedResult result) {
-    requireSharedSnapshot(result.getSnapshotId());
-    sharedSnapshotId = result.getSnapshotId();
+    
+    snapshotId = result.getSnapshotId();
   }
 
   /**
@@ -268,7 +263,7 @@ final class BackendLease {
               request.deadlineNanos(),
               request.isBackground()
                   ? SpareConnections.NONE
-                  : new SlotLender(backend.getQueue(), getSlot()),
+                  : backend.getQueue().getSpareConnections(getSlot()),
               plannedFragments,
               request.repeatBudget());
       RetainedSnapshot retained = request.retainedSnapshots().get(backend.getName());
@@ -318,7 +313,7 @@ final class BackendLease {
       currentSession = session;
     }
     if (currentSession != null && !isCancelled) {
-      verifySession(currentSession);
+      currentSession.verifySnapshot();
     } else if (isRunDiscarded) {
       return;
     }
@@ -333,7 +328,7 @@ final class BackendLease {
     }
     try {
       if (currentSession != null) {
-        verifySession(currentSession);
+        currentSession.verifySnapshot();
       }
     } catch (SqlException exception) {
       // The verification's own timeout is not the query's statement_timeout.
@@ -366,30 +361,20 @@ final class BackendLease {
     resultReservation.close();
   }
 
-  private void verifySession(BackendSession currentSession) {
-    currentSession.verifySnapshot();
-    requireSharedSnapshot(currentSession.findSnapshotId());
-  }
 
-  private synchronized void requireSharedSnapshot(@Nullable String snapshotId) {
-    if (sharedSnapshotId != null && snapshotId != null && !snapshotId.equals(sharedSnapshotId)) {
-      backend.recordSnapshotConflict();
-      throw new SnapshotChangedException(backend.getName());
-    }
-  }
 
   /** Takes over one acquired slot, and adds spare ones up to {@code desiredCount}. */
   private synchronized void adoptSlot(Slot granted, int desiredCount) {
     slot = granted;
     // A wait inside the connector would be measured as the statement's own time.
     boolean isWidened = desiredCount > 1 && backend.getConnector().allowsConcurrentStatements();
-    slotCount = 1 + (isWidened ? backend.getQueue().widenSlot(granted, desiredCount - 1) : 0);
+    slotCount = 1 + (isWidened ? backend.getQueue().acquireExtraConnections(granted, desiredCount - 1) : 0);
     connections = new Semaphore(slotCount, true);
   }
 
   private synchronized void releaseSession() {
     if (session != null) {
-      releasedSnapshotId = session.findSnapshotId();
+      snapshotId = session.findSnapshotId();
       session.close();
       session = null;
     }

@@ -1,11 +1,14 @@
 package dev.shunter.executor;
 
+import dev.shunter.scheduler.queue.SiteQueue;
+import dev.shunter.scheduler.queue.QueryAdmission;
+import java.util.Comparator;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.ExecutablePlan.BackendWork;
 import dev.shunter.executor.copy.CopyRead;
 import dev.shunter.executor.memory.QueryResources;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,14 +25,20 @@ import org.jspecify.annotations.Nullable;
 final class BackendLeases {
   /** The fragments of a run that need statements in one backend. */
   private record Demand(BackendLease lease, List<FragmentRun> fragments, int concurrency) {
-    SlotRequest createHeldRequest(boolean isLong) {
-      SlotRequest first = fragments.getFirst().getSlotRequest();
-      return new SlotRequest(first.user(), first.flow(), isLong, true);
+    SlotRequest findLargestRequest() {
+      return fragments.stream()
+          .map(FragmentRun::getSlotRequest)
+          .max(Comparator.comparingLong(SlotRequest::estimateNanos))
+          .orElseThrow();
     }
 
-    void waitWhileStalled() {
+    SlotRequest createHeldRequest() {
+      return findLargestRequest().toHeld();
+    }
+
+    void waitWhileBlocked() {
       long startNanos = System.nanoTime();
-      lease.waitWhileStalled(fragments.getFirst().getSlotRequest());
+      lease.waitWhileBlocked(findLargestRequest());
       fragments.getFirst().getCounters().addSlotWait(System.nanoTime() - startNanos);
     }
 
@@ -57,20 +66,18 @@ final class BackendLeases {
   }
 
   /**
-   * Fails with 53000 if a backend is overloaded that has not admitted the query yet. Only the first
-   * run can be refused.
+   * Fails with 53000 if a queue is beyond its limits, unless the query has started.
    */
   void admitExecution(List<BackendWork> work, List<FragmentRun> fragments) {
-    for (BackendWork backendWork : work) {
-      Backend backend = request.backends().apply(backendWork.backendName());
+QueryAdmission admission = request.admission();
+ for (BackendWork backendWork : work) { Backend backend = request.backends().apply(backendWork.backendName());
       backend.requireAvailable();
-      if (!request.admittedBackends().contains(backendWork.backendName())) {
+      if (!admission.hasStarted()) {
         for (int index : backendWork.fragmentIndexes()) {
-          backend.getQueue().admitQuery(fragments.get(index).getSlotRequest());
+          backend.getQueue().admitQuery(fragments.get(index).getSlotRequest(), admission.getTimeoutNanos());
         }
       }
     }
-    work.forEach(backendWork -> request.admittedBackends().add(backendWork.backendName()));
     isAdmitted = true;
   }
 
@@ -80,18 +87,30 @@ final class BackendLeases {
       admitExecution(work, fragments);
     }
     boolean mayRunAgain = false;
-    boolean isLong = false;
     for (FragmentRun fragment : fragments) {
       mayRunAgain |= fragment.getControl().hasCap();
-      isLong |= fragment.getSlotRequest().isLong();
+      
     }
     closeMatching(
         lease ->
             work.stream().noneMatch(one -> one.backendName().equals(lease.getBackend().getName())));
     // Slots from an earlier run are out of order, so waiting for more could deadlock.
-    while (!holdSlots(assignSources(work, fragments, mayRunAgain), isLong)) {
+    while (!holdSlots(assignSources(work, fragments, mayRunAgain))) {
       failure.throwIfCancelled();
       closeMatching(BackendLease::hasSlots);
+    }
+  }
+
+  /** Fails the execution with 53000 if it still waits for the query's first statement. */
+  void expireQueueTimeout() {
+    for (BackendLease lease : leases) {
+      SiteQueue queue = lease.getBackend().getQueue();
+      if (!request.admission().hasStarted() && queue.getQueuedCount() > 0) {
+        failure.cancel(
+            queue.createOverloadError(
+                "the query did not start within its queue_timeout of %d ms"
+                    .formatted(request.admission().getTimeoutNanos() / 1_000_000)));
+      }
     }
   }
 
@@ -124,10 +143,6 @@ final class BackendLeases {
     }
   }
 
-  /** Ends the sessions that have slots, since no wait for a long slot may begin with any. */
-  void releaseSlots() {
-    closeMatching(BackendLease::hasSlots);
-  }
 
   void cancelAll() {
     leases.forEach(lease -> lease.cancelSession(true));
@@ -202,7 +217,7 @@ final class BackendLeases {
   }
 
   /** Returns false if a slot is not free while slots of an earlier run are held, or on failure. */
-  private boolean holdSlots(List<Demand> demands, boolean isLong) {
+  private boolean holdSlots(List<Demand> demands) {
     boolean hasMultiStatementSession = false;
     boolean hasEarlierSlots = false;
     for (Demand demand : demands) {
@@ -214,33 +229,33 @@ final class BackendLeases {
     }
     // Otherwise the runs that wait for one paused backend would hold the slots of all others.
     if (!hasEarlierSlots && demands.size() > 1) {
-      demands.forEach(Demand::waitWhileStalled);
+      demands.forEach(Demand::waitWhileBlocked);
     }
     List<Demand> held = new ArrayList<>(demands);
     held.removeIf(
         demand ->
             !demand.lease.isMultiStatement()
                 && demand.lease.getBackend().getQueue().hasReserve()
-                && demand.fragments.stream().noneMatch(run -> run.getSlotRequest().isLong()));
+                );
     // A run that holds slots in one backend only needs no order, and so can take them late.
     if (held.size() == 1 && !hasEarlierSlots) {
       Demand demand = held.getFirst();
-      demand.lease.deferSlots(demand.createHeldRequest(isLong), demand.computeSlotCount());
+      demand.lease.deferSlots(demand.createHeldRequest(), demand.computeSlotCount());
       return true;
     }
     for (Demand demand : held) {
-      if (!demand.lease.hasSlots() && !holdSlots(demand, isLong, !hasEarlierSlots)) {
+      if (!demand.lease.hasSlots() && !holdSlots(demand, !hasEarlierSlots)) {
         return false;
       }
     }
     return true;
   }
 
-  private static boolean holdSlots(Demand demand, boolean isLong, boolean mayWait) {
+  private static boolean holdSlots(Demand demand, boolean mayWait) {
     long startNanos = System.nanoTime();
     try {
       return demand.lease.acquireSlots(
-          demand.createHeldRequest(isLong),
+          demand.createHeldRequest(),
           demand.computeSlotCount(),
           mayWait ? new CompletableFuture<>() : null);
     } finally {

@@ -54,10 +54,10 @@ public final class Execution implements AutoCloseable {
       expireDeadline();
     }
     Future<?> timeout = Timeouts.scheduleAction(this::expireDeadline, remainingNanos);
-    try {
-      return runPlan(plan, controls, Set.of());
-    } finally {
-      timeout.cancel(false);
+    long queueTimeoutNanos = request.admission().getTimeoutNanos();
+    Future<?> queueTimeout = queueTimeoutNanos == 0 ? null : Timeouts.scheduleAction(leases::expireQueueTimeout, queueTimeoutNanos);
+    try { return runPlan(plan, controls); } finally { timeout.cancel(false);
+    if (queueTimeout != null) { queueTimeout.cancel(false); }
     }
   }
 
@@ -67,7 +67,7 @@ public final class Execution implements AutoCloseable {
    * @throws SqlException 53000 or HV00N, as {@link #run} would before its first statement
    */
   public void admitPlan(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
-    createRun(plan, controls, Set.of()).admitRun();
+    createRun(plan, controls).admitRun();
   }
 
   /** Returns the measurements of the latest run, also while it runs. Callable from any thread. */
@@ -98,10 +98,9 @@ public final class Execution implements AutoCloseable {
   }
 
   private PlanRun createRun(
-      ExecutablePlan plan, IntFunction<FragmentControl> controls, Set<Integer> longFragmentIds) {
+      ExecutablePlan plan, IntFunction<FragmentControl> controls) {
     return new PlanRun(
         request,
-        longFragmentIds,
         plan,
         controls,
         leases,
@@ -109,15 +108,13 @@ public final class Execution implements AutoCloseable {
   }
 
   private BatchSource runPlan(
-      ExecutablePlan plan, IntFunction<FragmentControl> controls, Set<Integer> longFragmentIds) {
-    PlanRun run = createRun(plan, controls, longFragmentIds);
+      ExecutablePlan plan, IntFunction<FragmentControl> controls) {
+    PlanRun run = createRun(plan, controls);
     latestRun = run;
     BatchBuffer result =
         new BatchBuffer(
             resources, Math.min(MAXIMUM_RESULT_MEMORY_BYTE_COUNT, resources.getMemoryLimit() / 4));
-    Set<Integer> requeuedIds;
     try {
-      requeuedIds =
           run.produceRows(
               request.context().withCancellation(failure),
               batch -> {
@@ -128,11 +125,7 @@ public final class Execution implements AutoCloseable {
       result.close();
       throw exception;
     }
-    if (requeuedIds.isEmpty()) {
-      return result;
-    }
-    result.close();
-    return runPlan(plan, controls, requeuedIds);
+    return result;
   }
 
   private void expireDeadline() {

@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.RepeatTimeBudget;
@@ -22,8 +23,7 @@ import java.util.function.Predicate;
  * @param user the user whose share of each queue the attempt takes
  * @param copyFilter selects the tables that may be read from validated copies
  * @param repeatBudget shared by all attempts of the query
- * @param admittedBackends the backends that have admitted an attempt of the query, and must refuse
- *     no later one; a thread-safe set that the execution adds to
+ * @param admission shared by all attempts of the query
  */
 public record ExecutionRequest(
     EvaluationContext context,
@@ -36,7 +36,7 @@ public record ExecutionRequest(
     String user,
     Predicate<Table> copyFilter,
     RepeatTimeBudget repeatBudget,
-    Set<String> admittedBackends) {
+    QueryAdmission admission) {
 
   /** Creates the request of a first attempt, on behalf of no user, that may read any copy. */
   public ExecutionRequest(
@@ -57,6 +57,6 @@ public record ExecutionRequest(
         "",
         _ -> true,
         new RepeatTimeBudget(),
-        ConcurrentHashMap.newKeySet());
+        new QueryAdmission(0));
   }
 }

@@ -9,7 +9,7 @@ import java.nio.file.Path;
  * @param queryMemoryLimit the bytes above which one query spills to disk
  * @param spillDirectory created on first use; its files are unlinked as soon as they are open
  * @param spillByteLimit the bytes that all queries together may hold on disk
- * @param workerCount the threads of one user's large queries that may compute at once
+ * @param workerCount the concurrency of the CPU's queue
  */
 public record ExecutorOptions(
     long nodeMemoryLimit,
@@ -26,7 +26,7 @@ public record ExecutorOptions(
     requirePositive("workerCount", workerCount);
   }
 
-  /** Gives half of the heap to all queries, a quarter to one, and half of the cores to workers. */
+  /** Gives half of the heap to all queries, a quarter to one, and all cores to workers. */
   public static ExecutorOptions createDefault(Path spillDirectory) {
     Runtime runtime = Runtime.getRuntime();
     return new ExecutorOptions(
@@ -34,7 +34,7 @@ public record ExecutorOptions(
         runtime.maxMemory() / 4,
         spillDirectory,
         DEFAULT_SPILL_BYTE_LIMIT,
-        Math.max(1, runtime.availableProcessors() / 2));
+        runtime.availableProcessors());
   }
 
   private static void requirePositive(String name, long value) {

@@ -9,7 +9,7 @@ import dev.shunter.executor.copy.CopiedRows;
 import dev.shunter.executor.copy.CopyRead;
 import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.executor.merge.StatementShape;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
 import dev.shunter.executor.runtime.Scope;
 import dev.shunter.executor.runtime.StopSignal;
@@ -32,7 +32,6 @@ final class FragmentRun {
   private final IntConsumer capListener;
   private final FragmentCounters counters;
   private final SlotRequest slotRequest;
-  private final @Nullable Runnable requeueAction;
   private @Nullable BackendLease lease;
   private @Nullable CopyRead copyRead;
   private @Nullable List<Batch> reusedBatches;
@@ -45,10 +44,8 @@ final class FragmentRun {
       LocalFragment localFragment,
       FragmentControl control,
       IntConsumer capListener,
-      SlotRequest slotRequest,
-      @Nullable Runnable requeueAction) {
+      SlotRequest slotRequest) {
     this.slotRequest = slotRequest;
-    this.requeueAction = requeueAction;
     this.shape = shape;
     this.localFragment = localFragment;
     this.fragment = fragment;
@@ -74,9 +71,6 @@ final class FragmentRun {
     return slotRequest;
   }
 
-  @Nullable Runnable getRequeueAction() {
-    return requeueAction;
-  }
 
   FragmentCounters getCounters() {
     return counters;

@@ -8,7 +8,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.compiler.CompiledFragment;
 import dev.shunter.executor.memory.QueryResources;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.executor.runtime.CompiledNode;
 import dev.shunter.executor.runtime.FragmentRunner;
 import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
@@ -41,15 +41,13 @@ final class PlanRun implements FragmentRunner {
   private final List<FragmentRun> fragments = new ArrayList<>();
   private final NodeCounters nodeCounters;
   private final RunContext context;
-  private final Set<Integer> requeuedFragmentIds = new CopyOnWriteArraySet<>();
   private final StopFlag rootFlag = new StopFlag(null);
   private final AtomicReference<@Nullable CapExceededException> exceededCap =
       new AtomicReference<>();
 
-  /** {@code longFragmentIds} are those that overran the quantum in the previous run. */
   PlanRun(
       ExecutionRequest request,
-      Set<Integer> longFragmentIds,
+      
       ExecutablePlan plan,
       IntFunction<FragmentControl> controls,
       BackendLeases leases,
@@ -64,8 +62,7 @@ final class PlanRun implements FragmentRunner {
       SlotRequest slotRequest =
           new SlotRequest(
               request.user(),
-              System.identityHashCode(plan),
-              control.isHeavy() || longFragmentIds.contains(fragmentId),
+              plan.getFlowKey(fragments.size(), control.estimateNanos()), control.estimateNanos(),
               false);
       fragments.add(
           new FragmentRun(
@@ -74,8 +71,7 @@ final class PlanRun implements FragmentRunner {
               plan.getLocalFragment(fragments.size()),
               control,
               this::reportExceededCap,
-              slotRequest,
-              longFragmentIds.isEmpty() ? () -> requeueFragment(fragmentId) : null));
+              slotRequest));
     }
     nodeCounters = new NodeCounters(plan.getCompilation().nodeCount());
     context = new RunContext(account, this, plan.getPrerequisiteMasks(), nodeCounters);
@@ -87,12 +83,9 @@ final class PlanRun implements FragmentRunner {
 
   /**
    * Passes all rows to {@code sink}, and then verifies the snapshots and closes the sessions.
-   *
-   * @return the fragments that need long slots; unless it is empty, the rows must be discarded
    */
-  Set<Integer> produceRows(EvaluationContext evaluationContext, BatchSink sink) {
+  void produceRows(EvaluationContext evaluationContext, BatchSink sink) {
     CapExceededException capException = null;
-    Set<Integer> requeuedIds = Set.of();
     try {
       failure.throwIfCancelled();
       leases.prepareLeases(plan.getBackendWork(), fragments);
@@ -101,11 +94,7 @@ final class PlanRun implements FragmentRunner {
       context.runBusy(
           () -> context.getAccount().runTask(() -> root.runUntilStopped(scope, rootFlag, sink)));
       capException = exceededCap.get();
-      requeuedIds = Set.copyOf(requeuedFragmentIds);
-      if (!requeuedIds.isEmpty()) {
-        leases.releaseSlots();
-      }
-      if (capException == null && requeuedIds.isEmpty()) {
+      if (capException == null ) {
         leases.finishAll();
       } else {
         leases.discardInterrupted();
@@ -121,14 +110,14 @@ final class PlanRun implements FragmentRunner {
       }
       throw error;
     } finally {
-      if ((capException == null && requeuedIds.isEmpty()) || failure.isCancelled()) {
+      if (capException == null || failure.isCancelled()) {
         leases.closeAll();
       }
     }
     if (capException != null) {
       throw capException;
     }
-    return requeuedIds;
+    
   }
 
   ExecutionStatistics getStatistics() {
@@ -173,10 +162,6 @@ final class PlanRun implements FragmentRunner {
     }
   }
 
-  private void requeueFragment(int fragmentId) {
-    requeuedFragmentIds.add(fragmentId);
-    context.stopSubtree(rootFlag);
-  }
 
   void reportExceededCap(int fragmentId) {
     if (exceededCap.compareAndSet(null, new CapExceededException(fragmentId))) {

@@ -8,7 +8,7 @@ import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.executor.memory.NodeResources;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.merge.ShapeCache;
-import dev.shunter.executor.queue.ClientLoad;
+import dev.shunter.scheduler.queue.UserShares;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
 import java.util.function.Supplier;
@@ -17,7 +17,9 @@ import java.util.function.Supplier;
 public final class QueryExecutor {
   private final long queryMemoryLimit;
   private final NodeResources resources;
-  private final CpuSite cpu;
+  private final UserShares userShares = new UserShares();
+private final CpuSite cpu;
+private volatile boolean hasReceivedQuery;
   private final ShapeCache shapes = new ShapeCache();
   private final Cache<PlanNode, LocalFragment> localFragments =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
@@ -28,7 +30,7 @@ public final class QueryExecutor {
         new NodeResources(
             options.nodeMemoryLimit(), options.spillDirectory(), options.spillByteLimit());
 
-    cpu = new CpuSite(options.workerCount());
+    cpu = new CpuSite(options.workerCount(), userShares);
   }
 
   /** Compiles a plan in which every scan lies inside a fragment. Does no I/O. */
@@ -40,7 +42,8 @@ public final class QueryExecutor {
   }
 
   public Execution createExecution(ExecutionRequest request) {
-    return new Execution(request, createResources(request.user()), cpu);
+    cpu.recordQueryStart();
+return new Execution(request, createResources(request.user()), cpu);
   }
 
   /**
@@ -53,9 +56,14 @@ public final class QueryExecutor {
         .runMetered(action);
   }
 
-  /** Returns the state of the clients that all queues of this node share. */
-  public ClientLoad getClientLoad() {
-    return cpu.getClientLoad();
+  /** Records a query of a client, as opposed to the node's own work. */
+public void recordClientQuery() { if (!hasReceivedQuery) { hasReceivedQuery = true; } }
+
+public boolean hasReceivedQuery() { return hasReceivedQuery; }
+
+/** Returns the shares that all queues of this node use. */
+  public UserShares getUserShares() {
+    return userShares;
   }
 
   /** Returns the memory that running queries and open results hold. */

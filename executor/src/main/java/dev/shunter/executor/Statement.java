@@ -8,8 +8,8 @@ import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.merge.SharedResult;
 import dev.shunter.executor.merge.StatementShape;
-import dev.shunter.executor.queue.SiteQueue;
-import dev.shunter.executor.queue.Slot;
+import dev.shunter.scheduler.queue.SiteQueue;
+import dev.shunter.scheduler.queue.Slot;
 import dev.shunter.executor.runtime.Scope;
 import dev.shunter.executor.runtime.StopSignal;
 import java.util.ArrayList;
@@ -53,11 +53,7 @@ final class Statement implements BatchSink {
     if (argumentLists.size() > 1
         || !lease.shareStatement(fragment, context, sharedResult)
         || !awaitSharedRows(context)) {
-      try {
-        executeAlone(argumentLists);
-      } finally {
-        sharedResult.complete(null);
-      }
+      executeAlone(argumentLists);
     }
     fragment.getCounters().recordCompletion();
     if (retainedBatches != null) {
@@ -202,8 +198,8 @@ final class Statement implements BatchSink {
     sinkNanos = 0;
     SiteQueue queue = lease.getBackend().getQueue();
     Slot slot = lease.getSlot();
-    queue.startStatement(slot, fragment.getRequeueAction());
-    fragment.getCounters().setStatementRunning(true);
+    queue.startStatement(slot);
+    lease.recordStatementStart(fragment);
     boolean isComplete = false;
     long startNanos = System.nanoTime();
     try {

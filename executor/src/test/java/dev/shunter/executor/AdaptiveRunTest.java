@@ -19,8 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Caps, and what a second run may keep without mixing snapshots. */
 class AdaptiveRunTest {
-  private static final FragmentControl TWO_KEYS = new FragmentControl(NO_CAP, 2, 1, false);
-  private static final FragmentControl TWO_ROWS = new FragmentControl(2, NO_CAP, 1, false);
+  private static final FragmentControl TWO_KEYS = new FragmentControl(NO_CAP, 2, 1, 0);
+  private static final FragmentControl TWO_ROWS = new FragmentControl(2, NO_CAP, 1, 0);
 
   private final PlanBuilder builder = new PlanBuilder();
   private final Remote outer = builder.createNumbers("a", 1, 2, 3);

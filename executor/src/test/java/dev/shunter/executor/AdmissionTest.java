@@ -1,5 +1,8 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.connector.RepeatTimeBudget;
+import java.time.Duration;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -7,11 +10,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.executor.queue.ClientLoad;
-import dev.shunter.executor.queue.SiteQueue;
-import dev.shunter.executor.queue.Slot;
-import dev.shunter.executor.queue.SlotLimits;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.QueryAdmission;
+import dev.shunter.scheduler.queue.SiteQueue;
+import dev.shunter.scheduler.queue.Slot;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,60 +25,66 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AdmissionTest {
   private static final FragmentControl HEAVY =
-      new FragmentControl(FragmentControl.NO_CAP, FragmentControl.NO_CAP, 1, true);
-  private static final int WAITER_COUNT = 32;
+      new FragmentControl(FragmentControl.NO_CAP, FragmentControl.NO_CAP, 1, SlotRequest.LONG_NANOS);
+  
 
   /** HIST40: 53000 must precede all work, so a query that is run again waits instead. */
   @Test
   void refusesNoRetryOfAnAdmittedQuery(@TempDir Path directory) {
     try (var node = new TestNode(directory, TestNode.AMPLE_MEMORY)) {
       PlanNode plan = new PlanBuilder().createNumbers("a", 1);
-      ExecutionRequest admitted = createRequest(node);
+      ExecutionRequest admitted = createRequest(node, Duration.ZERO);
       node.runAndClose(node.executor.createExecution(admitted), plan, HEAVY);
 
       SiteQueue queue = node.getBackend("a").getQueue();
-      List<Slot> waiters = overloadLongLane(queue);
+      Slot running = occupyOnlyConnection(node);
+queue.setQueuedLimit(1);
+Slot waiter = queue.enqueue(running.getRequest(), new CompletableFuture<>());
       assertThatThrownBy(
               () ->
-                  node.runAndClose(node.executor.createExecution(createRequest(node)), plan, HEAVY))
+                  node.runAndClose(node.executor.createExecution(createRequest(node, Duration.ZERO)), plan, HEAVY))
           .hasFieldOrPropertyWithValue("state", SqlState.INSUFFICIENT_RESOURCES);
 
       var retry =
           CompletableFuture.supplyAsync(
               () -> node.runAndClose(node.executor.createExecution(admitted), plan, HEAVY),
               Thread::startVirtualThread);
-      TestNode.waitUntil(() -> retry.isDone() || queue.getQueuedCount() > WAITER_COUNT);
-      waiters.forEach(queue::release);
-      queue.setLimits(SlotLimits.createUnshared(8));
+      TestNode.waitUntil(() -> retry.isDone() || queue.getQueuedCount() > 1);
+      queue.release(waiter);
+queue.release(running);
       assertThat(retry.join()).hasSize(1);
     }
   }
 
-  private static ExecutionRequest createRequest(TestNode node) {
+  @Test
+  void queueTimeoutRefusesOnlyAQueryThatHasNotStarted(@TempDir Path directory) {
+    try (var node = new TestNode(directory, TestNode.AMPLE_MEMORY)) {
+      PlanNode plan = new PlanBuilder().createNumbers("a", 1);
+      ExecutionRequest started = createRequest(node, Duration.ofMillis(1));
+      node.runAndClose(node.executor.createExecution(started), plan, HEAVY);
+      Slot running = occupyOnlyConnection(node);
+      var retry = CompletableFuture.supplyAsync(() -> node.runAndClose(node.executor.createExecution(started), plan, HEAVY), Thread::startVirtualThread);
+      TestNode.waitUntil(() -> retry.isDone() || node.getBackend("a").getQueuedCount() == 1);
+      Execution execution = node.executor.createExecution(createRequest(node, Duration.ofMillis(200)));
+      assertThatThrownBy(() -> node.runAndClose(execution, plan, HEAVY))
+          .hasFieldOrPropertyWithValue("state", SqlState.INSUFFICIENT_RESOURCES)
+          .hasMessageContainingAll("\"a\"", "queue_timeout");
+      node.getBackend("a").getQueue().release(running);
+      assertThat(retry.join()).hasSize(1);
+    }
+  }
+
+  private static ExecutionRequest createRequest(TestNode node, Duration queueTimeout) {
     return new ExecutionRequest(
         TestNode.CONTEXT,
         node::getBackend,
         System.nanoTime() + TestNode.LONG_TIMEOUT.toNanos(),
         new CancellationToken(),
-        Long.MAX_VALUE,
-        false);
+        Long.MAX_VALUE, false, Map.of(), "", _ -> true, new RepeatTimeBudget(), new QueryAdmission(queueTimeout.toNanos()));
   }
 
-  private static List<Slot> overloadLongLane(SiteQueue queue) {
-    var clients = new ClientLoad();
-    // These queries end the recovery, in which a backlog is tolerated for a minute.
-    for (int index = 0; index < 5000; index++) {
-      clients.getPool("").startQuery();
-      clients.getPool("").finishQuery();
-    }
-    queue.setClientLoad(clients);
-    queue.setLimits(new SlotLimits(8, 0, 8, true));
-    var request = new SlotRequest("", 0, true, false);
-    List<Slot> waiters =
-        Stream.generate(() -> queue.enqueue(request, new CompletableFuture<>()))
-            .limit(WAITER_COUNT)
-            .toList();
-    TestNode.waitUntil(() -> catchThrowable(() -> queue.admitQuery(request)) != null);
-    return waiters;
+  private static Slot occupyOnlyConnection(TestNode node) {
+    node.getBackend("a").setConnectionLimit(1);
+    return node.getBackend("a").getQueue().tryAcquire(new SlotRequest("", 0, 0, false));
   }
 }

@@ -20,9 +20,8 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Remote;
 import dev.shunter.core.type.Type;
 import dev.shunter.executor.FakeConnector.Fragment;
-import dev.shunter.executor.queue.Slot;
-import dev.shunter.executor.queue.SlotLimits;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.Slot;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BackendTest {
   private static final FragmentControl HEAVY =
-      new FragmentControl(FragmentControl.NO_CAP, FragmentControl.NO_CAP, 4, true);
+      new FragmentControl(FragmentControl.NO_CAP, FragmentControl.NO_CAP, 4, SlotRequest.LONG_NANOS);
 
   private final PlanBuilder builder = new PlanBuilder();
   private final CompletableFuture<Void> release = new CompletableFuture<>();
@@ -120,13 +119,10 @@ class BackendTest {
   @Test
   void holdsNoSlotWhileAnotherBackendIsStalled() {
     backend.setConnectionLimit(1);
-    Slot unanswered = backend.getQueue().tryAcquire(new SlotRequest("", 0, false, false));
+    Slot unanswered = backend.getQueue().tryAcquire(new SlotRequest("", 0, 0, false));
     CompletableFuture<?> queued = startPlan(lookup);
     waitUntil(
-        () -> {
-          backend.getQueue().enforceQuantum();
-          return backend.getQueue().isStalled();
-        });
+        () -> backend.getQueuedCount() == 1);
     PlanNode keys = builder.createBindJoin(builder.createNumbers("b", 1), "a", ECHO_KEYS);
     CompletableFuture<List<List<Object>>> result =
         startPlan(builder.createBindJoin(keys, "b", ECHO_KEYS));
@@ -172,31 +168,6 @@ class BackendTest {
     running.join();
   }
 
-  @Test
-  void requeuedStatementRunsAgainInALongSlotAndReturnsItsRowsOnce() {
-    backend.getQueue().setLimits(new SlotLimits(8, 0, 8, true));
-    Remote slow =
-        builder.createRemote(
-            "a",
-            (session, _, sink) -> {
-              sink.accept(Rows.createBatch(new long[] {1}));
-              session.waitUntil(release);
-              sink.accept(Rows.createBatch(new long[] {2}));
-            });
-    CompletableFuture<List<List<Object>>> result = startPlan(slow);
-    waitUntil(() -> node.getConnector("a").countStatements() == 1);
-    assertThat(node.runPlan(lookup)).hasSize(1);
-    waitUntil(
-        () -> {
-          backend.getQueue().enforceQuantum();
-          return backend.getQueuedCount() == 1;
-        });
-    assertThat(backend.getActiveCount()).isZero();
-    assertThat(node.getConnector("a").sessions.getFirst().cancellation).isDone();
-    backend.getQueue().setLimits(new SlotLimits(8, 1, 8, true));
-    release.complete(null);
-    assertThat(result.join()).containsExactly(createRow(1L), createRow(2L));
-  }
 
   @Test
   void failsRunningQueuedAndNewWorkOfAnUnavailableBackend() {

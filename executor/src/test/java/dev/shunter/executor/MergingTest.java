@@ -44,7 +44,7 @@ import dev.shunter.executor.FakeConnector.Fragment;
 import dev.shunter.executor.merge.SharedResult;
 import dev.shunter.executor.merge.StatementMerger;
 import dev.shunter.executor.merge.StatementShape;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,88 +134,9 @@ class MergingTest {
     assertThat(node.getBackend("a").getSavedStatementCount()).isEqualTo(contexts.size() - 1L);
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, 1", "false, 0"})
-  void runsEqualLongStatementsOneAtATimeOnlyUnderLoad(
-      boolean isLoaded, int expectedStatementCount) {
-    List<CompletableFuture<SharedResult>> results =
-        joinLongStatements(Stream.generate(RepeatTimeBudget::new).limit(4).toList(), isLoaded);
-    assertThat(statementCount).hasValue(0);
-    results.removeFirst().complete(null);
-    if (isLoaded) {
-      assertThat(results).allMatch(result -> result.join().getMemberCount() == 3);
-    }
-    assertThat(statementCount).hasValue(expectedStatementCount);
-  }
 
-  /** HIST7. */
-  @Test
-  void chargesTheRepeatsOfASharedStatementToEachQuery() {
-    node.getConnector("a").translator =
-        _ ->
-            (session, _, _) -> {
-              RepeatTimeBudget shared = session.options.repeatBudget();
-              shared.startCharge();
-              waitUntil(() -> shared.getSpentNanos() > 1_000_000);
-              shared.recordShortRepeat(1);
-              shared.stopCharge();
-            };
-    List<RepeatTimeBudget> budgets = Stream.generate(RepeatTimeBudget::new).limit(3).toList();
-    List<CompletableFuture<SharedResult>> results = joinLongStatements(budgets, true);
 
-    results.getFirst().complete(null);
 
-    assertThat(results.getLast().join().getMemberCount()).isEqualTo(2);
-    for (RepeatTimeBudget budget : budgets.subList(1, 3)) {
-      assertThat(budget.getGuaranteedRepeatCount()).isEqualTo(29);
-      assertThat(budget.getSpentNanos()).isPositive();
-    }
-  }
-
-  /** HIST7. */
-  @Test
-  void startsALongStatementOnceItsPredecessorRepeats() {
-    List<RepeatTimeBudget> budgets = List.of(new RepeatTimeBudget(), new RepeatTimeBudget());
-    List<CompletableFuture<SharedResult>> results = joinLongStatements(budgets, true);
-    assertThat(statementCount).hasValue(0);
-
-    budgets.getFirst().startCharge();
-
-    assertThat(results.getLast()).succeedsWithin(Duration.ofSeconds(20)).isNotNull();
-  }
-
-  /**
-   * Offers one equal statement per budget. If {@code isLoaded}, the others wait for the first
-   * result.
-   */
-  private List<CompletableFuture<SharedResult>> joinLongStatements(
-      List<RepeatTimeBudget> budgets, boolean isLoaded) {
-    long nowNanos = System.nanoTime();
-    StatementMerger merger =
-        new StatementMerger(
-            node.getConnector("a"), node.getBackend("a").getQueue(), () -> nowNanos);
-    StatementShape shape = compileFragment(lookup).getShape(0);
-    for (int count = 0; count < 10; count++) {
-      shape.recordStatement(isLoaded && count > 0 ? 100_000_000 : 1_000_000, 1);
-    }
-    List<CompletableFuture<SharedResult>> results = new ArrayList<>();
-    for (int index = 0; index < budgets.size(); index++) {
-      results.add(new CompletableFuture<>());
-      boolean hasJoined =
-          merger.joinStatement(
-              shape,
-              createContext(1L, 0),
-              nowNanos + TestNode.LONG_TIMEOUT.toNanos(),
-              budgets.get(index),
-              new SlotRequest("", 0, true, false),
-              1,
-              () -> true,
-              () -> {},
-              results.getLast());
-      assertThat(hasJoined).isEqualTo(isLoaded && index > 0);
-    }
-    return results;
-  }
 
   @Test
   void answersRangesOfASortKeyWithOneDisjunction() {
@@ -314,57 +235,6 @@ class MergingTest {
     assertThat(statementCount).hasValue(expectedStatementCount);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 1, 1", "1, 2, 1", ", , 0"})
-  void sharesAStatementOfASessionOnlyIfSnapshotsCanBeCompared(
-      String firstId, String secondId, long expectedSavedCount) {
-    FakeConnector connector = node.getConnector("a");
-    connector.snapshotId = firstId;
-    CompletableFuture<Void> keysRelease = new CompletableFuture<>();
-    Remote keys =
-        builder.createRemote(
-            "a",
-            (session, _, sink) -> {
-              session.waitUntil(keysRelease);
-              sink.accept(Rows.createBatch(new long[] {3}));
-            });
-    PlanNode fragment =
-        new Filter(
-            events.fragment(),
-            new ArrayComparison(ComparisonOperator.EQUAL, false, referTo(events, 0), KEYS));
-    ExecutablePlan twoStatements =
-        node.executor.compile(
-            new Remote(
-                100,
-                "a",
-                fragment,
-                connector.prepareFragment(fragment),
-                List.of(new KeySet(KEYS.index(), keys, true, false)),
-                List.of()));
-    ExecutablePlan oneStatement = compileFragment(lookup);
-    // The session and a slow statement take both slots, so a further look-up has to gather.
-    node.getBackend("a").setConnectionLimit(2);
-    CompletableFuture<List<List<Object>>> result = startQuery(twoStatements, 0);
-    waitUntil(() -> connector.countStatements() == 1);
-    CompletableFuture<Void> release = new CompletableFuture<>();
-    gate = release;
-    startQuery(oneStatement, 1);
-    waitUntil(() -> statementCount.get() == 1);
-    gate = CompletableFuture.completedFuture(null);
-    CompletableFuture<List<List<Object>>> other = startQuery(oneStatement, 2);
-    waitUntilAllWait();
-    connector.snapshotId = secondId;
-    keysRelease.complete(null);
-    waitUntil(() -> result.isDone() || isInMethod(queryThreads.getFirst(), "awaitSharedRows"));
-    release.complete(null);
-    assertThat(other.join()).hasSize(6);
-    if (Objects.equals(firstId, secondId)) {
-      assertThat(result.join()).hasSize(6).allMatch(row -> row.getFirst().equals(3L));
-    } else {
-      assertThatThrownBy(result::join).hasCauseInstanceOf(SnapshotChangedException.class);
-    }
-    assertThat(node.getBackend("a").getSavedStatementCount()).isEqualTo(expectedSavedCount);
-  }
 
   @Test
   void leavesOutKeysThatTheColumnsTypeCannotHold() {
@@ -593,10 +463,6 @@ class MergingTest {
                                             && frame.getMethodName().equals("join"))));
   }
 
-  private static boolean isInMethod(Thread thread, String methodName) {
-    return Arrays.stream(thread.getStackTrace())
-        .anyMatch(frame -> frame.getMethodName().equals(methodName));
-  }
 
   private CompletableFuture<List<List<Object>>> startQuery(ExecutablePlan plan, long key) {
     return startQuery(plan, createContext(key, 0), new CancellationToken());

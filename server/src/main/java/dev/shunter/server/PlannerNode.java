@@ -204,7 +204,7 @@ public final class PlannerNode implements AutoCloseable {
     BackendRegistry backends =
         own(new BackendRegistry(new SystemConnector(), functions, clusterState, catalogStore));
     QueryExecutor executor = new QueryExecutor(createExecutorOptions(root));
-    own(new LeaseExchange(root.node().name(), cluster, backends, executor.getClientLoad()));
+    own(new LeaseExchange(root.node().name(), cluster, backends, executor.getUserShares()));
     backends.setDistributor(
         new ClusterDistributor(root.node().name(), cluster, backends, executor));
     live.addConfigurationListener(

@@ -147,10 +147,8 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
         .forEach(ManagedBackend::retire);
   }
 
-  /** Returns the cluster-wide {@code max_connections} of each backend. */
-  Map<Backend, Integer> getConnectionLimits() {
-    return backends.values().stream()
-        .collect(Collectors.toMap(managed -> managed.backend, ManagedBackend::getMaxConnections));
+  List<ManagedBackend> listManagedBackends() {
+    return List.copyOf(backends.values());
   }
 
   /** Must precede the first configuration. */

@@ -42,7 +42,6 @@ final class HealthMonitor implements AutoCloseable {
     } else if (reason == null && outageReason != null) {
       LOGGER.info("Backend {} is reachable again", backend.getName());
       outageReason = null;
-      backend.getQueue().startRecovery();
       backend.markAvailable();
       onRecovery.run();
     }

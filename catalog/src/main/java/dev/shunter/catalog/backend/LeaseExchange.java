@@ -3,9 +3,9 @@ package dev.shunter.catalog.backend;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.executor.Backend;
-import dev.shunter.executor.queue.ClientLoad;
-import dev.shunter.executor.queue.LeaseProtocol;
-import dev.shunter.executor.queue.SiteQueue;
+import dev.shunter.scheduler.queue.UserShares;
+import dev.shunter.scheduler.queue.LeaseProtocol;
+import dev.shunter.scheduler.queue.SiteQueue;
 import dev.shunter.peers.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Exchanges each backend's demand with the peers, and drives the timers of its queue. */
+/** Exchanges each backend's demand with the peers, and sets the limits of its queue. */
 public final class LeaseExchange implements AutoCloseable {
-  private static final Duration TICK = SiteQueue.QUANTUM.dividedBy(8);
+  private static final Duration TICK = Duration.ofMillis(25);
 
   /** Unchanged reports are repeated once per period, since messages can be lost. */
   private static final long PERIOD_TICK_COUNT = Duration.ofSeconds(1).dividedBy(TICK);
@@ -24,16 +24,16 @@ public final class LeaseExchange implements AutoCloseable {
   private final LeaseProtocol protocol;
   private final ClusterNode<?> cluster;
   private final BackendRegistry registry;
-  private final ClientLoad clients;
+  private final UserShares userShares;
   private final PeriodicTask ticker = new PeriodicTask("backend-leases");
   private volatile int memberCount = 1;
   private long tickCount;
 
   public LeaseExchange(
-      String nodeName, ClusterNode<?> cluster, BackendRegistry registry, ClientLoad clients) {
+      String nodeName, ClusterNode<?> cluster, BackendRegistry registry, UserShares userShares) {
     this.cluster = cluster;
     this.registry = registry;
-    this.clients = clients;
+    this.userShares = userShares;
     protocol = new LeaseProtocol(nodeName, ThreadLocalRandom.current().nextLong());
     cluster.addMemberCountListener(count -> memberCount = Math.max(1, count));
     topic = new Topic<>(cluster, "backends.leases.1", LeaseProtocol.Message.class);
@@ -48,17 +48,17 @@ public final class LeaseExchange implements AutoCloseable {
 
   private void runTick() {
     boolean isNewPeriod = ++tickCount % PERIOD_TICK_COUNT == 0;
-    Map<Backend, Integer> connectionLimits = registry.getConnectionLimits();
+    List<ManagedBackend> backends = registry.listManagedBackends();
     List<LeaseProtocol.Site> sites = new ArrayList<>();
-    connectionLimits.forEach(
-        (backend, limit) -> {
-          backend.getQueue().setClientLoad(clients);
-          backend.getQueue().enforceQuantum();
-          sites.add(new LeaseProtocol.Site(backend.getName(), backend.getQueue(), limit));
-        });
+    for (ManagedBackend managed : backends) {
+      SiteQueue queue = managed.backend.getQueue();
+      queue.setUserShares(userShares);
+      sites.add(new LeaseProtocol.Site(managed.backend.getName(), queue, managed.getMaxConnections(), managed.getConcurrency()));
+    }
     List<String> peers = cluster.listReachablePeers();
     LeaseProtocol.Message message = protocol.runTick(sites, peers, memberCount, isNewPeriod);
-    for (Backend backend : connectionLimits.keySet()) {
+    for (ManagedBackend managed : backends) {
+Backend backend = managed.backend;
       backend
           .getConnector()
           .closeIdleConnections(

@@ -1,5 +1,6 @@
 package dev.shunter.catalog.backend;
 
+import java.util.OptionalInt;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
@@ -48,6 +49,7 @@ final class TableDiscovery implements AutoCloseable {
   private volatile CompletableFuture<@Nullable Void> nextRun = firstRun;
   private volatile @Nullable Discovery result;
   private volatile @Nullable String failureReason;
+private volatile OptionalInt coreCount = OptionalInt.empty();
   private volatile boolean isClosed;
   private long readDurationNanos;
 
@@ -202,7 +204,9 @@ final class TableDiscovery implements AutoCloseable {
     }
   }
 
-  private Discovery readRelations() {
+  OptionalInt getCoreCount() { return coreCount; }
+
+private Discovery readRelations() {
     long startNanos = System.nanoTime();
     try {
       if (watcher != null) {
@@ -221,9 +225,9 @@ final class TableDiscovery implements AutoCloseable {
       if (!newResult.equals(result)) {
         logChanges(newResult);
         result = newResult;
-        onChange.run();
-      }
-    } catch (RuntimeException | Error exception) {
+        onChange.run(); }
+coreCount = backend.getConnector().readCoreCount();
+ } catch (RuntimeException | Error exception) {
       String reason = ManagedBackend.describeFailure(exception);
       if (!reason.equals(failureReason) && !isClosed) {
         LOGGER.warn("Cannot read the tables of backend {}: {}", backend.getName(), reason);

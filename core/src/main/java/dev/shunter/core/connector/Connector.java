@@ -1,5 +1,6 @@
 package dev.shunter.core.connector;
 
+import java.util.OptionalInt;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PreparedFragment;
@@ -139,6 +140,14 @@ public interface Connector extends AutoCloseable {
   /** Tests whether the backend finds the first rows in an index's order without reading all. */
   default boolean canSortByIndex() {
     return true;
+  }
+
+  /**
+   * Asks the backend how many cores it may use, from which its default {@code concurrency} follows.
+   * Called after each discovery. Returns nothing if the backend does not tell this user.
+   */
+  default OptionalInt readCoreCount() {
+    return OptionalInt.empty();
   }
 
   /** Tests whether a session can run statements on several connections at once. */

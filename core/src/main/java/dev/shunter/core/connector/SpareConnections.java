@@ -13,19 +13,5 @@ public interface SpareConnections {
    */
   void borrowConnections(int desiredCount, IntConsumer action);
 
-  /**
-   * As {@link #borrowConnections}, but ahead of waiting statements. For short work that would have
-   * to be repeated if it ran serially.
-   */
-  default void borrowWithPriority(int desiredCount, IntConsumer action) {
-    borrowConnections(desiredCount, action);
-  }
 
-  /**
-   * Lets others use the session's connections during {@code wait}. The session gets them back at
-   * once, so the wait must end only when another session stops using its own.
-   */
-  default void lendOwnConnections(Runnable wait) {
-    wait.run();
-  }
 }

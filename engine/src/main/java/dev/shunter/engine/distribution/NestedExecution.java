@@ -1,5 +1,7 @@
 package dev.shunter.engine.distribution;
 
+import dev.shunter.scheduler.queue.QueryAdmission;
+import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
@@ -65,12 +67,12 @@ record NestedExecution(
             user,
             _ -> false,
             new RepeatTimeBudget(),
-            ConcurrentHashMap.newKeySet());
+            new QueryAdmission(0));
     try (Execution execution = executor.createExecution(request)) {
       // A heavy fragment is never restarted in another lane.
       return execution.run(
           executable,
-          _ -> new FragmentControl(FragmentControl.NO_CAP, FragmentControl.NO_CAP, 1, true));
+          _ -> new FragmentControl(FragmentControl.NO_CAP, FragmentControl.NO_CAP, 1, SlotRequest.LONG_NANOS));
     }
   }
 

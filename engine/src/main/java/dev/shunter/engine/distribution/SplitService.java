@@ -19,9 +19,9 @@ import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.Backend;
 import dev.shunter.executor.QueryExecutor;
-import dev.shunter.executor.queue.SiteQueue;
-import dev.shunter.executor.queue.Slot;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.SiteQueue;
+import dev.shunter.scheduler.queue.Slot;
+import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.peers.PeerCalls;
 import dev.shunter.peers.RecordCodec;
 import java.time.ZoneId;
@@ -32,7 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Runs splits for other members, in the long lanes of this node's backend and CPU. */
+/** Runs splits for other members, through the queues of this node's backend and CPU. */
 record SplitService(BackendRegistry backends, QueryExecutor executor) {
   /** What all splits of a statement share. */
   record Job(
@@ -95,35 +95,22 @@ record SplitService(BackendRegistry backends, QueryExecutor executor) {
     Backend backend = backends.getBackend(SplitPlan.getTable(scan).backend());
     SplittingConnector connector = (SplittingConnector) backend.getConnector();
     CancellationToken cancellation = execution.context().cancellation();
-    SiteQueue queue = backend.getQueue();
-    CompletableFuture<Boolean> grant = new CompletableFuture<>();
-    cancellation.addListener(_ -> grant.complete(false));
-    Slot slot = queue.enqueue(new SlotRequest(execution.user(), 0, true, false), grant);
-    try {
-      if (!grant
-          .completeOnTimeout(
-              false, execution.deadlineNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)
-          .join()) {
-        throw SqlException.createStatementTimeout();
-      }
-      SpareConnections spareConnections =
-          (desiredCount, action) -> {
-            int count = queue.widenSlot(slot, desiredCount);
-            action.accept(count);
-            queue.narrowSlot(slot, count);
-          };
-      try (BackendSession session =
-          connector.openSession(
-              new SessionOptions(false, 1, execution.deadlineNanos(), spareConnections))) {
-        cancellation.addListener(_ -> session.cancel());
-        session.executeFragment(
-            connector.prepareSplit(requireNonNull(connector.prepareFragment(scan)), split),
-            new FragmentArguments(execution.context(), List.of(), 1),
-            sink);
-      }
-    } finally {
-      queue.release(slot);
-    }
+    backend.runInSlot(
+        new SlotRequest(execution.user(), scan.hashCode(), SlotRequest.LONG_NANOS, false),
+        execution.deadlineNanos(),
+        cancellation,
+        slot -> {
+          SpareConnections spareConnections = backend.getQueue().getSpareConnections(slot);
+          try (BackendSession session =
+              connector.openSession(new SessionOptions(false, 1, execution.deadlineNanos(), spareConnections))) {
+            cancellation.addListener(_ -> session.cancel());
+            session.executeFragment(
+                connector.prepareSplit(requireNonNull(connector.prepareFragment(scan)), split),
+                new FragmentArguments(execution.context(), List.of(), 1),
+                sink);
+          }
+          return true;
+        });
   }
 
   private @Nullable Table findTable(RecordCodec.TableName name) {

@@ -1,5 +1,6 @@
 package dev.shunter.engine.execution;
 
+import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PinnedSnapshot;
@@ -63,7 +64,7 @@ public final class Attempt {
    *
    * @param rowCap the most rows that one statement of an experiment may move
    * @param user whose share of the queues it takes; experiments share the empty name
-   * @param admittedBackends the backends that have admitted the query, shared by all its attempts
+   * @param admission shared by all attempts of the query
    */
   public record Limits(
       long deadlineNanos,
@@ -72,7 +73,7 @@ public final class Attempt {
       Kind kind,
       String user,
       RepeatTimeBudget repeatBudget,
-      Set<String> admittedBackends) {}
+      QueryAdmission admission) {}
 
   public record RunningPlan(PhysicalPlan plan, Execution execution, long startNanos) {}
 
@@ -155,16 +156,6 @@ public final class Attempt {
     return listStatements(FragmentStatistics::isPending);
   }
 
-  /**
-   * Lists the backends in which a statement has returned no row and may be waiting for a worker.
-   * Callable from any thread.
-   */
-  public List<String> listBlockingBackends() {
-    return listStatements(fragment -> fragment.isPending() && fragment.rowCount() == 0).stream()
-        .map(statement -> statement.remote().backend())
-        .filter(name -> runner.mayBeBlocked(name, creationNanos))
-        .toList();
-  }
 
   private List<Statement> listStatements(Predicate<FragmentStatistics> filter) {
     RunningPlan current = running;

@@ -23,7 +23,7 @@ public final class FragmentControls {
 
   private static final long FIRST_RUN_MINIMUM_CAP = 10_000;
   private static final double FIRST_RUN_MULTIPLIER = 4;
-  private static final double HEAVY_NANOS = 100e6;
+  
 
   /** An engine can be this much slower than the prior; any more is taken to be load. */
   private static final double MAXIMUM_SLOWDOWN = 12;
@@ -50,7 +50,7 @@ public final class FragmentControls {
               isAdaptive ? getRowCap(statement) : FragmentControl.NO_CAP,
               isAdaptive ? getCap(statement.inputCount()) : FragmentControl.NO_CAP,
               Math.min(statement.work().splitCount(), MAXIMUM_SPLIT_COUNT),
-              isHeavy(statement.nanos(), statement.work().getPriorNanos(), HEAVY_NANOS)));
+              (long) Math.min(statement.nanos(), MAXIMUM_SLOWDOWN * statement.work().getPriorNanos())));
     }
     return controls;
   }
@@ -64,16 +64,12 @@ public final class FragmentControls {
         Math.max(FIRST_RUN_MINIMUM_CAP, (long) (FIRST_RUN_MULTIPLIER * statement.inputCount()));
     return control.inputCap() == FragmentControl.NO_CAP
         ? control
-        : new FragmentControl(control.rowCap(), inputCap, control.splitCount(), control.isHeavy());
+        : new FragmentControl(control.rowCap(), inputCap, control.splitCount(), control.estimateNanos());
   }
 
-  /** Under overload everything is slow, so only work that is also large counts as heavy. */
-  public static boolean isHeavy(double nanos, double priorNanos, double thresholdNanos) {
-    return Math.min(nanos, MAXIMUM_SLOWDOWN * priorNanos) > thresholdNanos;
-  }
 
   static FragmentControl replaceCaps(FragmentControl control, long cap) {
-    return new FragmentControl(cap, cap, control.splitCount(), control.isHeavy());
+    return new FragmentControl(cap, cap, control.splitCount(), control.estimateNanos());
   }
 
   private static boolean reducesCentrally(PlanNode node) {

@@ -1,5 +1,6 @@
 package dev.shunter.engine.execution;
 
+import dev.shunter.scheduler.queue.QueryAdmission;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.catalog.backend.BackendDirectory;
@@ -91,17 +92,9 @@ public final class PlanRunner {
             limits.user(),
             copyFilter,
             limits.repeatBudget(),
-            limits.admittedBackends()));
+            limits.admission()));
   }
 
-  /** Tests whether a statement that started at {@code startNanos} may be waiting for a worker. */
-  boolean mayBeBlocked(String backend, long startNanos) {
-    try {
-      return backends.getBackend(backend).getQueue().mayBeBlocked(startNanos);
-    } catch (BackendUnavailableException _) {
-      return false;
-    }
-  }
 
   /** Tests whether a backend of a plan is unavailable, or has statements that wait for a slot. */
   public boolean isOverloaded(PhysicalPlan plan) {

@@ -1,5 +1,6 @@
 package dev.shunter.engine.execution;
 
+import dev.shunter.scheduler.queue.QueryAdmission;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.core.catalog.Table;
@@ -192,7 +193,7 @@ final class StagedExecution {
             Attempt.Kind.QUERY,
             limits.user(),
             new RepeatTimeBudget(),
-            limits.admittedBackends());
+            limits.admission());
     List<RowSample> samples = new CopyOnWriteArrayList<>();
     List<Attempt> attempts = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -1,5 +1,6 @@
 package dev.shunter.engine.run;
 
+import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.cluster.Permit;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
@@ -92,7 +93,7 @@ final class ExperimentRunner implements AutoCloseable {
             Attempt.Kind.EXPERIMENT,
             "",
             new RepeatTimeBudget(),
-            ConcurrentHashMap.newKeySet());
+            new QueryAdmission(0));
     var attempt =
         new Attempt(
             recorder.runner(),

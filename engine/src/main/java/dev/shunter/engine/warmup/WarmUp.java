@@ -1,5 +1,6 @@
 package dev.shunter.engine.warmup;
 
+import dev.shunter.scheduler.queue.QueryAdmission;
 import static dev.shunter.engine.warmup.WarmUpQueries.chooseElement;
 
 import com.google.common.collect.ImmutableList;
@@ -154,7 +155,7 @@ public final class WarmUp implements AutoCloseable {
     BoundedTable<PlanHistory> histories = initialHistories;
     return isClosed
         || System.nanoTime() - startNanos > MAXIMUM_DURATION.toNanos()
-        || runner.getExecutor().getClientLoad().hasReceivedQuery()
+        || runner.getExecutor().hasReceivedQuery()
         || (histories != null && !histories.equals(cluster.getCurrentModel().model().histories()));
   }
 
@@ -277,7 +278,7 @@ public final class WarmUp implements AutoCloseable {
             Attempt.Kind.EXPERIMENT,
             "",
             new RepeatTimeBudget(),
-            ConcurrentHashMap.newKeySet());
+            new QueryAdmission(0));
     var attempt =
         new Attempt(
             runner, decision.subject(), decision.plan(), query.context(), Policy.LEARNED, limits);

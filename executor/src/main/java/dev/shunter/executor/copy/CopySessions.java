@@ -15,10 +15,9 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.batch.Batches;
-import dev.shunter.executor.queue.SiteQueue;
-import dev.shunter.executor.queue.Slot;
-import dev.shunter.executor.queue.SlotLender;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.SiteQueue;
+import dev.shunter.scheduler.queue.Slot;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +33,7 @@ import org.slf4j.LoggerFactory;
 final class CopySessions {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopySessions.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final SlotRequest SLOT_REQUEST = new SlotRequest("", 0, false, false);
+  private static final SlotRequest SLOT_REQUEST = new SlotRequest("", 0, Duration.ofMillis(10).toNanos(), false);
 
   private final Connector connector;
   private final SiteQueue queue;
@@ -62,10 +61,10 @@ final class CopySessions {
     long startNanos = System.nanoTime();
     SessionOptions options =
         new SessionOptions(
-            isMultiStatement, 1, startNanos + TIMEOUT.toNanos(), new SlotLender(queue, slot));
+            isMultiStatement, 1, startNanos + TIMEOUT.toNanos(), queue.getSpareConnections(slot));
     try (BackendSession session = connector.openSession(options)) {
       Future<?> timeout = Timeouts.scheduleAction(session::cancel, TIMEOUT.toNanos());
-      queue.startStatement(slot, session::cancel);
+      queue.startStatement(slot);
       try {
         BackgroundMeter.runTask(() -> action.accept(session));
       } finally {

@@ -7,7 +7,7 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.RangeCopies;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.vector.Batch;
-import dev.shunter.executor.queue.SiteQueue;
+import dev.shunter.scheduler.queue.SiteQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

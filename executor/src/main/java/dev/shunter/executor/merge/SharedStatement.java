@@ -146,7 +146,7 @@ final class SharedStatement {
     long rowCount = batches.stream().mapToLong(Batch::rowCount).sum();
     hasCompleted = true;
     if (isMerged) {
-      shape.getTimes().recordStatement(nanos, rowCount, lookups.size());
+      shape.getTimes().recordStatement(nanos, lookups.size());
     } else {
       shape.recordStatement(nanos, rowCount);
     }

@@ -97,7 +97,7 @@ public final class StatementShape {
 
   /** Records a statement that had the values of one execution. */
   public void recordStatement(long nanos, long rowCount) {
-    times.recordStatement(nanos, rowCount, 1);
+    times.recordStatement(nanos, 1);
     int remainingCount = unmergedStatementCount;
     unmergedStatementCount = Math.max(0, remainingCount - 1);
     recordRowCount(rowCount);

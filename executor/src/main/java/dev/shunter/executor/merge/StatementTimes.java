@@ -4,8 +4,7 @@ import dev.shunter.core.connector.SharingPacer;
 import java.time.Duration;
 
 /**
- * The durations of the statements that one merger could combine. They decide how long executions
- * gather, and whether merging pays at all. Thread-safe.
+ * The durations of the statements that one merger could combine. They decide whether merging pays. Thread-safe.
  */
 final class StatementTimes {
   private static final double SMOOTHING = 0.1;
@@ -17,7 +16,7 @@ final class StatementTimes {
   private static final long FIRST_SUSPENSION_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long LONGEST_SUSPENSION_NANOS = Duration.ofMinutes(10).toNanos();
 
-  private final SharingPacer pacer = new SharingPacer();
+  
   private double meanSingleNanos;
   private int trialCount;
   private long trialNanos;
@@ -25,9 +24,6 @@ final class StatementTimes {
   private long suspensionNanos = FIRST_SUSPENSION_NANOS;
   private volatile long resumptionNanos = System.nanoTime();
 
-  long getGatherNanos(long nowNanos) {
-    return pacer.getGatherNanos(nowNanos);
-  }
 
   /** Tests whether executions with different values may be merged at present. */
   boolean isMergingAllowed(long nowNanos) {
@@ -35,15 +31,11 @@ final class StatementTimes {
   }
 
   /** Records a statement that served {@code lookupCount} distinct executions. */
-  synchronized void recordStatement(long nanos, long rowCount, int lookupCount) {
-    // Statements are compared with those whose size has the same logarithm to the base 4.
-    int sizeClass =
-        (Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(rowCount, lookupCount))) / 2;
-    pacer.recordStatement(nanos, sizeClass, lookupCount);
+  synchronized void recordStatement(long nanos,  int lookupCount) {
     if (lookupCount == 1) {
       meanSingleNanos += meanSingleNanos == 0 ? nanos : SMOOTHING * (nanos - meanSingleNanos);
     } else if (meanSingleNanos > 0) {
-      judgeMerging(nanos, lookupCount);
+      evaluateMergeBenefit(nanos, lookupCount);
     }
   }
 
@@ -60,7 +52,7 @@ final class StatementTimes {
    * Load slows any statement, so merging fails its trial only if not one merged statement was
    * faster than its parts. That is the case when the merged form cannot use an index.
    */
-  private void judgeMerging(long nanos, int lookupCount) {
+  private void evaluateMergeBenefit(long nanos, int lookupCount) {
     hasTrialGained |= nanos < meanSingleNanos * lookupCount;
     trialNanos += nanos;
     if (++trialCount < TRIAL_STATEMENT_COUNT && trialNanos < TRIAL_NANOS) {

@@ -1,40 +1,42 @@
 package dev.shunter.executor.runtime;
 
 import dev.shunter.core.concurrent.Timeouts;
-import dev.shunter.executor.queue.ClientLoad;
-import dev.shunter.executor.queue.SiteQueue;
-import dev.shunter.executor.queue.Slot;
-import dev.shunter.executor.queue.SlotLimits;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.UserShares;
+import dev.shunter.scheduler.queue.SiteQueue;
+import dev.shunter.scheduler.queue.Slot;
+import dev.shunter.scheduler.queue.QueueLimits;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * The node's CPU as a site. A thread of a long computation needs a slot of the long lane. Short
- * work takes none, and has the remaining carriers of the virtual threads to itself. Thread-safe.
+ * The node's CPU as a site. After its first time slice, a query needs a slot for each further one.
+ * Its size is the CPU time that it has used. Thread-safe.
  *
  * <p>A thread may be queued while it holds a lock, so the slot of a thread that blocks is revoked.
  */
 public final class CpuSite {
   private final int slotCount;
   private final SiteQueue queue;
-  private final ClientLoad clients = new ClientLoad();
   private final Map<Thread, Slot> slots = new ConcurrentHashMap<>();
   private final AtomicBoolean isRevocationScheduled = new AtomicBoolean();
 
-  /** Creates a site where one user can have {@code slotCount} slots, and another user one more. */
-  public CpuSite(int slotCount) {
+  public CpuSite(int slotCount, UserShares shares) {
     this.slotCount = slotCount;
-    int longCount = slotCount + 1;
     queue =
-        new SiteQueue("CPU", new SlotLimits(2 * longCount, longCount, 0, true), System::nanoTime);
-    queue.setClientLoad(clients);
+        new SiteQueue(
+            "CPU",
+            new QueueLimits(4 * slotCount, slotCount, true),
+            System::nanoTime,
+            Timeouts::scheduleAction);
+    queue.setUserShares(shares);
   }
 
-  public ClientLoad getClientLoad() {
-    return clients;
+  /** Records the start of a query, whose first time slice needs an idle core. */
+  public void recordQueryStart() {
+    queue.recordShortWork();
   }
 
   int getSlotCount() {
@@ -42,9 +44,11 @@ public final class CpuSite {
   }
 
   /** Gives this thread a new slot in its turn, unless {@code grant} is completed with false. */
-  void renewSlot(SlotRequest request, CompletableFuture<Boolean> grant) {
+  void renewSlot(String user, long usedNanos, CompletableFuture<Boolean> grant) {
     releaseSlot(Thread.currentThread());
-    Slot slot = queue.enqueue(request, grant);
+    // Long queries have one size, so they take turns. Without short work, they may use all cores.
+long sizeNanos = Math.min(usedNanos, SlotRequest.LONG_NANOS / (queue.isServingShortWork() ? 1 : 2));
+Slot slot = queue.enqueue(new SlotRequest(user, Thread.currentThread().threadId(), sizeNanos, false), grant);
     if (!grant.isDone()) {
       scheduleRevocation();
     }

@@ -33,7 +33,8 @@ final class ThreadMeter extends WorkMeter {
     account.checkRunning(nowNanos);
     if (hasSlot) {
       if (nowNanos - startNanos >= SLICE_NANOS) {
-        // Virtual threads are not preempted, and a small machine has no spare carrier.
+        account.addUsedNanos(nowNanos - startNanos);
+// Virtual threads are not preempted, and a small machine has no spare carrier.
         Thread.yield();
         startSlice();
       }
@@ -129,7 +130,8 @@ final class ThreadMeter extends WorkMeter {
   private void startSlice() {
     hasSlot = true;
     long arrivalNanos = System.nanoTime();
-    account.awaitSlot();
+startNanos = arrivalNanos;
+account.awaitSlot();
     startNanos = System.nanoTime();
     account.addQueuedNanos(startNanos - arrivalNanos);
   }
@@ -138,7 +140,8 @@ final class ThreadMeter extends WorkMeter {
     isTiming = false;
     if (hasSlot) {
       hasSlot = false;
-      account.getSite().releaseSlot(Thread.currentThread());
+account.addUsedNanos(System.nanoTime() - startNanos);
+account.getSite().releaseSlot(Thread.currentThread());
     }
   }
 }

@@ -3,7 +3,7 @@ package dev.shunter.executor.runtime;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.memory.QueryResources;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,16 +17,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkAccount {
   private final CpuSite site;
-  private final SlotRequest request;
-  private final QueryResources resources;
+  private final String user;
+private final QueryResources resources;
   private final CancellationToken cancellation;
   private final long deadlineNanos;
   private final AtomicLong usedNanos = new AtomicLong();
   private final AtomicLong queuedNanos = new AtomicLong();
-  private final AtomicBoolean isLong = new AtomicBoolean();
+  private final AtomicBoolean hasQueued = new AtomicBoolean();
   private final Set<CompletableFuture<Boolean>> pendingGrants = ConcurrentHashMap.newKeySet();
 
-  /** Creates an account that shares the CPU equally with the other accounts of {@code user}. */
+  /** Creates an account that uses the share of {@code user}. */
   public WorkAccount(
       CpuSite site,
       String user,
@@ -37,7 +37,7 @@ public final class WorkAccount {
     this.resources = resources;
     this.cancellation = cancellation;
     this.deadlineNanos = deadlineNanos;
-    request = new SlotRequest(user, (int) Thread.currentThread().threadId(), true, false);
+    this.user = user;
   }
 
   /** Runs {@code action} on this thread, with a meter that charges this account. */
@@ -83,19 +83,20 @@ public final class WorkAccount {
 
   /** Adds CPU time, and tests whether the first slice, which needs no slot, is over. */
   boolean needsSlotAfter(long nanos) {
-    return isLong.get() || usedNanos.addAndGet(nanos) > ThreadMeter.SLICE_NANOS;
-  }
+    return usedNanos.addAndGet(nanos) > ThreadMeter.SLICE_NANOS || hasQueued.get(); }
+
+void addUsedNanos(long nanos) { usedNanos.addAndGet(nanos); }
 
   /** Waits for this thread's next slot, or throws the cancellation. */
   void awaitSlot() {
-    if (isLong.compareAndSet(false, true)) {
+    if (hasQueued.compareAndSet(false, true)) {
       cancellation.addListener(_ -> pendingGrants.forEach(grant -> grant.complete(false)));
     }
     CompletableFuture<Boolean> grant = new CompletableFuture<>();
     pendingGrants.add(grant);
     try {
       cancellation.throwIfCancelled();
-      site.renewSlot(request, grant);
+      site.renewSlot(user, usedNanos.get(), grant);
     } finally {
       pendingGrants.remove(grant);
     }

@@ -29,7 +29,7 @@ class StatementTimesTest {
 
   private void recordStatements(int count, long millis, long rowCount, int lookupCount) {
     for (int index = 0; index < count; index++) {
-      times.recordStatement(millis * MILLISECOND, rowCount, lookupCount);
+      times.recordStatement(millis * MILLISECOND, lookupCount);
     }
   }
 }

@@ -34,7 +34,8 @@ public final class SettingValues {
   private final ZoneId timeZone;
   private final List<String> searchPath;
   private final Duration statementTimeout;
-  private final Policy policy;
+  private final Duration queueTimeout;
+private final Policy policy;
   private final ClientEncoding clientEncoding;
 
   /** Creates values from normalized assignments, which replace the defaults. */
@@ -57,7 +58,8 @@ public final class SettingValues {
     Duration timeout = Durations.parse(getValue(STATEMENT_TIMEOUT));
     statementTimeout = timeout.isZero() ? LONGEST_TIMEOUT : timeout;
     clientEncoding = ClientEncoding.valueOf(getValue(SettingDefinitions.CLIENT_ENCODING));
-    policy = Policy.parse(getValue(POLICY));
+    queueTimeout = Durations.parse(getValue(SettingDefinitions.QUEUE_TIMEOUT));
+policy = Policy.parse(getValue(POLICY));
   }
 
   /** Returns the value of a defined parameter. */
@@ -97,7 +99,10 @@ public final class SettingValues {
     return statementTimeout;
   }
 
-  public ClientEncoding getClientEncoding() {
+  /** Returns zero for no limit. */
+public Duration getQueueTimeout() { return queueTimeout; }
+
+public ClientEncoding getClientEncoding() {
     return clientEncoding;
   }
 

@@ -4,7 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.error.SqlException;
-import dev.shunter.executor.queue.SlotLimits;
+import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkFeature;
@@ -147,7 +147,7 @@ class PlanSimulationTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 6, 9, 15, 16})
   void stalledOperatorDoesNotOccupyAllWorkers(long seed) {
-    simulation = new Simulation(FIXTURE, seed, 12, new SlotLimits(21, 3, 8, true));
+    simulation = new Simulation(FIXTURE, seed, 12, new QueueLimits(21, 21, true));
     List<Traffic> mix = new ArrayList<>(List.of(new Traffic(MIX.getFirst().text(), 360)));
     for (int columnCount = 0; columnCount < 24; columnCount++) {
       String columns = "SELECT " + "o.day, ".repeat(columnCount);

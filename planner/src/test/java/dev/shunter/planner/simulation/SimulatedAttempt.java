@@ -1,8 +1,8 @@
 package dev.shunter.planner.simulation;
 
-import dev.shunter.executor.queue.SiteQueue;
-import dev.shunter.executor.queue.Slot;
-import dev.shunter.executor.queue.SlotRequest;
+import dev.shunter.scheduler.queue.SiteQueue;
+import dev.shunter.scheduler.queue.Slot;
+import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.model.WorkSample;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.RunResult.Status;
@@ -22,7 +22,6 @@ import java.util.function.Function;
  * its node's queue of the site, and then for a worker.
  */
 final class SimulatedAttempt {
-  private static final double HEAVY_NANOS = 100e6;
 
   final List<WorkSample> workSamples = new ArrayList<>();
   private final Simulation simulation;
@@ -53,7 +52,7 @@ final class SimulatedAttempt {
     this.estimation = estimation;
     this.endListener = endListener;
     works = listWorks(plan);
-    enqueueWork(false);
+    enqueueWork();
   }
 
   static List<Work> listWorks(PhysicalPlan plan) {
@@ -85,26 +84,24 @@ final class SimulatedAttempt {
     }
   }
 
-  private void enqueueWork(boolean isRequeued) {
+  private void enqueueWork() {
     int index = workSamples.size();
     if (index == plan.getStatements().size()) {
       slot = null;
       sendWork();
       return;
     }
-    boolean isLong = isRequeued || plan.getStatements().get(index).nanos() > HEAVY_NANOS;
+    long estimateNanos = (long) plan.getStatements().get(index).nanos();
     CompletableFuture<Boolean> grant = new CompletableFuture<>();
-    slot = getQueue().enqueue(new SlotRequest(user, getFlow(), isLong, false), grant);
-    Runnable requeue = isLong ? null : bindToSlot(this::requeueWork);
+    slot = getQueue().enqueue(new SlotRequest(user, 31L * getFlow() + index, estimateNanos, false), grant);
     Runnable start =
         bindToSlot(
             () -> {
-              getQueue().startStatement(slot, requeue);
+              getQueue().startStatement(slot);
               hasStatement = true;
               sendWork();
             });
     grant.thenRun(() -> simulation.loop.scheduleTask(0, start));
-    simulation.scheduleQueueTick();
   }
 
   /** Returns a task that does nothing once the present slot has been released. */
@@ -117,14 +114,6 @@ final class SimulatedAttempt {
     };
   }
 
-  private void requeueWork() {
-    int sampleCount = workSamples.size();
-    endWork(true);
-    if (workSamples.size() > sampleCount) {
-      discardedNanos += workSamples.removeLast().nanos();
-    }
-    enqueueWork(true);
-  }
 
   /** A planner cannot tell a wait for a worker from execution. */
   private void sendWork() {
@@ -142,7 +131,7 @@ final class SimulatedAttempt {
     if (workSamples.size() == works.size()) {
       endAttempt(Status.COMPLETED);
     } else {
-      enqueueWork(false);
+      enqueueWork();
     }
   }
 

@@ -2,8 +2,8 @@ package dev.shunter.planner.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.executor.queue.SiteQueue;
-import dev.shunter.executor.queue.SlotLimits;
+import dev.shunter.scheduler.queue.SiteQueue;
+import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.model.Formats;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
@@ -30,7 +30,6 @@ import java.util.TreeMap;
 /** Runs the planners, queues and trainer of a cluster over simulated backends, from one seed. */
 final class Simulation {
   private static final int PLANNER_COUNT = 3;
-  private static final double QUEUE_TICK_NANOS = 25e6;
   private static final double TRAINING_NANOS = 500e6;
   private static final double SEARCH_NANOS = 10e6;
   private static final double QUERY_SHARE = 0.05;
@@ -50,23 +49,22 @@ final class Simulation {
   private final PlannerFixture fixture;
   private final long seed;
   private final int workerCount;
-  private final SlotLimits slotLimits;
+  private final QueueLimits queueLimits;
   private final SplittableRandom random;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<String, SimulatedBackend> backends = new HashMap<>();
   private final List<Observation> untrained = new ArrayList<>();
   private Model model;
-  private boolean isQueueTickScheduled;
   private double permitTokens = QUERY_BURST;
 
   Simulation(PlannerFixture fixture, long seed) {
-    this(fixture, seed, 64, new SlotLimits(32, 16, 16, true));
+    this(fixture, seed, 64, new QueueLimits(32, 32, true));
   }
 
-  /** Each backend has {@code workerCount} workers, and each planner {@code slotLimits} of it. */
-  Simulation(PlannerFixture fixture, long seed, int workerCount, SlotLimits slotLimits) {
+  /** Each backend has {@code workerCount} workers, and each planner {@code queueLimits} of it. */
+  Simulation(PlannerFixture fixture, long seed, int workerCount, QueueLimits queueLimits) {
     this.workerCount = workerCount;
-    this.slotLimits = slotLimits;
+    this.queueLimits = queueLimits;
     this.fixture = fixture;
     this.seed = seed;
     random = new SplittableRandom(seed);
@@ -116,7 +114,7 @@ final class Simulation {
 
   SiteQueue getQueue(Node node, String site) {
     return node.queues()
-        .computeIfAbsent(site, _ -> new SiteQueue(site, slotLimits, loop::getNanoTime));
+        .computeIfAbsent(site, _ -> new SiteQueue(site, queueLimits, loop::getNanoTime, (task, delayNanos) -> loop.scheduleTask(delayNanos, task)));
   }
 
   /** Returns a plan's present time on idle backends, without noise. */
@@ -133,25 +131,7 @@ final class Simulation {
     return nanos * Math.exp(0.3 * random.nextGaussian()) + delayNanos;
   }
 
-  /** Enforces the queues' quantum for as long as any slot is in use. */
-  void scheduleQueueTick() {
-    if (!isQueueTickScheduled) {
-      isQueueTickScheduled = true;
-      loop.scheduleTask(QUEUE_TICK_NANOS, this::tickQueues);
-    }
-  }
 
-  private void tickQueues() {
-    isQueueTickScheduled = false;
-    for (Node node : nodes) {
-      for (SiteQueue queue : node.queues().values()) {
-        queue.enforceQuantum();
-        if (queue.getActiveCount() > 0) {
-          scheduleQueueTick();
-        }
-      }
-    }
-  }
 
   /** Returns the granted timeout, or 0. */
   long grantPermit(long timeoutNanos) {

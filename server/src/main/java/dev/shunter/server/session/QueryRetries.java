@@ -124,7 +124,9 @@ final class QueryRetries implements RequestSource {
   }
 
   @Override
-  public QueryProgress getProgress() {
+public Duration getQueueTimeout() { return  session.settings.getValues().getQueueTimeout(); }
+
+@Override public QueryProgress getProgress() {
     return progress;
   }
 

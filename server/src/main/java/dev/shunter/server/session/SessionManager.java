@@ -1,5 +1,7 @@
 package dev.shunter.server.session;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.ConcurrentHashMultiset;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.access.view.ViewStore;
@@ -8,7 +10,7 @@ import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.executor.queue.ClientLoad;
+import dev.shunter.scheduler.queue.UserShares;
 import dev.shunter.pgcatalog.ActivityDirectory;
 import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.pgcatalog.settings.SettingDefinitions;
@@ -37,7 +39,9 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   private final int nodeConnectionLimit;
   private final Consumer<StatementOutcome> outcomeListener;
   private final Map<Integer, ClientSession> sessions = new ConcurrentHashMap<>();
-  private final ClientLoad clients;
+  private final Multiset<String> sessionCounts = ConcurrentHashMultiset.create();
+private final Multiset<String> runningQueryCounts = ConcurrentHashMultiset.create();
+private final UserShares userShares;
   private final ClusterSessions clusterSessions;
   private final CancelForwarder cancelForwarder;
   private final PeriodicTask scheduler = new PeriodicTask("sessions");
@@ -51,7 +55,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
             services.backends()::getCatalog,
             services.accounts(),
             services.cluster()::getWriteFormat);
-    clients = services.executor().getClientLoad();
+    userShares = services.executor().getUserShares();
     nodeConnectionLimit = services.configuration().getConfiguration().listen().maxConnections();
     this.outcomeListener = outcomeListener;
     clusterSessions = new ClusterSessions(services, sessions);
@@ -91,15 +95,15 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     }
     User user = currentUser.get();
     String userName = user.name();
-    int sessionCount = clients.getConnectionCount(userName);
+    int sessionCount = sessionCounts.count(userName);
     if (sessionCount >= computeConnectionLimit(user, sessions.size() - sessionCount)) {
       throw new SqlException(
           SqlState.TOO_MANY_CONNECTIONS, "too many connections for role \"" + userName + "\"");
     }
     ClientSession session =
         new ClientSession(this, services, connection, user, createDefaultSettings(user));
-    clients.addConnection(userName);
-    clients.setShare(userName, user.limits().queueShare());
+    sessionCounts.add(userName);
+    userShares.setShare(userName, user.limits().queueShare());
     sessions.put(connection.getProcessId(), session);
     return session;
   }
@@ -119,18 +123,18 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
 
   synchronized void removeSession(ClientSession session) {
     sessions.remove(session.getProcessId());
-    clients.removeConnection(session.getUser().name());
+    sessionCounts.remove(session.getUser().name());
   }
 
   /** Runs a query of an open session, within its user's limit on concurrent queries. */
   <T> T runCounted(User user, Supplier<T> query) {
-    ClientLoad.Pool pool = clients.getPool(user.name());
-    int runningCount = pool.startQuery();
+    services.executor().recordClientQuery();
+    int runningCount = runningQueryCounts.add(user.name(), 1) + 1;
     try {
       user.limits().checkQueryCount(user.name(), runningCount);
       return query.get();
     } finally {
-      pool.finishQuery();
+      runningQueryCounts.remove(user.name());
     }
   }
 
@@ -148,12 +152,13 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   }
 
   private SettingValues createDefaultSettings(User user) {
-    Duration timeout = services.configuration().getConfiguration().limits().statementTimeout();
+    var limits = services.configuration().getConfiguration().limits();
     return new SettingValues(
         Map.of(
             SettingDefinitions.SESSION_AUTHORIZATION, user.name(),
             SettingDefinitions.NODE, services.nodeName(),
-            SettingDefinitions.STATEMENT_TIMEOUT, Durations.format(timeout)));
+            SettingDefinitions.STATEMENT_TIMEOUT, Durations.format(limits.statementTimeout()),
+SettingDefinitions.QUEUE_TIMEOUT, Durations.format(limits.queueTimeout())));
   }
 
   /** Ends the sessions of removed users, and gives the others their current queue shares. */
@@ -182,7 +187,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   private synchronized void setQueueShare(ClientSession session) {
     if (sessions.containsKey(session.getProcessId())) {
       User user = session.user.getUser();
-      clients.setShare(user.name(), user.limits().queueShare());
+      userShares.setShare(user.name(), user.limits().queueShare());
     }
   }
 

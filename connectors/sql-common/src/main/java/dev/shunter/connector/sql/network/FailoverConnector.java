@@ -1,5 +1,6 @@
 package dev.shunter.connector.sql.network;
 
+import java.util.OptionalInt;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
@@ -173,7 +174,9 @@ public abstract class FailoverConnector implements Connector {
   }
 
   @Override
-  public boolean supportsOperators() {
+public OptionalInt readCoreCount() { return getConnector().readCoreCount(); }
+
+@Override public boolean supportsOperators() {
     return getConnector().supportsOperators();
   }
 

@@ -1,10 +1,12 @@
-package dev.shunter.executor.queue;
+package dev.shunter.scheduler.queue;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static java.util.stream.Collectors.averagingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.shunter.executor.queue.SimulatedSite.Query;
+import dev.shunter.scheduler.queue.SimulatedSite.Query;
 import dev.shunter.testing.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,7 +21,9 @@ class SiteQueueTest {
   private static final int OTHER_FLOW = 99;
   private static final double CAPACITY = SimulatedSite.CORE_COUNT * 1000.0 / LOOKUP_MILLIS;
 
-  private final SimulatedSite site = new SimulatedSite();
+  private static final long LONG_NANOS = 2 * SlotRequest.LONG_NANOS;
+
+private final SimulatedSite site = new SimulatedSite();
 
   private void addLookups(double load) {
     for (int flow = 0; flow < LOOKUP_FLOW_COUNT; flow++) {
@@ -42,19 +46,15 @@ class SiteQueueTest {
   }
 
   private static boolean isLookup(Query query) {
-    return query.request.flow() != OTHER_FLOW;
+    return query.request.flowKey() < OTHER_FLOW;
   }
 
-  @BeforeEach
-  void finishRecovery() {
-    site.finishRecovery();
-  }
 
   @ParameterizedTest
   @ValueSource(ints = {300, 5000})
   void coldBackendCausesNoRefusal(int connectionCount) {
-    site.openPool("pool", connectionCount);
-    site.clients.startRecovery();
+site.queue.setQueuedLimit(Math.max(1000, connectionCount));
+    site.openPool( connectionCount);
     for (int second = 1; second <= 10; second++) {
       site.speed = 0.01 * second * second;
       runLookups(1, 0.5);
@@ -67,20 +67,19 @@ class SiteQueueTest {
   /** HIST31: the site serves many queries before it is fast enough to drain its backlog. */
   @ParameterizedTest
   @ValueSource(ints = {300, 5000})
-  void recoveryLastsUntilItsBacklogHasDrained(int connectionCount) {
-    site.openPool("pool", connectionCount);
-    site.clients.startRecovery();
+  void slowStartCausesNoRefusal(int connectionCount) {
+site.queue.setQueuedLimit(Math.max(1000, connectionCount));
+    site.openPool( connectionCount);
     site.speed = 0.4;
     runLookups(25, 0.5);
     site.speed = 1;
     runLookups(30, 0.5);
     assertThat(site.queries).noneMatch(query -> query.isRefused);
-    assertThat(site.clients.isRecovering()).isFalse();
   }
 
   @Test
   void backlogOfAPauseDrainsWithoutARefusal() {
-    site.openPool("pool", 300);
+    site.openPool( 300);
     runLookups(2, 0.5);
     site.speed = 0;
     runLookups(8, 0.5);
@@ -89,22 +88,14 @@ class SiteQueueTest {
     assertThat(site.queries).noneMatch(query -> query.isRefused);
   }
 
-  @Test
-  void clientBacklogDrainsWithoutARefusalDuringARecovery() {
-    site.clients.startRecovery();
-    assertClientBacklogIsServed();
-  }
 
-  /** A lost majority starts no recovery on a planner that keeps running. */
-  @Test
-  @KnownBug(id = "HIST53", symptom = "refused queries")
-  void clientBacklogDrainsWithoutARefusalOnAWarmPlanner() {
-    assertClientBacklogIsServed();
-  }
 
-  /** A pool sends the arrivals of an outage of 8 s, and continues at half the site's capacity. */
-  private void assertClientBacklogIsServed() {
-    site.openPool("pool", 5000);
+  /** HIST53: a pool sends the arrivals of an outage of 8 s, and continues at half the site's capacity. */
+  @ParameterizedTest
+@ValueSource(ints = {640, 5000})
+void clientBacklogDrainsWithoutARefusal(int connectionCount) {
+site.queue.setQueuedLimit(Math.max(1000, connectionCount));
+site.openPool(connectionCount);
     for (int index = 0; index < 8 * 0.5 * CAPACITY; index++) {
       site.addQuery("pool", index % LOOKUP_FLOW_COUNT, LOOKUP_MILLIS);
     }
@@ -117,7 +108,7 @@ class SiteQueueTest {
 
   @Test
   void siteNearItsCapacityRefusesNothing() {
-    site.openPool("pool", 640);
+    site.openPool( 640);
     runLookups(10, 2);
     runLookups(60, 0.98);
     assertThat(site.queries).noneMatch(query -> query.isRefused && query.arrivalMillis > 13_000);
@@ -127,7 +118,8 @@ class SiteQueueTest {
   @ParameterizedTest
   @ValueSource(ints = {100, 300, 600, 2000})
   void exhaustedPoolIsServedAtTheSiteCapacity(int connectionCount) {
-    site.openPool("pool", connectionCount);
+site.queue.setQueuedLimit(Math.max(1000, connectionCount));
+    site.openPool( connectionCount);
     runLookups(20, 2);
     assertThat(site.queries).noneMatch(query -> query.isRefused);
     assertThat(site.queries.stream().filter(query -> Double.isFinite(query.latencyMillis)).count())
@@ -136,15 +128,21 @@ class SiteQueueTest {
 
   @Test
   void exhaustedPoolIsRefusedIfItsStatementsWaitForSeconds() {
-    site.openPool("pool", 5000);
+    site.openPool( 5000);
     runLookups(20, 20);
     assertThat(site.queries).anyMatch(query -> query.isRefused);
   }
 
+  @Test
+  void saturatingUserLeavesLargerStatementsOfAnotherUserTheirShare() {
+    List<Query> reports = Stream.generate(() -> site.addQuery(new SlotRequest("analyst", OTHER_FLOW, 500_000_000, false), 500)).limit(40).toList();
+    runLookups(10, 2);
+    assertThat(reports).allMatch(report -> report.latencyMillis < 10_000);
+  }
+
   /** KC10. */
   @Test
-  void overloadDuringARecoveryIsRefusedBeforeQueriesTimeOut() {
-    site.clients.startRecovery();
+  void overloadIsRefusedBeforeQueriesTimeOut() {
     site.runSeconds(40, () -> site.addArrivals("pool", site.queries.size() % 20, 200, 80));
     site.runSeconds(60, () -> {});
     assertThat(site.getP99Millis(query -> !query.isRefused)).isLessThan(25_000);
@@ -152,8 +150,7 @@ class SiteQueueTest {
 
   /** HIST5: the statements of a locked table never complete, so they never become warm. */
   @Test
-  void lockedTableDoesNotDelayOthersDuringARecovery() {
-    site.clients.startRecovery();
+  void lockedTableDoesNotDelayOthers() {
     site.runSeconds(
         10,
         () -> {
@@ -164,47 +161,23 @@ class SiteQueueTest {
         .isLessThan(10 * LOOKUP_MILLIS);
   }
 
-  @Test
-  void recoveryDoesNotPreventSheddingForever() {
-    site.clients.startRecovery();
-    site.runSeconds(40, () -> site.addArrivals("pool", site.queries.size() % 20, 200, 80));
-    assertThat(site.queries).anyMatch(query -> query.isRefused);
-  }
 
-  /** HIST41: the limit of 10 s drains each backlog before it is a minute old. */
-  @Test
-  void repeatedBacklogsDoNotExtendARecoveryForever() {
-    site.clients.startRecovery();
-    for (int cycle = 0; cycle < 6; cycle++) {
-      site.runSeconds(10, () -> site.addArrivals("pool", 0, 150, 80));
-      site.runSeconds(15, () -> site.addArrivals("pool", 0, 50, 80));
-    }
-    assertThat(site.clients.isRecovering()).isFalse();
-  }
 
-  /** HIST43: the statements are expected to be short, and move to the long lane. */
+  /** HIST43: the statements are expected to be short. */
   @Test
   void planThatKeepsProvingLongIsRefused() {
     runBesideLookups(30, 1500);
     assertThat(site.queries.stream().filter(query -> !isLookup(query) && query.isRefused))
         .hasSizeGreaterThan(300);
     assertThat(site.queries).noneMatch(query -> isLookup(query) && query.isRefused);
+assertThat(site.getP99Millis(query -> isLookup(query) && query.arrivalMillis > 7000)).isLessThanOrEqualTo(2 * LOOKUP_MILLIS);
   }
 
-  @Test
-  @KnownBug(id = "HIST43", symptom = "restarted statements")
-  void planThatKeepsProvingLongStartsInTheLongLane() {
-    runBesideLookups(30, 1500);
-    assertThat(site.queries.stream().filter(query -> query.requeueCount > 0).count())
-        .as("restarted statements")
-        .isLessThan(20);
-  }
 
   @Test
-  @KnownBug(id = "HIST51", symptom = "latency of the look-up")
   void lookupThatWaitedForALockDoesNotWaitForLongStatements() {
     for (int index = 0; index < 4; index++) {
-      site.addQuery(new SlotRequest("pool", 100 + index, true, false), 20_000);
+      site.addQuery(new SlotRequest("pool", 100 + index, LONG_NANOS, false), 20_000);
     }
     Query lookup = site.addQuery("pool", OTHER_FLOW, LOOKUP_MILLIS);
     lookup.lockEndMillis = lookup.arrivalMillis + 500;
@@ -212,20 +185,12 @@ class SiteQueueTest {
     assertThat(lookup.latencyMillis).as("latency of the look-up").isLessThan(1500);
   }
 
-  @Test
-  void recoveryToleratesASteadyBacklogOnlyForAWhile() {
-    site.clients.startRecovery();
-    site.runSeconds(2, () -> site.addArrivals("pool", 0, 200, 80));
-    site.runSeconds(68, () -> site.addArrivals("pool", 0, 102, 80));
-    assertThat(site.queries).noneMatch(query -> query.isRefused && query.arrivalMillis < 40_000);
-    assertThat(site.queries).anyMatch(query -> query.isRefused);
-  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 100})
   void usersDivideABusySiteByTheirShares(int share) {
-    site.clients.addConnection("pool");
-    site.clients.setShare("pool", share);
+site.queue.setQueuedLimit(20_000);
+    site.shares.setShare("pool", share);
     for (int index = 0; index < 10_000; index++) {
       site.addQuery("pool", index % LOOKUP_FLOW_COUNT, LOOKUP_MILLIS);
       site.addQuery("analyst" + index % 3, index % LOOKUP_FLOW_COUNT, LOOKUP_MILLIS);
@@ -239,17 +204,11 @@ class SiteQueueTest {
         .isPositive();
   }
 
-  /** A full pool looks like a closed loop, so the queries wait in the client. */
-  @Test
-  @KnownBug(id = "KC9", symptom = "queries answered within 1 s")
-  void overloadBehindAFullPoolKeepsTheGoodput() {
-    overloadKeepsTheGoodputAndEndsAtOnce(300);
-  }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3500, 5000})
-  void overloadKeepsTheGoodputAndEndsAtOnce(int connectionCount) {
-    site.openPool("pool", connectionCount);
+  /** KC9: a full pool looks like a closed loop, so its client must declare a timeout. */
+@ParameterizedTest @ValueSource(ints = {300, 3500, 5000}) void overloadKeepsTheGoodputAndEndsAtOnce(int connectionCount) {
+site.timeoutMillis = 100;
+    site.openPool( connectionCount);
     runLookups(5, 0.3);
     runLookups(60, 2);
     runLookups(10, 0.5);
@@ -268,7 +227,8 @@ class SiteQueueTest {
   }
 
   @Test
-  void burstAndPauseCauseNoRefusalAndNoRequeue() {
+  void burstAndPauseCauseNoRefusal() {
+site.openPool(1000);
     runLookups(2, 0.3);
     runLookups(1, 2.5);
     runLookups(5, 0.3);
@@ -276,114 +236,68 @@ class SiteQueueTest {
     runLookups(3, 0.02);
     site.speed = 1;
     runLookups(5, 0.3);
-    assertThat(site.queries).noneMatch(query -> query.isRefused || query.requeueCount > 0);
+    assertThat(site.queries).noneMatch(query -> query.isRefused );
   }
 
   @Test
   void stalledStatementsDoNotFillTheBackend() {
     runBesideLookups(30, 1e6);
     assertThat(site.getP99Millis(SiteQueueTest::isLookup)).isLessThan(10 * LOOKUP_MILLIS);
-    assertThat(site.queries).allMatch(query -> query.requeueCount <= 1);
   }
 
-  @Test
-  void longHedgeRunsWhileStalledStatementsHoldEveryLongSlot() {
-    for (int index = 0; index < 6; index++) {
-      site.addQuery("user" + index, OTHER_FLOW, 1e6);
-    }
-    runLookups(1, 0.1);
-    SimulatedSite.Query hedge = site.addQuery(SlotRequest.HEDGE_USER, OTHER_FLOW, 500);
-    runLookups(2, 0.1);
-    assertThat(hedge.latencyMillis).isLessThan(1000);
-  }
 
   @Test
-  void nothingIsRequeuedWhileEveryStatementIsSlow() {
+  void servesStatementsThatAreAllUnderestimated() {
     site.runSeconds(40, () -> site.addArrivals("dashboard", site.queries.size() % 20, 20, 300));
-    assertThat(site.queries)
-        .noneMatch(query -> query.arrivalMillis > 10_000 && query.requeueCount > 0);
     assertThat(site.getP99Millis(query -> query.arrivalMillis < 30_000)).isLessThan(5000);
   }
 
   @Test
-  void longLaneWidensForStatementsThatProveShort() {
+  void overestimatedStatementsUseAllCores() {
     for (int index = 0; index < 400; index++) {
-      site.addQuery(new SlotRequest("dashboard", OTHER_FLOW, true, false), 20);
+      site.addQuery(new SlotRequest("dashboard", OTHER_FLOW, LONG_NANOS, false), 20);
     }
     assertThat(site.queries).noneMatch(query -> query.isRefused);
     site.runSeconds(5, () -> {});
-    // The three leased slots alone would need 2,700 ms.
+    // As long statements they would need 2,700 ms.
     assertThat(site.getP99Millis(_ -> true)).isLessThan(1500);
   }
 
   @Test
-  void requeuedLookupsDoNotWaitBehindLongStatements() {
+  void overestimatedLookupsDoNotWaitBehindLongStatements() {
     for (int index = 0; index < 10; index++) {
       site.addQuery("analyst" + index, OTHER_FLOW, 1e6);
     }
     runLookups(2, 0.1);
     for (int index = 0; index < 200; index++) {
-      site.addQuery(new SlotRequest("pool", index % 2, true, false), LOOKUP_MILLIS);
+      site.addQuery(new SlotRequest("pool", index % 2, LONG_NANOS, false), LOOKUP_MILLIS);
     }
     runLookups(3, 0.3);
-    assertThat(site.getP99Millis(query -> isLookup(query) && query.request.isLong()))
+    assertThat(site.getP99Millis(query -> isLookup(query) && query.request.estimateNanos() == LONG_NANOS))
         .isLessThan(1000);
   }
 
-  @Test
-  void firstRunsAfterARestartAreNotRequeued() {
-    site.clients.startRecovery();
-    for (int flow = OTHER_FLOW; flow < OTHER_FLOW + 6; flow++) {
-      site.addQuery("pool", flow, 1000);
-    }
-    runLookups(3, 0.1);
-    assertThat(site.queries).noneMatch(query -> query.requeueCount > 0);
-  }
 
   @Test
   void sessionsThatWaitForAnotherSiteLeaveAQuarterOfTheSlots() {
-    SiteQueue queue = new SiteQueue("site", SlotLimits.createUnshared(16), () -> 0);
+    SiteQueue queue = new SimulatedTimer().createQueue(QueueLimits.createUnshared(16));
     for (int flow = 0; flow < 100; flow++) {
-      queue.enqueue(new SlotRequest("pool", flow, false, true), new CompletableFuture<>());
+      queue.enqueue(new SlotRequest("pool", flow, 0, true), new CompletableFuture<>());
     }
     assertThat(queue.getActiveCount()).isEqualTo(12);
   }
 
-  @Test
-  void slotsBeyondTheLeaseDoNotStarveTheLongLane() {
-    SiteQueue queue = new SiteQueue("site", new SlotLimits(16, 1, 4, true), () -> 0);
-    SlotRequest report = new SlotRequest("analyst", 0, true, false);
-    Slot first = queue.tryAcquire(report);
-    assertThat(queue.tryAcquire(new SlotRequest(SlotRequest.HEDGE_USER, 1, true, false)))
-        .isNotNull();
-    queue.release(first);
-    assertThat(queue.tryAcquire(report)).isNotNull();
-  }
 
-  /** HIST31: a suspended slot is beyond the lease, as is that of a flow that proves short. */
-  @Test
-  void ownSlotsBeyondTheLeaseDoNotStarveALongStatement() {
-    SiteQueue queue = new SiteQueue("site", new SlotLimits(16, 1, 4, true), () -> 0);
-    Slot repeating = queue.tryAcquire(new SlotRequest("pool", 0, true, false));
-    SlotRequest report = new SlotRequest("pool", OTHER_FLOW, true, false);
-    assertThat(queue.tryAcquire(report)).isNull();
-
-    new SlotLender(queue, repeating).lendOwnConnections(() -> {});
-
-    assertThat(queue.tryAcquire(report)).isNotNull();
-    assertThat(queue.tryAcquire(report)).isNull();
-  }
 
   /** HIST31. */
   @Test
   void flowThatProvesShortDoesNotStarveTheLongStatementsOfItsUser() {
-    site.setLimits(new SlotLimits(64, 1, 16, true));
-    SlotRequest lookup = new SlotRequest("pool", 0, true, false);
+    SlotRequest lookup = new SlotRequest("pool", 0, LONG_NANOS, false);
     for (int index = 0; index < 20_000; index++) {
       site.addQuery(lookup, LOOKUP_MILLIS + index % 7);
     }
     site.runSeconds(1, () -> {});
-    Query report = site.addQuery(new SlotRequest("pool", OTHER_FLOW, true, false), 200);
+    Query report = site.addQuery(new SlotRequest("pool", OTHER_FLOW, LONG_NANOS, false), 200);
     site.runSeconds(10, () -> {});
     assertThat(report.latencyMillis).isLessThan(5000);
   }
@@ -401,43 +315,12 @@ class SiteQueueTest {
       site.addQuery("analyst", OTHER_FLOW, 12_000);
     }
     runLookups(30, 0.1);
-    Query other = site.addQuery("other", OTHER_FLOW, 1000);
+    Query other = site.addQuery("other", OTHER_FLOW + 1, 1000);
     runLookups(110, 0.1);
     assertThat(other.latencyMillis).isLessThan(1500);
     assertThat(site.getP99Millis(query -> !isLookup(query))).isFinite();
     assertThat(site.getP99Millis(SiteQueueTest::isLookup)).isLessThan(1.5 * LOOKUP_MILLIS);
   }
 
-  /** HIST7. */
-  @Test
-  void lendsALongSlotDuringTheWait() {
-    SiteQueue queue = new SiteQueue("site", new SlotLimits(16, 1, 4, true), () -> 0);
-    SlotRequest report = new SlotRequest("analyst", 0, true, false);
-    Slot slot = queue.tryAcquire(report);
-    SlotRequest otherReport = new SlotRequest("other", 0, true, false);
-    assertThat(queue.tryAcquire(otherReport)).isNull();
 
-    new SlotLender(queue, slot)
-        .lendOwnConnections(
-            () -> assertThat(queue.tryAcquire(otherReport)).isNotNull().satisfies(queue::release));
-
-    queue.release(slot);
-    assertThat(queue.tryAcquire(report)).isNotNull();
-    assertThat(queue.tryAcquire(otherReport)).isNull();
-  }
-
-  @Test
-  void lendsAHeldSlotOnlyDuringTheWait() {
-    SiteQueue queue = new SiteQueue("site", SlotLimits.createUnshared(2), () -> 0);
-    SlotRequest request = new SlotRequest("user", 0, false, true);
-    Slot slot = queue.tryAcquire(request);
-
-    new SlotLender(queue, slot)
-        .lendOwnConnections(
-            () -> assertThat(queue.tryAcquire(request)).isNotNull().satisfies(queue::release));
-
-    assertThat(queue.tryAcquire(request)).isNull();
-    queue.release(slot);
-    assertThat(queue.getActiveCount()).isZero();
-  }
 }

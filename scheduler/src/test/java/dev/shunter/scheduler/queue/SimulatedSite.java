@@ -1,4 +1,4 @@
-package dev.shunter.executor.queue;
+package dev.shunter.scheduler.queue;
 
 import dev.shunter.core.error.SqlException;
 import java.util.ArrayDeque;
@@ -19,19 +19,23 @@ final class SimulatedSite {
     int arrivalMillis;
     double latencyMillis = Double.POSITIVE_INFINITY;
     boolean isRefused;
-    int requeueCount;
+    
 
     /** The time until which the statement waits for a lock. */
     int lockEndMillis;
 
-    private double workMillis;
+    private int sendMillis;
+private double workMillis;
     private double remainingMillis;
     private CompletableFuture<Boolean> grant;
     private Slot slot;
   }
 
   final List<Query> queries = new ArrayList<>();
-  final ClientLoad clients = new ClientLoad();
+  final UserShares shares = new UserShares();
+
+/** The {@code queue_timeout} of later queries; 0 for none. */
+int timeoutMillis;
 
   /** 1 for a warm backend, 0 for a paused one. */
   double speed = 1;
@@ -44,32 +48,20 @@ final class SimulatedSite {
   private final List<Query> running = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private int nowMillis;
-  private final SiteQueue queue =
-      new SiteQueue("site", new SlotLimits(64, 4, 16, true), () -> nowMillis * 1_000_000L);
+  private final SimulatedTimer timer = new SimulatedTimer();
+final SiteQueue queue = timer.createQueue(new QueueLimits(64, 3 * CORE_COUNT / 2, true));
 
   SimulatedSite() {
-    queue.setClientLoad(clients);
+    queue.setUserShares(shares);
+queue.setQueuedLimit(1000);
   }
 
-  void setLimits(SlotLimits limits) {
-    queue.setLimits(limits);
-  }
 
-  /** Sends all later queries through one pool of {@code user}. */
-  void openPool(String user, int connectionCount) {
+  /** Sends all later queries through one pool. */
+  void openPool(int connectionCount) {
     idleConnectionCount = connectionCount;
-    for (int index = 0; index < connectionCount; index++) {
-      clients.addConnection(user);
-    }
   }
 
-  /** Gives the node the history of one that has been serving for a long time. */
-  void finishRecovery() {
-    while (clients.isRecovering()) {
-      clients.getPool("").startQuery();
-      clients.getPool("").finishQuery();
-    }
-  }
 
   /** Adds one millisecond of Poisson arrivals. */
   void addArrivals(String user, int flow, double ratePerSecond, double workMillis) {
@@ -80,8 +72,9 @@ final class SimulatedSite {
     }
   }
 
-  Query addQuery(String user, int flow, double workMillis) {
-    return addQuery(new SlotRequest(user, flow, false, false), workMillis);
+  /** Adds a query that is expected to take 10 ms. */
+Query addQuery(String user, int flow, double workMillis) {
+    return addQuery(new SlotRequest(user, flow, 10_000_000, false), workMillis);
   }
 
   Query addQuery(SlotRequest request, double workMillis) {
@@ -103,9 +96,8 @@ final class SimulatedSite {
 
   private void sendQuery(Query query) {
     idleConnectionCount--;
-    clients.getPool(query.request.user()).startQuery();
     try {
-      queue.admitQuery(query.request);
+      queue.admitQuery(query.request, timeoutMillis * 1_000_000L);
       enqueue(query);
     } catch (SqlException _) {
       query.isRefused = true;
@@ -115,7 +107,7 @@ final class SimulatedSite {
 
   private void endQuery(Query query) {
     idleConnectionCount++;
-    clients.getPool(query.request.user()).finishQuery();
+    
   }
 
   void runSeconds(int seconds, Runnable arrivals) {
@@ -124,11 +116,10 @@ final class SimulatedSite {
       sendQueries();
       waiting.removeIf(this::tryStart);
       nowMillis++;
+timer.advanceTime(1_000_000);
       double progress = speed * Math.min(1, (double) CORE_COUNT / running.size());
       running.removeIf(query -> tryFinish(query, progress));
-      if (nowMillis % 25 == 0) {
-        queue.enforceQuantum();
-      }
+      
     }
   }
 
@@ -144,7 +135,8 @@ final class SimulatedSite {
   }
 
   private void enqueue(Query query) {
-    query.remainingMillis = query.workMillis;
+    query.sendMillis = nowMillis;
+query.remainingMillis = query.workMillis;
     query.grant = new CompletableFuture<>();
     query.slot = queue.enqueue(query.request, query.grant);
     waiting.add(query);
@@ -153,8 +145,8 @@ final class SimulatedSite {
   private boolean tryStart(Query query) {
     if (query.grant.isDone()) {
       running.add(query);
-      queue.startStatement(query.slot, () -> requeue(query));
-    }
+      queue.startStatement(query.slot); } else if (timeoutMillis > 0 && nowMillis - query.sendMillis >= timeoutMillis) {
+  queue.release(query.slot); query.isRefused = true; endQuery(query); return true; }
     return query.grant.isDone();
   }
 
@@ -170,11 +162,4 @@ final class SimulatedSite {
     return true;
   }
 
-  private void requeue(Query query) {
-    running.remove(query);
-    queue.release(query.slot);
-    query.requeueCount++;
-    query.request = new SlotRequest(query.request.user(), query.request.flow(), true, false);
-    enqueue(query);
-  }
 }

@@ -1,6 +1,6 @@
-package dev.shunter.executor.queue;
+package dev.shunter.scheduler.queue;
 
-import dev.shunter.executor.queue.LeaseAllocation.Report;
+import dev.shunter.scheduler.queue.LeaseAllocation.Report;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * members that raise their claims at once, each thus knows the other's before it acts. Thread-safe.
  */
 public final class LeaseProtocol {
-  /** A backend, with its limit for the whole cluster. */
-  public record Site(String name, SiteQueue queue, int connectionLimit) {}
+  /** A backend, with its limits for the whole cluster. */
+  public record Site(String name, SiteQueue queue, int connectionLimit, int concurrency) {}
 
   /** Identifies a member's reports; {@code number} rises within one {@code incarnation}. */
   public record Version(long incarnation, long number) {
@@ -69,7 +69,7 @@ public final class LeaseProtocol {
           peers.stream().map(peer -> getReport(peer, site, memberCount)).toList();
       reports.put(
           site.name,
-          share.updateLimits(peerReports, memberCount, site.connectionLimit, isNewPeriod));
+          share.updateLimits(peerReports, memberCount, site.connectionLimit, site.concurrency, isNewPeriod));
     }
     if (--ticksUntilSend > 0 && !isNewPeriod && !hasNewSite) {
       return null;
@@ -113,6 +113,7 @@ public final class LeaseProtocol {
         && message.reportsBySite.get(site.name) instanceof Report report) {
       return report;
     }
-    return Report.createIdle(peer, site.connectionLimit / memberCount);
+    int equalShare = site.connectionLimit / memberCount;
+ return Report.create(peer, equalShare, equalShare);
   }
 }

@@ -1,4 +1,4 @@
-package dev.shunter.executor.queue;
+package dev.shunter.scheduler.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,32 +21,32 @@ class LeaseProtocolTest {
   private final List<SiteQueue> queues = new ArrayList<>();
   private final List<LeaseProtocol> members = new ArrayList<>();
   private final List<Runnable> deliveries = new ArrayList<>();
-  private long nowNanos;
+  private long nextFlowKey;
+private int concurrency = CONNECTION_LIMIT;
 
   private void startMembers(int memberCount) {
     for (int index = 0; index < memberCount; index++) {
-      queues.add(new SiteQueue("site", SlotLimits.createUnshared(1), () -> nowNanos));
+      queues.add(new SimulatedTimer().createQueue(QueueLimits.createUnshared(1)));
       members.add(new LeaseProtocol("member" + index, index));
     }
     exchangeReports();
   }
 
   private void runTick(int index) {
-    nowNanos += 1_000_000;
     List<Integer> peers =
         IntStream.range(0, members.size()).filter(peer -> peer != index).boxed().toList();
     LeaseProtocol.Message message =
         members
             .get(index)
             .runTick(
-                List.of(new LeaseProtocol.Site("site", queues.get(index), CONNECTION_LIMIT)),
+                List.of(new LeaseProtocol.Site("site", queues.get(index), CONNECTION_LIMIT, concurrency)),
                 peers.stream().map(peer -> "member" + peer).toList(),
                 members.size(),
                 true);
     peers.forEach(peer -> deliveries.add(() -> members.get(peer).receiveMessage(message)));
     assertThat(
             queues.stream()
-                .mapToInt(queue -> Math.max(queue.getActiveCount(), queue.getLimits().slotCount()))
+                .mapToInt(queue -> Math.max(queue.getActiveCount(), queue.getLimits().connectionCount()))
                 .sum())
         .isLessThanOrEqualTo(CONNECTION_LIMIT);
   }
@@ -60,12 +60,9 @@ class LeaseProtocolTest {
     }
   }
 
-  private int countLongSlots() {
-    return queues.stream().mapToInt(queue -> queue.getLongDemand().claimedCount()).sum();
-  }
 
-  private static Slot enqueue(SiteQueue queue, boolean isLong) {
-    return queue.enqueue(new SlotRequest("user", 0, isLong, false), new CompletableFuture<>());
+  private Slot enqueue(SiteQueue queue) {
+    return queue.enqueue(new SlotRequest("user", nextFlowKey++, 0, false), new CompletableFuture<>());
   }
 
   @ParameterizedTest
@@ -80,7 +77,7 @@ class LeaseProtocolTest {
       if (random.nextInt(5) == 0) {
         slots.getOrDefault(queue, List.of()).forEach(queue::release);
         int demand = random.nextInt(memberCount) == 0 ? CONNECTION_LIMIT : 0;
-        slots.put(queue, Stream.generate(() -> enqueue(queue, false)).limit(demand).toList());
+        slots.put(queue, Stream.generate(() -> enqueue(queue)).limit(demand).toList());
       }
       runTick(index);
       Collections.shuffle(deliveries, random);
@@ -98,7 +95,7 @@ class LeaseProtocolTest {
   void connectionsFollowTheDemand(int memberCount) {
     startMembers(memberCount);
     for (SiteQueue queue : List.of(queues.getLast(), queues.getFirst())) {
-      List<Slot> slots = Stream.generate(() -> enqueue(queue, false)).limit(100).toList();
+      List<Slot> slots = Stream.generate(() -> enqueue(queue)).limit(100).toList();
       exchangeReports();
       assertThat(queue.getActiveCount())
           .isEqualTo(CONNECTION_LIMIT - (memberCount - 1) * (memberCount == 48 ? 1 : 2));
@@ -108,23 +105,14 @@ class LeaseProtocolTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 9, 48})
-  void everyMemberGetsALongSlot(int memberCount) {
+  void concurrencyFollowsTheDemand(int memberCount) {
+    concurrency = 9;
     startMembers(memberCount);
-    List<Slot> first = Stream.generate(() -> enqueue(queues.getFirst(), true)).limit(20).toList();
+    List<Slot> slots = Stream.generate(() -> enqueue(queues.getFirst())).limit(20).toList();
     exchangeReports();
-    assertThat(queues.getFirst().getActiveCount()).isEqualTo(7);
-    List<Slot> slots = queues.stream().map(queue -> enqueue(queue, true)).toList();
+    assertThat(queues.getFirst().getActiveCount()).isEqualTo(concurrency);
+    queues.forEach(queue -> slots.forEach(_ -> enqueue(queue)));
     exchangeReports();
-    first.forEach(queues.getFirst()::release);
-    for (int round = 0; round < memberCount / 4 + 1; round++) {
-      exchangeReports();
-      assertThat(countLongSlots()).isLessThanOrEqualTo(8);
-      for (int index = 0; index < memberCount; index++) {
-        if (slots.get(index).grant.isDone()) {
-          queues.get(index).release(slots.get(index));
-        }
-      }
-    }
-    assertThat(slots).allMatch(slot -> slot.grant.isDone());
+    assertThat(queues).allMatch(queue -> queue.getLimits().concurrency() == Math.ceilDiv(concurrency, memberCount));
   }
 }

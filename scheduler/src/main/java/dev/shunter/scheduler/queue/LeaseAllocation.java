@@ -1,0 +1,101 @@
+package dev.shunter.scheduler.queue;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntBinaryOperator;
+import java.util.function.ToIntFunction;
+
+/**
+ * Divides a backend's connections and concurrency by the members' latest reports. Each member
+ * computes the same max-min fair shares, and takes of its own only what the others have given up.
+ */
+public final class LeaseAllocation {
+  /**
+   * One member's use of one backend. Only members of earlier releases read {@code longSlots} and
+   * {@code longTicket}, and they require both.
+   */
+  public record Report(
+      String member, SlotDemand connections, SlotDemand longSlots, long longTicket) {
+    static Report create(String member, int claimedCount, int desiredCount) {
+      return new Report(
+          member, new SlotDemand(claimedCount, desiredCount), new SlotDemand(0, 0), Long.MAX_VALUE);
+    }
+  }
+
+  private LeaseAllocation() {}
+
+  /**
+   * Returns the lease of the member that made the report {@code own}.
+   *
+   * @param reports one for each live member, {@code own} included
+   */
+  static QueueLimits computeLimits(
+      Report own, List<Report> reports, int memberCount, int connectionLimit, int concurrency) {
+    int guaranteedCount = getGuaranteedCount(memberCount, connectionLimit);
+    // The majority divides all but the guarantees of the members that it cannot reach.
+    int sharedCount =
+        2 * reports.size() > memberCount
+            ? connectionLimit - guaranteedCount * Math.max(0, memberCount - reports.size())
+            : 0;
+    List<Report> byName = reports.stream().sorted(Comparator.comparing(Report::member)).toList();
+    int ownIndex = byName.indexOf(own);
+    int connectionCount =
+        Math.min(
+            computeShares(byName, guaranteedCount, sharedCount)[ownIndex],
+            sharedCount - sumOthers(own, reports, SlotDemand::claimedCount));
+    // The concurrency is no hard limit, so each member may use what no other one has asked for.
+    int ownConcurrency =
+        Math.max(
+            computeShares(byName, 0, concurrency)[ownIndex],
+            concurrency - sumOthers(own, reports, SlotDemand::desiredCount));
+    return new QueueLimits(
+        Math.max(guaranteedCount, connectionCount),
+        Math.max(Math.ceilDiv(concurrency, memberCount), ownConcurrency),
+        guaranteedCount > 1);
+  }
+
+  /** Returns the connections that a member may use without any message. */
+  static int getGuaranteedCount(int memberCount, int connectionLimit) {
+    return Math.clamp(connectionLimit / memberCount, 1, 2);
+  }
+
+
+  private static int sumOthers(Report own, List<Report> reports, ToIntFunction<SlotDemand> getCount) {
+    return reports.stream().map(Report::connections).mapToInt(getCount).sum()
+        - getCount.applyAsInt(own.connections());
+  }
+
+  /**
+   * Caps the demands at a common level, or raises them to one if there is a surplus.
+   *
+   * @param reports in the order in which they get the remainder of the division
+   */
+  private static int[] computeShares(List<Report> reports, int minimumCount, int totalCount) {
+    int[] demands = reports.stream().mapToInt(report -> Math.max(minimumCount, report.connections().desiredCount())).toArray();
+    boolean hasSurplus = sumShares(demands, Math::max, 0) < totalCount;
+    IntBinaryOperator applyLevel = hasSurplus ? Math::max : Math::min;
+    int level = 0;
+    for (int step = Integer.highestOneBit(totalCount); step > 0; step /= 2) {
+      if (sumShares(demands, applyLevel, level + step) <= totalCount) {
+        level += step;
+      }
+    }
+    long remainder = totalCount - sumShares(demands, applyLevel, level);
+    int[] shares = new int[demands.length];
+    for (int index = 0; index < demands.length; index++) {
+      
+      shares[index] = applyLevel.applyAsInt(demands[index], remainder > 0 ? level + 1 : level);
+      remainder -= shares[index] - applyLevel.applyAsInt(demands[index], level);
+    }
+    return shares;
+  }
+
+  private static long sumShares(int[] demands, IntBinaryOperator applyLevel, int level) {
+    long sum = 0;
+    for (int demand : demands) {
+      sum += applyLevel.applyAsInt(demand, level);
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,120 @@
+package dev.shunter.scheduler.queue;
+
+import static dev.shunter.scheduler.queue.SlotRequest.LONG_NANOS;
+
+import java.util.Arrays;
+import java.util.Collection;
+
+/**
+ * Decides whether a waiter may start: a connection must be free, and fewer than {@code concurrency}
+ * running statements may be at most {@link #SIZE_RATIO} times its size. A statement thus never
+ * waits for much larger ones. See journal/size-queue.md. Not thread-safe.
+ */
+final class StartRule {
+  static final int SIZE_RATIO = 4;
+
+  /** What a long statement counts as, so that short ones find idle cores. */
+  private static final int LONG_WEIGHT = 4;
+
+  /** The short statements per {@link SlotRequest#LONG_NANOS} up to which ranges may use all cores. */
+  private static final int SHORT_RATE = 10;
+
+  /** A ring buffer whose oldest entry is at {@code shortWorkIndex}. */
+  private final long[] shortWorkNanos = new long[SHORT_RATE];
+
+  private int shortWorkIndex;
+
+  StartRule(long nowNanos) {
+    Arrays.fill(shortWorkNanos, nowNanos - LONG_NANOS);
+  }
+
+  void recordShortWork(long nowNanos) {
+    shortWorkNanos[shortWorkIndex] = nowNanos;
+    shortWorkIndex = (shortWorkIndex + 1) % SHORT_RATE;
+  }
+
+  /**
+   * Applies the rule. Two exceptions keep much smaller statements from starving a waiter: those of
+   * other users do not count within its user's share, and none count once it has waited for its
+   * size, at most a second, while no statement of a similar size runs.
+   *
+   * @param shareSum the sum of the shares of the users that have slots or wait
+   */
+  boolean canStart(
+      Slot waiter, Collection<Slot> grantedSlots, QueueLimits limits, int shareSum, long nowNanos) {
+    long sizeNanos = waiter.getSizeNanos(nowNanos);
+    int similarLoad = 0;
+    int ownSmallerLoad = 0;
+    int otherSmallerLoad = 0;
+    for (Slot slot : grantedSlots) {
+      long slotSizeNanos = slot.getSizeNanos(nowNanos);
+      // The owner of an idle slot may be waiting for a request that is not held.
+      if (slotSizeNanos > SIZE_RATIO * sizeNanos || !(slot.isRunning() || waiter.request.isHeld())) {
+        continue;
+      }
+      int load = slot.connectionCount * getWeight(slotSizeNanos);
+      if (SIZE_RATIO * slotSizeNanos >= Math.min(sizeNanos, SIZE_RATIO * LONG_NANOS)) {
+        similarLoad += load;
+      } else if (slot.user.equals(waiter.user)) {
+        ownSmallerLoad += load;
+      } else {
+        otherSmallerLoad += load;
+      }
+    }
+    long ownLoad = (long) similarLoad + ownSmallerLoad;
+    boolean isWithinConcurrency =
+        ownLoad + otherSmallerLoad < limits.concurrency()
+            || ownLoad * shareSum < (long) limits.concurrency() * waiter.user.share
+            || (similarLoad == 0
+                && nowNanos - waiter.arrivalNanos >= Math.min(sizeNanos, LONG_NANOS));
+    return isWithinConcurrency && hasConnection(waiter, grantedSlots, limits, nowNanos);
+  }
+
+  /**
+   * A quarter of the connections is reserved for requests that will soon return theirs. Any request
+   * that is not held gets one if only idle slots fill the rest, since their owners may wait for it.
+   */
+  static boolean hasConnection(
+      Slot waiter, Collection<Slot> grantedSlots, QueueLimits limits, long nowNanos) {
+    int usedCount = 0;
+    int heldCount = 0;
+    int unreservedCount = 0;
+    boolean isUnreservedSlotRunning = false;
+    for (Slot slot : grantedSlots) {
+      usedCount += slot.connectionCount;
+      heldCount += slot.request.isHeld() ? slot.connectionCount : 0;
+      if (slot.request.isHeld() || !slot.isShort(slot.getSizeNanos(nowNanos))) {
+        unreservedCount += slot.connectionCount;
+        isUnreservedSlotRunning |= slot.isRunning();
+      }
+    }
+    boolean hasUnreserved = unreservedCount < limits.getUnreservedCount();
+    if (waiter.request.isHeld()) {
+      return usedCount < limits.connectionCount()
+          && heldCount < limits.getUnreservedCount()
+          && (hasUnreserved || waiter.isShort(waiter.getSizeNanos(nowNanos)));
+    }
+    // The reserve also holds while slots from a larger lease are still held.
+    return usedCount < Math.max(limits.connectionCount(), heldCount + (limits.hasReserve() ? 1 : 0))
+        && (hasUnreserved
+            || !isUnreservedSlotRunning
+            || waiter.isShort(waiter.getSizeNanos(nowNanos)));
+  }
+
+  /** Returns how many parallel ranges of {@code owner} fit into the unused concurrency. */
+  int countSpareRanges(Slot owner, Collection<Slot> grantedSlots, int concurrency, long nowNanos) {
+    int spareLoad = concurrency;
+    for (Slot slot : grantedSlots) {
+      spareLoad -= slot.connectionCount * getWeight(slot.getSizeNanos(nowNanos));
+    }
+    return isServingShortWork(nowNanos) ? spareLoad / getWeight(owner.getSizeNanos(nowNanos)) : spareLoad;
+  }
+
+  boolean isServingShortWork(long nowNanos) {
+    return nowNanos - shortWorkNanos[shortWorkIndex] < LONG_NANOS;
+  }
+
+  private static int getWeight(long sizeNanos) {
+ return sizeNanos >= LONG_NANOS ? LONG_WEIGHT : 1;
+  }
+}

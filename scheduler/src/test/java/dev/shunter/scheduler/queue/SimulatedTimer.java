@@ -1,0 +1,36 @@
+package dev.shunter.scheduler.queue;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** The clock and the timer of queues under test. */
+final class SimulatedTimer {
+  private record Task(long dueNanos, Runnable action) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos));
+
+  /** Overflows during a test, as {@link System#nanoTime} may. */
+  private static final long ORIGIN_NANOS = Long.MAX_VALUE - 3_000_000_000L;
+
+  private long elapsedNanos;
+
+  SiteQueue createQueue(QueueLimits limits) {
+    return new SiteQueue(
+        "site",
+        limits,
+        this::getNanoTime,
+        (action, delayNanos) -> tasks.add(new Task(elapsedNanos + delayNanos, action)));
+  }
+
+  long getNanoTime() {
+    return ORIGIN_NANOS + elapsedNanos;
+  }
+
+  void advanceTime(long nanos) {
+    elapsedNanos += nanos;
+    while (!tasks.isEmpty() && tasks.peek().dueNanos <= elapsedNanos) {
+      tasks.poll().action.run();
+    }
+  }
+}

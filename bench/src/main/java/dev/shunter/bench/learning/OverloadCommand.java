@@ -1,5 +1,9 @@
 package dev.shunter.bench.learning;
 
+import java.util.Map;
+import dev.shunter.bench.overload.IsolationCheck;
+import dev.shunter.bench.workload.ParameterDomains;
+import dev.shunter.bench.workload.Mix;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.load.ClosedLoop;
@@ -53,8 +57,10 @@ import picocli.CommandLine.Option;
 public final class OverloadCommand implements Callable<Integer> {
   private static final double IDLE_SHARE = 0.01;
   private static final double FAIRNESS_LIMIT = 1.5;
-  private static final int LONG_QUERY_COUNT = 30;
-  private static final Duration LONG_QUERY_DURATION = Duration.ofSeconds(12);
+
+  /** About 1,000 times the time of a look-up. */
+  private static final Duration SLOW_TEMPLATE_DURATION = Duration.ofSeconds(2);
+
   private static final Duration PAUSE_DURATION = Duration.ofSeconds(8);
   private static final String OVERLOAD_STATE = "53000";
   private static final double TIMELY_MILLIS = 1000;
@@ -64,8 +70,7 @@ public final class OverloadCommand implements Callable<Integer> {
     COLD_START,
     STEP,
     FAIRNESS,
-    LONG_QUERIES,
-    OVERLOAD,
+    LONG_QUERIES, SLOW_TEMPLATE, OVERLOAD,
     BACKEND_PAUSE,
     BACKEND_RESTART,
     CLUSTER_RESTART
@@ -115,6 +120,15 @@ public final class OverloadCommand implements Callable<Integer> {
   @Option(names = "--analysts", paramLabel = "COUNT", description = "The closed-loop analysts.")
   private int analystCount = 4;
 
+  @Option(names = "--mix", paramLabel = "NAME", description = "The mix, as for bench peak.")
+  private String mixName = "peak";
+
+  @Option(names = "--long-query-duration", paramLabel = "SECONDS", description = "What each of the 20 long queries takes alone.")
+  private int longQuerySeconds = 60;
+
+  @Option(names = "--queue-timeout", paramLabel = "MILLISECONDS", description = "The pool's shunter.queue_timeout; 0 for none.")
+  private int queueTimeoutMillis;
+
   @Option(names = "--no-writers", description = "Static data, which stand-ins always have.")
   private boolean isStatic;
 
@@ -131,10 +145,11 @@ public final class OverloadCommand implements Callable<Integer> {
         warmUpSeconds,
         phaseSeconds,
         overloadSeconds,
-        analystCount,
-        Collections.min(overloadConnectionCounts));
-    try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
-      PeakWorkload workload = environment.createWorkload();
+        analystCount, longQuerySeconds, Collections.min(overloadConnectionCounts));
+    Mix mix = Mix.readMix(mixName);
+try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
+long seed = environmentOptions.seed;
+var workload = new PeakWorkload(mix, ParameterDomains.readDomains(environment.getDataset(), seed, mix.domains()), seed, UnaryOperator.identity());
       Sandbox sandbox = environment.getSandbox();
       if (!isStatic && !environment.hasStandins()) {
         environment.registerResource(
@@ -159,8 +174,8 @@ public final class OverloadCommand implements Callable<Integer> {
               runPhase("step", driver, workload, loadOptions.rate).errorCount(), 0);
         }
         if (parts.contains(Part.FAIRNESS)) {
-          checkFairness(environment, driver, workload);
-        }
+          checkFairness(environment, driver, workload); }
+checkIsolation(environment, driver, workload);
       }
       for (int connectionCount :
           parts.contains(Part.OVERLOAD) ? overloadConnectionCounts : List.<Integer>of()) {
@@ -168,17 +183,15 @@ public final class OverloadCommand implements Callable<Integer> {
           checkOverload(driver, workload, connectionCount + " connections: ");
         }
       }
-      if (parts.contains(Part.LONG_QUERIES)) {
-        checkLongQueries(environment);
-      }
+      
       checkRestarts(environment, startCheck);
     }
     return checks.printChecks("overload");
   }
 
   private LoadDriver createDriver(BenchEnvironment environment, int connectionCount) {
-    return new LoadDriver(
-        environment.listPlanners(PolicyRunner.LEARNED),
+    Map<String, String> properties = queueTimeoutMillis == 0 ? Map.of() : Map.of("options", "-c shunter.queue_timeout=" + queueTimeoutMillis);
+return new LoadDriver(environment.listPlanners(PolicyRunner.LEARNED).stream().map(planner -> new Endpoint(planner.jdbcUrl(), properties, planner.dialect())).toList(),
         connectionCount,
         LoadDriver.DEFAULT_TIMEOUT,
         environmentOptions.seed);
@@ -277,39 +290,18 @@ public final class OverloadCommand implements Callable<Integer> {
     }
   }
 
-  private void checkLongQueries(BenchEnvironment environment) throws SQLException {
-    if (environment.hasStandins()) {
-      try (var query = new LongQuery(environment)) {
-        query.setDuration(LONG_QUERY_DURATION);
-        runLongQueries(environment.listPlanners(PolicyRunner.LEARNED), LongQuery.QUERY);
-      }
-    } else {
-      List<Endpoint> planners = environment.listPlanners("push");
-      runLongQueries(
-          planners, QuadraticQuery.calibrateQuery(planners.getFirst(), LONG_QUERY_DURATION));
+  private void checkIsolation(BenchEnvironment environment, LoadDriver driver, PeakWorkload workload) throws SQLException {
+    var check = new IsolationCheck(checks, workload, loadOptions.rate, Duration.ofSeconds(phaseSeconds), environmentOptions.seed);
+    List<Endpoint> planners = environment.listPlanners("push");
+    if (parts.contains(Part.LONG_QUERIES)) {
+      Duration duration = Duration.ofSeconds(longQuerySeconds);
+      check.checkLongQueries(driver, planners, QuadraticQuery.calibrateQueries(planners.getFirst(), duration), duration);
+    }
+    if (parts.contains(Part.SLOW_TEMPLATE)) {
+      check.checkSlowTemplate(driver, QuadraticQuery.calibrateQueries(planners.getFirst(), SLOW_TEMPLATE_DURATION));
     }
   }
 
-  private void runLongQueries(List<Endpoint> planners, Query query) {
-    try (var driver =
-        new LoadDriver(
-            planners,
-            LONG_QUERY_COUNT,
-            LONG_QUERY_DURATION.multipliedBy(LONG_QUERY_COUNT),
-            environmentOptions.seed)) {
-      AtomicInteger sentCount = new AtomicInteger();
-      List<QueryRecord> records =
-          driver.runLoad(
-              () -> query,
-              _ -> sentCount.getAndIncrement() < LONG_QUERY_COUNT ? Double.MAX_VALUE : 0,
-              LONG_QUERY_DURATION,
-              LoadDriver.Listener.NONE);
-      checks.requireAtMost(
-          "errors of " + records.size() + " concurrent queries of 12 s",
-          printPhase("concurrent long queries", records).errorCount(),
-          0);
-    }
-  }
 
   private void checkOverload(LoadDriver driver, PeakWorkload workload, String label) {
     Duration duration = Duration.ofSeconds(phaseSeconds);

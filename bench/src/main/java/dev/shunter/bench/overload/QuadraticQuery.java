@@ -1,5 +1,6 @@
 package dev.shunter.bench.overload;
 
+import java.util.function.IntFunction;
 import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.workload.Query;
@@ -7,28 +8,28 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 
-/** A join without an equality, which keeps a real row store busy for a chosen time. */
+/** A join without an equality, which keeps the row store busy for a chosen time. */
 public final class QuadraticQuery {
   private static final int CALIBRATION_ROW_COUNT = 6000;
 
   private QuadraticQuery() {}
 
-  /** Returns the query that takes about {@code duration} at an otherwise idle {@code endpoint}. */
-  public static Query calibrateQuery(Endpoint endpoint, Duration duration) throws SQLException {
+  /** Returns queries, by the first key that they read, that take about {@code duration} at an otherwise idle {@code endpoint}. */
+  public static IntFunction<Query> calibrateQueries(Endpoint endpoint, Duration duration) throws SQLException {
     try (Connection connection = endpoint.openConnection()) {
       long startNanos = System.nanoTime();
-      Answer.executeQuery(connection, createQuery(CALIBRATION_ROW_COUNT));
+      Answer.executeQuery(connection, createQuery(0, CALIBRATION_ROW_COUNT));
       double factor = (double) duration.toNanos() / (System.nanoTime() - startNanos);
-      return createQuery((int) (CALIBRATION_ROW_COUNT * Math.sqrt(factor)));
+      return firstKey -> createQuery(firstKey, (int) (CALIBRATION_ROW_COUNT * Math.sqrt(factor)));
     }
   }
 
-  private static Query createQuery(int rowCount) {
+  private static Query createQuery(int firstKey, int rowCount) {
     return Query.createAdHoc(
         "long_query",
         """
-        SELECT count(*) FROM sales.orders a JOIN sales.orders b ON a.total_amount < b.total_amount
-        WHERE a.order_id <= %1$d AND b.order_id <= %1$d"""
-            .formatted(rowCount));
+        SELECT count(*) FROM sales.orders a JOIN sales.orders b ON (a.order_id + b.order_id) %% 7 = 0
+        WHERE a.order_id BETWEEN %1$d AND %2$d AND b.order_id BETWEEN %1$d AND %2$d"""
+            .formatted(firstKey, firstKey + rowCount));
   }
 }

@@ -1,6 +1,5 @@
 package dev.shunter.configuration;
 
-import org.jspecify.annotations.Nullable;
 import dev.shunter.core.connector.ByteSize;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
@@ -9,6 +8,7 @@ import dev.shunter.core.error.SqlException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of {@code backends}. Two configurations are equal if they describe the same backend.
@@ -25,8 +25,8 @@ public record BackendConfiguration(
   public record CommonKeys(
       String type,
       @Default("64") @Range(minimum = 1, maximum = 100_000) int maxConnections,
-@Range(minimum = 1, maximum = 100_000) @Nullable Integer concurrency,
-@Default("1000") @Range(minimum = 1, maximum = 1_000_000) int maxQueued,
+      @Range(minimum = 1, maximum = 100_000) @Nullable Integer concurrency,
+      @Default("1000") @Range(minimum = 1, maximum = 1_000_000) int maxQueued,
       @Default("30s") Duration refreshInterval,
       @Default("32MB") ByteSize tableCopyMemory,
       List<String> include,

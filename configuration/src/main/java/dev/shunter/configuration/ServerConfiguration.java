@@ -104,7 +104,7 @@ public record ServerConfiguration(
    */
   public record Limits(
       @Default("10min") Duration statementTimeout,
-@Default("0s") Duration queueTimeout,
+      @Default("0s") Duration queueTimeout,
       @Default("10GB") ByteSize resultSize,
       @Default("100GB") ByteSize spillSize,
       @Nullable ByteSize queryMemory) {

@@ -1,6 +1,5 @@
 package dev.shunter.engine;
 
-import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.cluster.CommitResult;
 import dev.shunter.cluster.NoQuorumException;
@@ -24,9 +23,8 @@ import dev.shunter.model.codec.ObservationCodec;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Decision.Reason;
 import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.scheduler.queue.QueryAdmission;
 import java.util.Locale;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +48,7 @@ final class QueryLifecycle {
   QueryLifecycle(EngineServices services, RequestSource requests) {
     this.services = services;
     this.requests = requests;
-admission = new QueryAdmission(requests.getQueueTimeout().toNanos());
+    admission = new QueryAdmission(requests.getQueueTimeout().toNanos());
     ticket = services.cluster().beginStatement();
     model = services.cluster().getCurrentModel();
   }

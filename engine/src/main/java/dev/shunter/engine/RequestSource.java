@@ -1,9 +1,9 @@
 package dev.shunter.engine;
 
-import java.time.Duration;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.report.QueryProgress;
+import java.time.Duration;
 
 /** Supplies the request for each try of one statement. All its requests have the same deadline. */
 public interface RequestSource {
@@ -11,8 +11,8 @@ public interface RequestSource {
 
   QueryProgress getProgress();
 
-/** Returns how long the query may wait for its first statement to start; zero for no limit. */
-Duration getQueueTimeout();
+  /** Returns how long the query may wait for its first statement to start; zero for no limit. */
+  Duration getQueueTimeout();
 
   /** Changes the next request so that it may avoid {@code error}, or throws the client's error. */
   void prepareRetry(SqlException error);

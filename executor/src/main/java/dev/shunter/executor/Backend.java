@@ -1,28 +1,26 @@
 package dev.shunter.executor;
 
-import dev.shunter.core.error.SqlException;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.copy.TableCopies;
 import dev.shunter.executor.merge.StatementMerger;
+import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.scheduler.queue.SiteQueue;
 import dev.shunter.scheduler.queue.Slot;
-import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.scheduler.queue.SlotRequest;
-import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A backend as this node uses it: a connector, connection slots and availability. Thread-safe. */
 public final class Backend {
   private static final int DEFAULT_CONNECTION_LIMIT = 16;
-  
 
   private final String name;
   private final Connector connector;
@@ -33,13 +31,16 @@ public final class Backend {
   private volatile boolean isMergingEnabled;
   private volatile @Nullable String unavailabilityReason;
   private volatile long lastResponseNanos = System.nanoTime();
-  
 
   public Backend(String name, Connector connector) {
     this.name = name;
     this.connector = connector;
     queue =
-        new SiteQueue(name, QueueLimits.createUnshared(DEFAULT_CONNECTION_LIMIT), System::nanoTime, Timeouts::scheduleAction);
+        new SiteQueue(
+            name,
+            QueueLimits.createUnshared(DEFAULT_CONNECTION_LIMIT),
+            System::nanoTime,
+            Timeouts::scheduleAction);
     merger = new StatementMerger(connector, queue);
     copies = new TableCopies(connector, queue);
   }
@@ -72,7 +73,9 @@ public final class Backend {
 
   /** Runs {@code task} as a long statement, or not at all if it would have to wait. */
   public void runInFreeSlot(Runnable task) {
-    if (queue.tryAcquire(new SlotRequest("", task.getClass().hashCode(), SlotRequest.LONG_NANOS, false)) instanceof Slot slot) {
+    if (queue.tryAcquire(
+            new SlotRequest("", task.getClass().hashCode(), SlotRequest.LONG_NANOS, false))
+        instanceof Slot slot) {
       try {
         task.run();
       } finally {
@@ -84,16 +87,23 @@ public final class Backend {
   /**
    * Waits for a slot, and runs {@code task} in it as one statement.
    *
-   * @throws SqlException 57014 if there is no slot by {@code deadlineNanos}, or the reason of {@code cancellation}
+   * @throws SqlException 57014 if there is no slot by {@code deadlineNanos}, or the reason of
+   *     {@code cancellation}
    */
-  public <T> T runInSlot(SlotRequest request, long deadlineNanos, CancellationToken cancellation, Function<Slot, T> task) {
+  public <T> T runInSlot(
+      SlotRequest request,
+      long deadlineNanos,
+      CancellationToken cancellation,
+      Function<Slot, T> task) {
     CompletableFuture<Boolean> grant = new CompletableFuture<>();
     Slot slot = queue.enqueue(request, grant);
     try {
       if (!grant.isDone()) {
         cancellation.addListener(_ -> grant.complete(false));
       }
-      if (!grant.completeOnTimeout(false, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS).join()) {
+      if (!grant
+          .completeOnTimeout(false, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+          .join()) {
         cancellation.throwIfCancelled();
         throw SqlException.createStatementTimeout();
       }
@@ -150,8 +160,6 @@ public final class Backend {
   @Nullable StatementMerger getMerger() {
     return isMergingEnabled ? merger : null;
   }
-
-
 
   public TableCopies getCopies() {
     return copies;

@@ -177,7 +177,8 @@ final class BackendLease {
     if (merger == null
         || shape == null
         || request.isBackground()
-        || isMultiStatement || hasSlots()
+        || isMultiStatement
+        || hasSlots()
         || request.retainedSnapshots().containsKey(backend.getName())) {
       return false;
     }
@@ -211,7 +212,7 @@ final class BackendLease {
 
   /** Must precede the use of a shared statement's rows. */
   synchronized void adoptSnapshot(SharedResult result) {
-    
+
     snapshotId = result.getSnapshotId();
   }
 
@@ -361,14 +362,13 @@ final class BackendLease {
     resultReservation.close();
   }
 
-
-
   /** Takes over one acquired slot, and adds spare ones up to {@code desiredCount}. */
   private synchronized void adoptSlot(Slot granted, int desiredCount) {
     slot = granted;
     // A wait inside the connector would be measured as the statement's own time.
     boolean isWidened = desiredCount > 1 && backend.getConnector().allowsConcurrentStatements();
-    slotCount = 1 + (isWidened ? backend.getQueue().acquireExtraConnections(granted, desiredCount - 1) : 0);
+    slotCount =
+        1 + (isWidened ? backend.getQueue().acquireExtraConnections(granted, desiredCount - 1) : 0);
     connections = new Semaphore(slotCount, true);
   }
 

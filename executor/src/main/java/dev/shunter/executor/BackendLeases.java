@@ -1,15 +1,15 @@
 package dev.shunter.executor;
 
-import dev.shunter.scheduler.queue.SiteQueue;
-import dev.shunter.scheduler.queue.QueryAdmission;
-import java.util.Comparator;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.ExecutablePlan.BackendWork;
 import dev.shunter.executor.copy.CopyRead;
 import dev.shunter.executor.memory.QueryResources;
+import dev.shunter.scheduler.queue.QueryAdmission;
+import dev.shunter.scheduler.queue.SiteQueue;
 import dev.shunter.scheduler.queue.SlotRequest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,16 +65,17 @@ final class BackendLeases {
     this.resources = resources;
   }
 
-  /**
-   * Fails with 53000 if a queue is beyond its limits, unless the query has started.
-   */
+  /** Fails with 53000 if a queue is beyond its limits, unless the query has started. */
   void admitExecution(List<BackendWork> work, List<FragmentRun> fragments) {
-QueryAdmission admission = request.admission();
- for (BackendWork backendWork : work) { Backend backend = request.backends().apply(backendWork.backendName());
+    QueryAdmission admission = request.admission();
+    for (BackendWork backendWork : work) {
+      Backend backend = request.backends().apply(backendWork.backendName());
       backend.requireAvailable();
       if (!admission.hasStarted()) {
         for (int index : backendWork.fragmentIndexes()) {
-          backend.getQueue().admitQuery(fragments.get(index).getSlotRequest(), admission.getTimeoutNanos());
+          backend
+              .getQueue()
+              .admitQuery(fragments.get(index).getSlotRequest(), admission.getTimeoutNanos());
         }
       }
     }
@@ -89,7 +90,6 @@ QueryAdmission admission = request.admission();
     boolean mayRunAgain = false;
     for (FragmentRun fragment : fragments) {
       mayRunAgain |= fragment.getControl().hasCap();
-      
     }
     closeMatching(
         lease ->
@@ -142,7 +142,6 @@ QueryAdmission admission = request.admission();
       }
     }
   }
-
 
   void cancelAll() {
     leases.forEach(lease -> lease.cancelSession(true));
@@ -234,9 +233,7 @@ QueryAdmission admission = request.admission();
     List<Demand> held = new ArrayList<>(demands);
     held.removeIf(
         demand ->
-            !demand.lease.isMultiStatement()
-                && demand.lease.getBackend().getQueue().hasReserve()
-                );
+            !demand.lease.isMultiStatement() && demand.lease.getBackend().getQueue().hasReserve());
     // A run that holds slots in one backend only needs no order, and so can take them late.
     if (held.size() == 1 && !hasEarlierSlots) {
       Demand demand = held.getFirst();

@@ -26,7 +26,7 @@ public final class ExecutablePlan {
   private final Compilation compilation;
   private final List<BackendWork> backendWork = new ArrayList<>();
   private final long[] prerequisiteMasks;
-private final int[] fragmentHashes;
+  private final int[] fragmentHashes;
   private final List<@Nullable StatementShape> shapes = new ArrayList<>();
 
   private final List<LocalFragment> localFragments = new ArrayList<>();
@@ -39,8 +39,9 @@ private final int[] fragmentHashes;
     compilation = PlanCompiler.compilePlan(plan);
     List<CompiledFragment> fragments = compilation.fragments();
     prerequisiteMasks = new long[Math.min(fragments.size(), Long.SIZE)];
-    fragmentHashes = fragments.stream().mapToInt(fragment -> fragment.remote().fragment().hashCode()).toArray();
-TreeMap<String, List<Integer>> indexesByBackend = new TreeMap<>();
+    fragmentHashes =
+        fragments.stream().mapToInt(fragment -> fragment.remote().fragment().hashCode()).toArray();
+    TreeMap<String, List<Integer>> indexesByBackend = new TreeMap<>();
     for (int index = 0; index < fragments.size(); index++) {
       CompiledFragment fragment = fragments.get(index);
       shapes.add(fragment.isRepeated() ? null : shapeFinder.apply(fragment.remote()));
@@ -79,7 +80,8 @@ TreeMap<String, List<Integer>> indexesByBackend = new TreeMap<>();
 
   /** Plans that predict very different times for one fragment, as for a hot key, get two flows. */
   long getFlowKey(int fragmentIndex, long estimateNanos) {
-    return ((long) fragmentHashes[fragmentIndex] << Integer.SIZE) | (Long.numberOfLeadingZeros(estimateNanos) / 3);
+    return ((long) fragmentHashes[fragmentIndex] << Integer.SIZE)
+        | (Long.numberOfLeadingZeros(estimateNanos) / 3);
   }
 
   LocalFragment getLocalFragment(int fragmentIndex) {

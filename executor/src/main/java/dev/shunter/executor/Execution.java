@@ -10,7 +10,6 @@ import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +54,17 @@ public final class Execution implements AutoCloseable {
     }
     Future<?> timeout = Timeouts.scheduleAction(this::expireDeadline, remainingNanos);
     long queueTimeoutNanos = request.admission().getTimeoutNanos();
-    Future<?> queueTimeout = queueTimeoutNanos == 0 ? null : Timeouts.scheduleAction(leases::expireQueueTimeout, queueTimeoutNanos);
-    try { return runPlan(plan, controls); } finally { timeout.cancel(false);
-    if (queueTimeout != null) { queueTimeout.cancel(false); }
+    Future<?> queueTimeout =
+        queueTimeoutNanos == 0
+            ? null
+            : Timeouts.scheduleAction(leases::expireQueueTimeout, queueTimeoutNanos);
+    try {
+      return runPlan(plan, controls);
+    } finally {
+      timeout.cancel(false);
+      if (queueTimeout != null) {
+        queueTimeout.cancel(false);
+      }
     }
   }
 
@@ -97,8 +104,7 @@ public final class Execution implements AutoCloseable {
     leases.closeAll();
   }
 
-  private PlanRun createRun(
-      ExecutablePlan plan, IntFunction<FragmentControl> controls) {
+  private PlanRun createRun(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
     return new PlanRun(
         request,
         plan,
@@ -107,20 +113,19 @@ public final class Execution implements AutoCloseable {
         new WorkAccount(cpu, request.user(), resources, failure, request.deadlineNanos()));
   }
 
-  private BatchSource runPlan(
-      ExecutablePlan plan, IntFunction<FragmentControl> controls) {
+  private BatchSource runPlan(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
     PlanRun run = createRun(plan, controls);
     latestRun = run;
     BatchBuffer result =
         new BatchBuffer(
             resources, Math.min(MAXIMUM_RESULT_MEMORY_BYTE_COUNT, resources.getMemoryLimit() / 4));
     try {
-          run.produceRows(
-              request.context().withCancellation(failure),
-              batch -> {
-                checkResultSize(result.getByteCount() + batch.estimateByteCount());
-                result.addBatch(batch);
-              });
+      run.produceRows(
+          request.context().withCancellation(failure),
+          batch -> {
+            checkResultSize(result.getByteCount() + batch.estimateByteCount());
+            result.addBatch(batch);
+          });
     } catch (RuntimeException | Error exception) {
       result.close();
       throw exception;

@@ -9,10 +9,10 @@ import dev.shunter.executor.copy.CopiedRows;
 import dev.shunter.executor.copy.CopyRead;
 import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.executor.merge.StatementShape;
-import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
 import dev.shunter.executor.runtime.Scope;
 import dev.shunter.executor.runtime.StopSignal;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -70,7 +70,6 @@ final class FragmentRun {
   SlotRequest getSlotRequest() {
     return slotRequest;
   }
-
 
   FragmentCounters getCounters() {
     return counters;

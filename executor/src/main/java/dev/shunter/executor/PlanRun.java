@@ -8,7 +8,6 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.compiler.CompiledFragment;
 import dev.shunter.executor.memory.QueryResources;
-import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.executor.runtime.CompiledNode;
 import dev.shunter.executor.runtime.FragmentRunner;
 import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
@@ -17,10 +16,9 @@ import dev.shunter.executor.runtime.RunContext;
 import dev.shunter.executor.runtime.Scope;
 import dev.shunter.executor.runtime.StopFlag;
 import dev.shunter.executor.runtime.WorkAccount;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
@@ -47,7 +45,6 @@ final class PlanRun implements FragmentRunner {
 
   PlanRun(
       ExecutionRequest request,
-      
       ExecutablePlan plan,
       IntFunction<FragmentControl> controls,
       BackendLeases leases,
@@ -62,7 +59,8 @@ final class PlanRun implements FragmentRunner {
       SlotRequest slotRequest =
           new SlotRequest(
               request.user(),
-              plan.getFlowKey(fragments.size(), control.estimateNanos()), control.estimateNanos(),
+              plan.getFlowKey(fragments.size(), control.estimateNanos()),
+              control.estimateNanos(),
               false);
       fragments.add(
           new FragmentRun(
@@ -81,9 +79,7 @@ final class PlanRun implements FragmentRunner {
     leases.admitExecution(plan.getBackendWork(), fragments);
   }
 
-  /**
-   * Passes all rows to {@code sink}, and then verifies the snapshots and closes the sessions.
-   */
+  /** Passes all rows to {@code sink}, and then verifies the snapshots and closes the sessions. */
   void produceRows(EvaluationContext evaluationContext, BatchSink sink) {
     CapExceededException capException = null;
     try {
@@ -94,7 +90,7 @@ final class PlanRun implements FragmentRunner {
       context.runBusy(
           () -> context.getAccount().runTask(() -> root.runUntilStopped(scope, rootFlag, sink)));
       capException = exceededCap.get();
-      if (capException == null ) {
+      if (capException == null) {
         leases.finishAll();
       } else {
         leases.discardInterrupted();
@@ -117,7 +113,6 @@ final class PlanRun implements FragmentRunner {
     if (capException != null) {
       throw capException;
     }
-    
   }
 
   ExecutionStatistics getStatistics() {
@@ -161,7 +156,6 @@ final class PlanRun implements FragmentRunner {
       }
     }
   }
-
 
   void reportExceededCap(int fragmentId) {
     if (exceededCap.compareAndSet(null, new CapExceededException(fragmentId))) {

@@ -8,9 +8,9 @@ import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.executor.memory.NodeResources;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.merge.ShapeCache;
-import dev.shunter.scheduler.queue.UserShares;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
+import dev.shunter.scheduler.queue.UserShares;
 import java.util.function.Supplier;
 
 /** Runs physical plans within one node's memory, disk and thread limits. Thread-safe. */
@@ -18,8 +18,8 @@ public final class QueryExecutor {
   private final long queryMemoryLimit;
   private final NodeResources resources;
   private final UserShares userShares = new UserShares();
-private final CpuSite cpu;
-private volatile boolean hasReceivedQuery;
+  private final CpuSite cpu;
+  private volatile boolean hasReceivedQuery;
   private final ShapeCache shapes = new ShapeCache();
   private final Cache<PlanNode, LocalFragment> localFragments =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
@@ -43,7 +43,7 @@ private volatile boolean hasReceivedQuery;
 
   public Execution createExecution(ExecutionRequest request) {
     cpu.recordQueryStart();
-return new Execution(request, createResources(request.user()), cpu);
+    return new Execution(request, createResources(request.user()), cpu);
   }
 
   /**
@@ -57,11 +57,17 @@ return new Execution(request, createResources(request.user()), cpu);
   }
 
   /** Records a query of a client, as opposed to the node's own work. */
-public void recordClientQuery() { if (!hasReceivedQuery) { hasReceivedQuery = true; } }
+  public void recordClientQuery() {
+    if (!hasReceivedQuery) {
+      hasReceivedQuery = true;
+    }
+  }
 
-public boolean hasReceivedQuery() { return hasReceivedQuery; }
+  public boolean hasReceivedQuery() {
+    return hasReceivedQuery;
+  }
 
-/** Returns the shares that all queues of this node use. */
+  /** Returns the shares that all queues of this node use. */
   public UserShares getUserShares() {
     return userShares;
   }

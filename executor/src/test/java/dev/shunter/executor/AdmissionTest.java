@@ -1,13 +1,10 @@
 package dev.shunter.executor;
 
-import dev.shunter.core.connector.RepeatTimeBudget;
-import java.time.Duration;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.scheduler.queue.QueryAdmission;
@@ -15,9 +12,9 @@ import dev.shunter.scheduler.queue.SiteQueue;
 import dev.shunter.scheduler.queue.Slot;
 import dev.shunter.scheduler.queue.SlotRequest;
 import java.nio.file.Path;
-import java.util.List;
+import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,8 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AdmissionTest {
   private static final FragmentControl HEAVY =
-      new FragmentControl(FragmentControl.NO_CAP, FragmentControl.NO_CAP, 1, SlotRequest.LONG_NANOS);
-  
+      new FragmentControl(
+          FragmentControl.NO_CAP, FragmentControl.NO_CAP, 1, SlotRequest.LONG_NANOS);
 
   /** HIST40: 53000 must precede all work, so a query that is run again waits instead. */
   @Test
@@ -38,11 +35,14 @@ class AdmissionTest {
 
       SiteQueue queue = node.getBackend("a").getQueue();
       Slot running = occupyOnlyConnection(node);
-queue.setQueuedLimit(1);
-Slot waiter = queue.enqueue(running.getRequest(), new CompletableFuture<>());
+      queue.setQueuedLimit(1);
+      Slot waiter = queue.enqueue(running.getRequest(), new CompletableFuture<>());
       assertThatThrownBy(
               () ->
-                  node.runAndClose(node.executor.createExecution(createRequest(node, Duration.ZERO)), plan, HEAVY))
+                  node.runAndClose(
+                      node.executor.createExecution(createRequest(node, Duration.ZERO)),
+                      plan,
+                      HEAVY))
           .hasFieldOrPropertyWithValue("state", SqlState.INSUFFICIENT_RESOURCES);
 
       var retry =
@@ -51,7 +51,7 @@ Slot waiter = queue.enqueue(running.getRequest(), new CompletableFuture<>());
               Thread::startVirtualThread);
       TestNode.waitUntil(() -> retry.isDone() || queue.getQueuedCount() > 1);
       queue.release(waiter);
-queue.release(running);
+      queue.release(running);
       assertThat(retry.join()).hasSize(1);
     }
   }
@@ -63,9 +63,13 @@ queue.release(running);
       ExecutionRequest started = createRequest(node, Duration.ofMillis(1));
       node.runAndClose(node.executor.createExecution(started), plan, HEAVY);
       Slot running = occupyOnlyConnection(node);
-      var retry = CompletableFuture.supplyAsync(() -> node.runAndClose(node.executor.createExecution(started), plan, HEAVY), Thread::startVirtualThread);
+      var retry =
+          CompletableFuture.supplyAsync(
+              () -> node.runAndClose(node.executor.createExecution(started), plan, HEAVY),
+              Thread::startVirtualThread);
       TestNode.waitUntil(() -> retry.isDone() || node.getBackend("a").getQueuedCount() == 1);
-      Execution execution = node.executor.createExecution(createRequest(node, Duration.ofMillis(200)));
+      Execution execution =
+          node.executor.createExecution(createRequest(node, Duration.ofMillis(200)));
       assertThatThrownBy(() -> node.runAndClose(execution, plan, HEAVY))
           .hasFieldOrPropertyWithValue("state", SqlState.INSUFFICIENT_RESOURCES)
           .hasMessageContainingAll("\"a\"", "queue_timeout");
@@ -80,7 +84,13 @@ queue.release(running);
         node::getBackend,
         System.nanoTime() + TestNode.LONG_TIMEOUT.toNanos(),
         new CancellationToken(),
-        Long.MAX_VALUE, false, Map.of(), "", _ -> true, new RepeatTimeBudget(), new QueryAdmission(queueTimeout.toNanos()));
+        Long.MAX_VALUE,
+        false,
+        Map.of(),
+        "",
+        _ -> true,
+        new RepeatTimeBudget(),
+        new QueryAdmission(queueTimeout.toNanos()));
   }
 
   private static Slot occupyOnlyConnection(TestNode node) {

@@ -41,7 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BackendTest {
   private static final FragmentControl HEAVY =
-      new FragmentControl(FragmentControl.NO_CAP, FragmentControl.NO_CAP, 4, SlotRequest.LONG_NANOS);
+      new FragmentControl(
+          FragmentControl.NO_CAP, FragmentControl.NO_CAP, 4, SlotRequest.LONG_NANOS);
 
   private final PlanBuilder builder = new PlanBuilder();
   private final CompletableFuture<Void> release = new CompletableFuture<>();
@@ -121,8 +122,7 @@ class BackendTest {
     backend.setConnectionLimit(1);
     Slot unanswered = backend.getQueue().tryAcquire(new SlotRequest("", 0, 0, false));
     CompletableFuture<?> queued = startPlan(lookup);
-    waitUntil(
-        () -> backend.getQueuedCount() == 1);
+    waitUntil(() -> backend.getQueuedCount() == 1);
     PlanNode keys = builder.createBindJoin(builder.createNumbers("b", 1), "a", ECHO_KEYS);
     CompletableFuture<List<List<Object>>> result =
         startPlan(builder.createBindJoin(keys, "b", ECHO_KEYS));
@@ -167,7 +167,6 @@ class BackendTest {
     release.complete(null);
     running.join();
   }
-
 
   @Test
   void failsRunningQueuedAndNewWorkOfAnUnavailableBackend() {

@@ -11,8 +11,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.connector.RepeatTimeBudget;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
@@ -30,7 +28,6 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
-import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Remote;
@@ -41,16 +38,10 @@ import dev.shunter.core.plan.SortKey;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.FakeConnector.Fragment;
-import dev.shunter.executor.merge.SharedResult;
-import dev.shunter.executor.merge.StatementMerger;
-import dev.shunter.executor.merge.StatementShape;
-import dev.shunter.scheduler.queue.SlotRequest;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -133,10 +124,6 @@ class MergingTest {
     assertThat(statementCount).hasValue(2);
     assertThat(node.getBackend("a").getSavedStatementCount()).isEqualTo(contexts.size() - 1L);
   }
-
-
-
-
 
   @Test
   void answersRangesOfASortKeyWithOneDisjunction() {
@@ -234,7 +221,6 @@ class MergingTest {
     assertThat(filtered.join()).containsExactly(createRow(2L, -2L));
     assertThat(statementCount).hasValue(expectedStatementCount);
   }
-
 
   @Test
   void leavesOutKeysThatTheColumnsTypeCannotHold() {
@@ -462,7 +448,6 @@ class MergingTest {
                                                 .equals(CompletableFuture.class.getName())
                                             && frame.getMethodName().equals("join"))));
   }
-
 
   private CompletableFuture<List<List<Object>>> startQuery(ExecutablePlan plan, long key) {
     return startQuery(plan, createContext(key, 0), new CancellationToken());

@@ -1,9 +1,5 @@
 package dev.shunter.bench.learning;
 
-import java.util.Map;
-import dev.shunter.bench.overload.IsolationCheck;
-import dev.shunter.bench.workload.ParameterDomains;
-import dev.shunter.bench.workload.Mix;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.load.ClosedLoop;
@@ -14,11 +10,14 @@ import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.LoadOptions;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.load.RateSearch;
+import dev.shunter.bench.overload.IsolationCheck;
 import dev.shunter.bench.overload.QuadraticQuery;
 import dev.shunter.bench.overload.StartCheck;
 import dev.shunter.bench.placement.PolicyRunner;
 import dev.shunter.bench.report.CheckList;
 import dev.shunter.bench.report.TextTable;
+import dev.shunter.bench.workload.Mix;
+import dev.shunter.bench.workload.ParameterDomains;
 import dev.shunter.bench.workload.PeakWorkload;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.QueryClass;
@@ -32,6 +31,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -70,7 +70,9 @@ public final class OverloadCommand implements Callable<Integer> {
     COLD_START,
     STEP,
     FAIRNESS,
-    LONG_QUERIES, SLOW_TEMPLATE, OVERLOAD,
+    LONG_QUERIES,
+    SLOW_TEMPLATE,
+    OVERLOAD,
     BACKEND_PAUSE,
     BACKEND_RESTART,
     CLUSTER_RESTART
@@ -123,10 +125,16 @@ public final class OverloadCommand implements Callable<Integer> {
   @Option(names = "--mix", paramLabel = "NAME", description = "The mix, as for bench peak.")
   private String mixName = "peak";
 
-  @Option(names = "--long-query-duration", paramLabel = "SECONDS", description = "What each of the 20 long queries takes alone.")
+  @Option(
+      names = "--long-query-duration",
+      paramLabel = "SECONDS",
+      description = "What each of the 20 long queries takes alone.")
   private int longQuerySeconds = 60;
 
-  @Option(names = "--queue-timeout", paramLabel = "MILLISECONDS", description = "The pool's shunter.queue_timeout; 0 for none.")
+  @Option(
+      names = "--queue-timeout",
+      paramLabel = "MILLISECONDS",
+      description = "The pool's shunter.queue_timeout; 0 for none.")
   private int queueTimeoutMillis;
 
   @Option(names = "--no-writers", description = "Static data, which stand-ins always have.")
@@ -145,11 +153,18 @@ public final class OverloadCommand implements Callable<Integer> {
         warmUpSeconds,
         phaseSeconds,
         overloadSeconds,
-        analystCount, longQuerySeconds, Collections.min(overloadConnectionCounts));
+        analystCount,
+        longQuerySeconds,
+        Collections.min(overloadConnectionCounts));
     Mix mix = Mix.readMix(mixName);
-try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
-long seed = environmentOptions.seed;
-var workload = new PeakWorkload(mix, ParameterDomains.readDomains(environment.getDataset(), seed, mix.domains()), seed, UnaryOperator.identity());
+    try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
+      long seed = environmentOptions.seed;
+      var workload =
+          new PeakWorkload(
+              mix,
+              ParameterDomains.readDomains(environment.getDataset(), seed, mix.domains()),
+              seed,
+              UnaryOperator.identity());
       Sandbox sandbox = environment.getSandbox();
       if (!isStatic && !environment.hasStandins()) {
         environment.registerResource(
@@ -174,8 +189,9 @@ var workload = new PeakWorkload(mix, ParameterDomains.readDomains(environment.ge
               runPhase("step", driver, workload, loadOptions.rate).errorCount(), 0);
         }
         if (parts.contains(Part.FAIRNESS)) {
-          checkFairness(environment, driver, workload); }
-checkIsolation(environment, driver, workload);
+          checkFairness(environment, driver, workload);
+        }
+        checkIsolation(environment, driver, workload);
       }
       for (int connectionCount :
           parts.contains(Part.OVERLOAD) ? overloadConnectionCounts : List.<Integer>of()) {
@@ -183,15 +199,21 @@ checkIsolation(environment, driver, workload);
           checkOverload(driver, workload, connectionCount + " connections: ");
         }
       }
-      
+
       checkRestarts(environment, startCheck);
     }
     return checks.printChecks("overload");
   }
 
   private LoadDriver createDriver(BenchEnvironment environment, int connectionCount) {
-    Map<String, String> properties = queueTimeoutMillis == 0 ? Map.of() : Map.of("options", "-c shunter.queue_timeout=" + queueTimeoutMillis);
-return new LoadDriver(environment.listPlanners(PolicyRunner.LEARNED).stream().map(planner -> new Endpoint(planner.jdbcUrl(), properties, planner.dialect())).toList(),
+    Map<String, String> properties =
+        queueTimeoutMillis == 0
+            ? Map.of()
+            : Map.of("options", "-c shunter.queue_timeout=" + queueTimeoutMillis);
+    return new LoadDriver(
+        environment.listPlanners(PolicyRunner.LEARNED).stream()
+            .map(planner -> new Endpoint(planner.jdbcUrl(), properties, planner.dialect()))
+            .toList(),
         connectionCount,
         LoadDriver.DEFAULT_TIMEOUT,
         environmentOptions.seed);
@@ -290,18 +312,29 @@ return new LoadDriver(environment.listPlanners(PolicyRunner.LEARNED).stream().ma
     }
   }
 
-  private void checkIsolation(BenchEnvironment environment, LoadDriver driver, PeakWorkload workload) throws SQLException {
-    var check = new IsolationCheck(checks, workload, loadOptions.rate, Duration.ofSeconds(phaseSeconds), environmentOptions.seed);
+  private void checkIsolation(
+      BenchEnvironment environment, LoadDriver driver, PeakWorkload workload) throws SQLException {
+    var check =
+        new IsolationCheck(
+            checks,
+            workload,
+            loadOptions.rate,
+            Duration.ofSeconds(phaseSeconds),
+            environmentOptions.seed);
     List<Endpoint> planners = environment.listPlanners("push");
     if (parts.contains(Part.LONG_QUERIES)) {
       Duration duration = Duration.ofSeconds(longQuerySeconds);
-      check.checkLongQueries(driver, planners, QuadraticQuery.calibrateQueries(planners.getFirst(), duration), duration);
+      check.checkLongQueries(
+          driver,
+          planners,
+          QuadraticQuery.calibrateQueries(planners.getFirst(), duration),
+          duration);
     }
     if (parts.contains(Part.SLOW_TEMPLATE)) {
-      check.checkSlowTemplate(driver, QuadraticQuery.calibrateQueries(planners.getFirst(), SLOW_TEMPLATE_DURATION));
+      check.checkSlowTemplate(
+          driver, QuadraticQuery.calibrateQueries(planners.getFirst(), SLOW_TEMPLATE_DURATION));
     }
   }
-
 
   private void checkOverload(LoadDriver driver, PeakWorkload workload, String label) {
     Duration duration = Duration.ofSeconds(phaseSeconds);

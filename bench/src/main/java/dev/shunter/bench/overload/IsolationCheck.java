@@ -1,11 +1,11 @@
 package dev.shunter.bench.overload;
 
 import dev.shunter.bench.load.Endpoint;
+import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.report.CheckList;
-import dev.shunter.bench.load.ErrorReport;
 import dev.shunter.bench.report.TextTable;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.QueryClass;

@@ -1,12 +1,12 @@
 package dev.shunter.bench.overload;
 
-import java.util.function.IntFunction;
 import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.workload.Query;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.function.IntFunction;
 
 /** A join without an equality, which keeps the row store busy for a chosen time. */
 public final class QuadraticQuery {
@@ -14,8 +14,12 @@ public final class QuadraticQuery {
 
   private QuadraticQuery() {}
 
-  /** Returns queries, by the first key that they read, that take about {@code duration} at an otherwise idle {@code endpoint}. */
-  public static IntFunction<Query> calibrateQueries(Endpoint endpoint, Duration duration) throws SQLException {
+  /**
+   * Returns queries, by the first key that they read, that take about {@code duration} at an
+   * otherwise idle {@code endpoint}.
+   */
+  public static IntFunction<Query> calibrateQueries(Endpoint endpoint, Duration duration)
+      throws SQLException {
     try (Connection connection = endpoint.openConnection()) {
       long startNanos = System.nanoTime();
       Answer.executeQuery(connection, createQuery(0, CALIBRATION_ROW_COUNT));

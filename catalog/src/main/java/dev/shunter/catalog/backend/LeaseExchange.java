@@ -3,14 +3,13 @@ package dev.shunter.catalog.backend;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.executor.Backend;
-import dev.shunter.scheduler.queue.UserShares;
+import dev.shunter.peers.Topic;
 import dev.shunter.scheduler.queue.LeaseProtocol;
 import dev.shunter.scheduler.queue.SiteQueue;
-import dev.shunter.peers.Topic;
+import dev.shunter.scheduler.queue.UserShares;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Exchanges each backend's demand with the peers, and sets the limits of its queue. */
@@ -53,12 +52,17 @@ public final class LeaseExchange implements AutoCloseable {
     for (ManagedBackend managed : backends) {
       SiteQueue queue = managed.backend.getQueue();
       queue.setUserShares(userShares);
-      sites.add(new LeaseProtocol.Site(managed.backend.getName(), queue, managed.getMaxConnections(), managed.getConcurrency()));
+      sites.add(
+          new LeaseProtocol.Site(
+              managed.backend.getName(),
+              queue,
+              managed.getMaxConnections(),
+              managed.getConcurrency()));
     }
     List<String> peers = cluster.listReachablePeers();
     LeaseProtocol.Message message = protocol.runTick(sites, peers, memberCount, isNewPeriod);
     for (ManagedBackend managed : backends) {
-Backend backend = managed.backend;
+      Backend backend = managed.backend;
       backend
           .getConnector()
           .closeIdleConnections(

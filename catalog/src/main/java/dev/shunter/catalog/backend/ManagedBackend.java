@@ -1,6 +1,5 @@
 package dev.shunter.catalog.backend;
 
-import java.util.OptionalInt;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.configuration.BackendConfiguration;
 import dev.shunter.core.catalog.Table;
@@ -13,6 +12,7 @@ import dev.shunter.executor.Backend;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ final class ManagedBackend implements AutoCloseable {
       connector.setPrimaryStore(new CatalogPrimaryStore(catalogStore, name));
     }
     backend.enableMerging();
-backend.getQueue().setQueuedLimit(configuration.commonKeys().maxQueued());
+    backend.getQueue().setQueuedLimit(configuration.commonKeys().maxQueued());
     backend.getCopies().setByteLimit(configuration.commonKeys().tableCopyMemory().byteCount());
     // Every member may use one connection before it has a lease.
     backend.setConnectionLimit(1);
@@ -94,7 +94,7 @@ backend.getQueue().setQueuedLimit(configuration.commonKeys().maxQueued());
 
   void adoptConfiguration(BackendConfiguration newConfiguration) {
     configuration = newConfiguration;
-backend.getQueue().setQueuedLimit(newConfiguration.commonKeys().maxQueued());
+    backend.getQueue().setQueuedLimit(newConfiguration.commonKeys().maxQueued());
     backend.getCopies().setByteLimit(newConfiguration.commonKeys().tableCopyMemory().byteCount());
   }
 
@@ -104,10 +104,14 @@ backend.getQueue().setQueuedLimit(newConfiguration.commonKeys().maxQueued());
 
   /** Returns the {@code concurrency} of the whole cluster. */
   int getConcurrency() {
-    if (configuration.commonKeys().concurrency() instanceof Integer declared) { return declared; }
-OptionalInt coreCount = discovery.getCoreCount();
-// A statement also spends time in the network, on disk and in this planner.
-return coreCount.isPresent() ? Math.ceilDiv(3 * coreCount.getAsInt(), 2) : Math.ceilDiv(getMaxConnections(), 2);
+    if (configuration.commonKeys().concurrency() instanceof Integer declared) {
+      return declared;
+    }
+    OptionalInt coreCount = discovery.getCoreCount();
+    // A statement also spends time in the network, on disk and in this planner.
+    return coreCount.isPresent()
+        ? Math.ceilDiv(3 * coreCount.getAsInt(), 2)
+        : Math.ceilDiv(getMaxConnections(), 2);
   }
 
   Discovery getRelations() {

@@ -1,6 +1,5 @@
 package dev.shunter.catalog.backend;
 
-import java.util.OptionalInt;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
@@ -12,6 +11,7 @@ import dev.shunter.executor.Backend;
 import dev.shunter.sql.RelationName;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -49,7 +49,7 @@ final class TableDiscovery implements AutoCloseable {
   private volatile CompletableFuture<@Nullable Void> nextRun = firstRun;
   private volatile @Nullable Discovery result;
   private volatile @Nullable String failureReason;
-private volatile OptionalInt coreCount = OptionalInt.empty();
+  private volatile OptionalInt coreCount = OptionalInt.empty();
   private volatile boolean isClosed;
   private long readDurationNanos;
 
@@ -204,9 +204,11 @@ private volatile OptionalInt coreCount = OptionalInt.empty();
     }
   }
 
-  OptionalInt getCoreCount() { return coreCount; }
+  OptionalInt getCoreCount() {
+    return coreCount;
+  }
 
-private Discovery readRelations() {
+  private Discovery readRelations() {
     long startNanos = System.nanoTime();
     try {
       if (watcher != null) {
@@ -225,9 +227,10 @@ private Discovery readRelations() {
       if (!newResult.equals(result)) {
         logChanges(newResult);
         result = newResult;
-        onChange.run(); }
-coreCount = backend.getConnector().readCoreCount();
- } catch (RuntimeException | Error exception) {
+        onChange.run();
+      }
+      coreCount = backend.getConnector().readCoreCount();
+    } catch (RuntimeException | Error exception) {
       String reason = ManagedBackend.describeFailure(exception);
       if (!reason.equals(failureReason) && !isClosed) {
         LOGGER.warn("Cannot read the tables of backend {}: {}", backend.getName(), reason);

@@ -12,6 +12,4 @@ public interface SpareConnections {
    * desiredCount}. Never waits for one.
    */
   void borrowConnections(int desiredCount, IntConsumer action);
-
-
 }

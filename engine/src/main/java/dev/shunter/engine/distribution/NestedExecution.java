@@ -1,7 +1,5 @@
 package dev.shunter.engine.distribution;
 
-import dev.shunter.scheduler.queue.QueryAdmission;
-import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
@@ -23,9 +21,10 @@ import dev.shunter.executor.Execution;
 import dev.shunter.executor.ExecutionRequest;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.QueryExecutor;
+import dev.shunter.scheduler.queue.QueryAdmission;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +71,9 @@ record NestedExecution(
       // A heavy fragment is never restarted in another lane.
       return execution.run(
           executable,
-          _ -> new FragmentControl(FragmentControl.NO_CAP, FragmentControl.NO_CAP, 1, SlotRequest.LONG_NANOS));
+          _ ->
+              new FragmentControl(
+                  FragmentControl.NO_CAP, FragmentControl.NO_CAP, 1, SlotRequest.LONG_NANOS));
     }
   }
 

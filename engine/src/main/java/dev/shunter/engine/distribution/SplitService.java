@@ -19,17 +19,13 @@ import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.Backend;
 import dev.shunter.executor.QueryExecutor;
-import dev.shunter.scheduler.queue.SiteQueue;
-import dev.shunter.scheduler.queue.Slot;
-import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.peers.PeerCalls;
 import dev.shunter.peers.RecordCodec;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs splits for other members, through the queues of this node's backend and CPU. */
@@ -102,7 +98,8 @@ record SplitService(BackendRegistry backends, QueryExecutor executor) {
         slot -> {
           SpareConnections spareConnections = backend.getQueue().getSpareConnections(slot);
           try (BackendSession session =
-              connector.openSession(new SessionOptions(false, 1, execution.deadlineNanos(), spareConnections))) {
+              connector.openSession(
+                  new SessionOptions(false, 1, execution.deadlineNanos(), spareConnections))) {
             cancellation.addListener(_ -> session.cancel());
             session.executeFragment(
                 connector.prepareSplit(requireNonNull(connector.prepareFragment(scan)), split),

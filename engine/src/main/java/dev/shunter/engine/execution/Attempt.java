@@ -1,6 +1,5 @@
 package dev.shunter.engine.execution;
 
-import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PinnedSnapshot;
@@ -32,11 +31,11 @@ import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.PushdownLevel;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.staging.MeasuredRows;
+import dev.shunter.scheduler.queue.QueryAdmission;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -155,7 +154,6 @@ public final class Attempt {
   public List<Statement> listPendingStatements() {
     return listStatements(FragmentStatistics::isPending);
   }
-
 
   private List<Statement> listStatements(Predicate<FragmentStatistics> filter) {
     RunningPlan current = running;

@@ -23,7 +23,6 @@ public final class FragmentControls {
 
   private static final long FIRST_RUN_MINIMUM_CAP = 10_000;
   private static final double FIRST_RUN_MULTIPLIER = 4;
-  
 
   /** An engine can be this much slower than the prior; any more is taken to be load. */
   private static final double MAXIMUM_SLOWDOWN = 12;
@@ -50,7 +49,9 @@ public final class FragmentControls {
               isAdaptive ? getRowCap(statement) : FragmentControl.NO_CAP,
               isAdaptive ? getCap(statement.inputCount()) : FragmentControl.NO_CAP,
               Math.min(statement.work().splitCount(), MAXIMUM_SPLIT_COUNT),
-              (long) Math.min(statement.nanos(), MAXIMUM_SLOWDOWN * statement.work().getPriorNanos())));
+              (long)
+                  Math.min(
+                      statement.nanos(), MAXIMUM_SLOWDOWN * statement.work().getPriorNanos())));
     }
     return controls;
   }
@@ -64,9 +65,9 @@ public final class FragmentControls {
         Math.max(FIRST_RUN_MINIMUM_CAP, (long) (FIRST_RUN_MULTIPLIER * statement.inputCount()));
     return control.inputCap() == FragmentControl.NO_CAP
         ? control
-        : new FragmentControl(control.rowCap(), inputCap, control.splitCount(), control.estimateNanos());
+        : new FragmentControl(
+            control.rowCap(), inputCap, control.splitCount(), control.estimateNanos());
   }
-
 
   static FragmentControl replaceCaps(FragmentControl control, long cap) {
     return new FragmentControl(cap, cap, control.splitCount(), control.estimateNanos());

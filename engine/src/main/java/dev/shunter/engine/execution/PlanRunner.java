@@ -1,6 +1,5 @@
 package dev.shunter.engine.execution;
 
-import dev.shunter.scheduler.queue.QueryAdmission;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.catalog.backend.BackendDirectory;
@@ -94,7 +93,6 @@ public final class PlanRunner {
             limits.repeatBudget(),
             limits.admission()));
   }
-
 
   /** Tests whether a backend of a plan is unavailable, or has statements that wait for a slot. */
   public boolean isOverloaded(PhysicalPlan plan) {

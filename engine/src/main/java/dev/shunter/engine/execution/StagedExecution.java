@@ -1,6 +1,5 @@
 package dev.shunter.engine.execution;
 
-import dev.shunter.scheduler.queue.QueryAdmission;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.core.catalog.Table;

@@ -1,6 +1,5 @@
 package dev.shunter.engine.run;
 
-import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.cluster.Permit;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
@@ -14,6 +13,7 @@ import dev.shunter.planner.Decision;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.experiment.Experiment;
 import dev.shunter.planner.experiment.ExperimentSampler;
+import dev.shunter.scheduler.queue.QueryAdmission;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package dev.shunter.engine.warmup;
 
-import dev.shunter.scheduler.queue.QueryAdmission;
 import static dev.shunter.engine.warmup.WarmUpQueries.chooseElement;
 
 import com.google.common.collect.ImmutableList;
@@ -31,6 +30,7 @@ import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.planner.search.Policy;
+import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;

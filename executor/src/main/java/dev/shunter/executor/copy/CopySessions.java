@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
 final class CopySessions {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopySessions.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final SlotRequest SLOT_REQUEST = new SlotRequest("", 0, Duration.ofMillis(10).toNanos(), false);
+  private static final SlotRequest SLOT_REQUEST =
+      new SlotRequest("", 0, Duration.ofMillis(10).toNanos(), false);
 
   private final Connector connector;
   private final SiteQueue queue;

@@ -1,14 +1,9 @@
 package dev.shunter.executor.merge;
 
-import java.util.HashMap;
-import java.time.Duration;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import dev.shunter.core.concurrent.BackgroundMeter;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.RepeatTimeBudget;
-import dev.shunter.core.connector.SharingPacer;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -17,15 +12,12 @@ import dev.shunter.executor.merge.SharedStatement.Member;
 import dev.shunter.scheduler.queue.SiteQueue;
 import dev.shunter.scheduler.queue.Slot;
 import dev.shunter.scheduler.queue.SlotRequest;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +39,6 @@ public final class StatementMerger {
   private final Connector connector;
   private final SiteQueue queue;
 
-  
   private final Map<StatementShape.Key, WaitingStatement> waitingStatements = new HashMap<>();
 
   private final LongAdder savedStatementCount = new LongAdder();
@@ -68,7 +59,7 @@ public final class StatementMerger {
    * @param tryRunAlone returns whether the execution can start its own statement without waiting
    * @param startListener runs when the joined statement starts in the backend
    * @param result receives the result if the execution joins; null means to go on by itself, and
-   *     completing it with null leaves the statement 
+   *     completing it with null leaves the statement
    */
   public boolean joinStatement(
       StatementShape shape,
@@ -100,7 +91,8 @@ public final class StatementMerger {
       SharedStatement statement = new SharedStatement(connector);
       statement.addMember(member);
       created =
-          new WaitingStatement(key, statement, queue.enqueue(slotRequest, statement.getSlotGrant()));
+          new WaitingStatement(
+              key, statement, queue.enqueue(slotRequest, statement.getSlotGrant()));
       waitingStatements.put(key, created);
     }
     Thread.startVirtualThread(
@@ -144,5 +136,4 @@ public final class StatementMerger {
       }
     }
   }
-
 }

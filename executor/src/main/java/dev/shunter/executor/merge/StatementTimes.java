@@ -1,10 +1,10 @@
 package dev.shunter.executor.merge;
 
-import dev.shunter.core.connector.SharingPacer;
 import java.time.Duration;
 
 /**
- * The durations of the statements that one merger could combine. They decide whether merging pays. Thread-safe.
+ * The durations of the statements that one merger could combine. They decide whether merging pays.
+ * Thread-safe.
  */
 final class StatementTimes {
   private static final double SMOOTHING = 0.1;
@@ -16,7 +16,6 @@ final class StatementTimes {
   private static final long FIRST_SUSPENSION_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long LONGEST_SUSPENSION_NANOS = Duration.ofMinutes(10).toNanos();
 
-  
   private double meanSingleNanos;
   private int trialCount;
   private long trialNanos;
@@ -24,14 +23,13 @@ final class StatementTimes {
   private long suspensionNanos = FIRST_SUSPENSION_NANOS;
   private volatile long resumptionNanos = System.nanoTime();
 
-
   /** Tests whether executions with different values may be merged at present. */
   boolean isMergingAllowed(long nowNanos) {
     return nowNanos - resumptionNanos >= 0;
   }
 
   /** Records a statement that served {@code lookupCount} distinct executions. */
-  synchronized void recordStatement(long nanos,  int lookupCount) {
+  synchronized void recordStatement(long nanos, int lookupCount) {
     if (lookupCount == 1) {
       meanSingleNanos += meanSingleNanos == 0 ? nanos : SMOOTHING * (nanos - meanSingleNanos);
     } else if (meanSingleNanos > 0) {

@@ -1,11 +1,11 @@
 package dev.shunter.executor.runtime;
 
 import dev.shunter.core.concurrent.Timeouts;
-import dev.shunter.scheduler.queue.UserShares;
+import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.scheduler.queue.SiteQueue;
 import dev.shunter.scheduler.queue.Slot;
-import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.scheduler.queue.SlotRequest;
+import dev.shunter.scheduler.queue.UserShares;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,8 +47,11 @@ public final class CpuSite {
   void renewSlot(String user, long usedNanos, CompletableFuture<Boolean> grant) {
     releaseSlot(Thread.currentThread());
     // Long queries have one size, so they take turns. Without short work, they may use all cores.
-long sizeNanos = Math.min(usedNanos, SlotRequest.LONG_NANOS / (queue.isServingShortWork() ? 1 : 2));
-Slot slot = queue.enqueue(new SlotRequest(user, Thread.currentThread().threadId(), sizeNanos, false), grant);
+    long sizeNanos =
+        Math.min(usedNanos, SlotRequest.LONG_NANOS / (queue.isServingShortWork() ? 1 : 2));
+    Slot slot =
+        queue.enqueue(
+            new SlotRequest(user, Thread.currentThread().threadId(), sizeNanos, false), grant);
     if (!grant.isDone()) {
       scheduleRevocation();
     }

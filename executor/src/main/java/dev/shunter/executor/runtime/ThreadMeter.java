@@ -34,7 +34,7 @@ final class ThreadMeter extends WorkMeter {
     if (hasSlot) {
       if (nowNanos - startNanos >= SLICE_NANOS) {
         account.addUsedNanos(nowNanos - startNanos);
-// Virtual threads are not preempted, and a small machine has no spare carrier.
+        // Virtual threads are not preempted, and a small machine has no spare carrier.
         Thread.yield();
         startSlice();
       }
@@ -130,8 +130,8 @@ final class ThreadMeter extends WorkMeter {
   private void startSlice() {
     hasSlot = true;
     long arrivalNanos = System.nanoTime();
-startNanos = arrivalNanos;
-account.awaitSlot();
+    startNanos = arrivalNanos;
+    account.awaitSlot();
     startNanos = System.nanoTime();
     account.addQueuedNanos(startNanos - arrivalNanos);
   }
@@ -140,8 +140,8 @@ account.awaitSlot();
     isTiming = false;
     if (hasSlot) {
       hasSlot = false;
-account.addUsedNanos(System.nanoTime() - startNanos);
-account.getSite().releaseSlot(Thread.currentThread());
+      account.addUsedNanos(System.nanoTime() - startNanos);
+      account.getSite().releaseSlot(Thread.currentThread());
     }
   }
 }

@@ -3,7 +3,6 @@ package dev.shunter.executor.runtime;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.memory.QueryResources;
-import dev.shunter.scheduler.queue.SlotRequest;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkAccount {
   private final CpuSite site;
   private final String user;
-private final QueryResources resources;
+  private final QueryResources resources;
   private final CancellationToken cancellation;
   private final long deadlineNanos;
   private final AtomicLong usedNanos = new AtomicLong();
@@ -83,9 +82,12 @@ private final QueryResources resources;
 
   /** Adds CPU time, and tests whether the first slice, which needs no slot, is over. */
   boolean needsSlotAfter(long nanos) {
-    return usedNanos.addAndGet(nanos) > ThreadMeter.SLICE_NANOS || hasQueued.get(); }
+    return usedNanos.addAndGet(nanos) > ThreadMeter.SLICE_NANOS || hasQueued.get();
+  }
 
-void addUsedNanos(long nanos) { usedNanos.addAndGet(nanos); }
+  void addUsedNanos(long nanos) {
+    usedNanos.addAndGet(nanos);
+  }
 
   /** Waits for this thread's next slot, or throws the cancellation. */
   void awaitSlot() {

@@ -30,7 +30,7 @@ public final class SettingDefinitions {
   public static final String SERVER_VERSION = "16.0";
 
   public static final String POLICY = "shunter.policy";
-public static final String QUEUE_TIMEOUT = "shunter.queue_timeout";
+  public static final String QUEUE_TIMEOUT = "shunter.queue_timeout";
   public static final String MODEL_VERSION = "shunter.model_version";
   public static final String LAST_OBSERVATION_ID = "shunter.last_observation_id";
   public static final String NODE = "shunter.node";
@@ -106,8 +106,14 @@ public static final String QUEUE_TIMEOUT = "shunter.queue_timeout";
         false,
         SettingDefinitions::normalizeDuration,
         "The longest duration of a statement.");
-    define(QUEUE_TIMEOUT, "0", false, SettingDefinitions::normalizeDuration, "The longest wait of a query for its first statement to start.");
-define( IDLE_TRANSACTION_TIMEOUT,
+    define(
+        QUEUE_TIMEOUT,
+        "0",
+        false,
+        SettingDefinitions::normalizeDuration,
+        "The longest wait of a query for its first statement to start.");
+    define(
+        IDLE_TRANSACTION_TIMEOUT,
         "0",
         false,
         SettingDefinitions::normalizeDuration,

@@ -35,7 +35,7 @@ public final class SettingValues {
   private final List<String> searchPath;
   private final Duration statementTimeout;
   private final Duration queueTimeout;
-private final Policy policy;
+  private final Policy policy;
   private final ClientEncoding clientEncoding;
 
   /** Creates values from normalized assignments, which replace the defaults. */
@@ -59,7 +59,7 @@ private final Policy policy;
     statementTimeout = timeout.isZero() ? LONGEST_TIMEOUT : timeout;
     clientEncoding = ClientEncoding.valueOf(getValue(SettingDefinitions.CLIENT_ENCODING));
     queueTimeout = Durations.parse(getValue(SettingDefinitions.QUEUE_TIMEOUT));
-policy = Policy.parse(getValue(POLICY));
+    policy = Policy.parse(getValue(POLICY));
   }
 
   /** Returns the value of a defined parameter. */
@@ -100,9 +100,11 @@ policy = Policy.parse(getValue(POLICY));
   }
 
   /** Returns zero for no limit. */
-public Duration getQueueTimeout() { return queueTimeout; }
+  public Duration getQueueTimeout() {
+    return queueTimeout;
+  }
 
-public ClientEncoding getClientEncoding() {
+  public ClientEncoding getClientEncoding() {
     return clientEncoding;
   }
 

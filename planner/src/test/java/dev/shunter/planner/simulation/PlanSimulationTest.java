@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.error.SqlException;
-import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.model.WorkFeature;
@@ -15,6 +14,7 @@ import dev.shunter.planner.estimation.Work;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
 import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.simulation.Simulation.Traffic;
+import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,8 +1,5 @@
 package dev.shunter.planner.simulation;
 
-import dev.shunter.scheduler.queue.SiteQueue;
-import dev.shunter.scheduler.queue.Slot;
-import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.model.WorkSample;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.RunResult.Status;
@@ -11,6 +8,9 @@ import dev.shunter.planner.estimation.Work;
 import dev.shunter.planner.fallback.PlanSequence;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
+import dev.shunter.scheduler.queue.SiteQueue;
+import dev.shunter.scheduler.queue.Slot;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -93,7 +93,9 @@ final class SimulatedAttempt {
     }
     long estimateNanos = (long) plan.getStatements().get(index).nanos();
     CompletableFuture<Boolean> grant = new CompletableFuture<>();
-    slot = getQueue().enqueue(new SlotRequest(user, 31L * getFlow() + index, estimateNanos, false), grant);
+    slot =
+        getQueue()
+            .enqueue(new SlotRequest(user, 31L * getFlow() + index, estimateNanos, false), grant);
     Runnable start =
         bindToSlot(
             () -> {
@@ -113,7 +115,6 @@ final class SimulatedAttempt {
       }
     };
   }
-
 
   /** A planner cannot tell a wait for a worker from execution. */
   private void sendWork() {

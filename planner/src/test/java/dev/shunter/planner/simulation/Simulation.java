@@ -2,8 +2,6 @@ package dev.shunter.planner.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.scheduler.queue.SiteQueue;
-import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.model.Formats;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
@@ -19,6 +17,8 @@ import dev.shunter.planner.experiment.ExperimentSampler;
 import dev.shunter.planner.fallback.StatementTimeouts;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Policy;
+import dev.shunter.scheduler.queue.QueueLimits;
+import dev.shunter.scheduler.queue.SiteQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -114,7 +114,14 @@ final class Simulation {
 
   SiteQueue getQueue(Node node, String site) {
     return node.queues()
-        .computeIfAbsent(site, _ -> new SiteQueue(site, queueLimits, loop::getNanoTime, (task, delayNanos) -> loop.scheduleTask(delayNanos, task)));
+        .computeIfAbsent(
+            site,
+            _ ->
+                new SiteQueue(
+                    site,
+                    queueLimits,
+                    loop::getNanoTime,
+                    (task, delayNanos) -> loop.scheduleTask(delayNanos, task)));
   }
 
   /** Returns a plan's present time on idle backends, without noise. */
@@ -130,8 +137,6 @@ final class Simulation {
     double delayNanos = random.nextInt(200) == 0 ? random.nextDouble(200e6) : 0;
     return nanos * Math.exp(0.3 * random.nextGaussian()) + delayNanos;
   }
-
-
 
   /** Returns the granted timeout, or 0. */
   long grantPermit(long timeoutNanos) {

@@ -4,14 +4,13 @@ import dev.shunter.scheduler.queue.LeaseAllocation.Report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one queue's limits in line with its own demand and its peers' reports. Not thread-safe. */
 final class BackendShare {
-  private record Inputs(Report demand, List<Report> peerReports, int memberCount, int limit, int concurrency) {}
+  private record Inputs(
+      Report demand, List<Report> peerReports, int memberCount, int limit, int concurrency) {}
 
   private final String member;
   private final SiteQueue queue;
@@ -36,7 +35,11 @@ final class BackendShare {
    *     peak
    */
   Report updateLimits(
-      List<Report> peerReports, int memberCount, int connectionLimit, int concurrency, boolean isNewPeriod) {
+      List<Report> peerReports,
+      int memberCount,
+      int connectionLimit,
+      int concurrency,
+      boolean isNewPeriod) {
     int desiredCount =
         Math.max(
             queue.takePeakDemand(),
@@ -47,7 +50,8 @@ final class BackendShare {
       inputs = newInputs;
       List<Report> reports = new ArrayList<>(peerReports);
       reports.add(demand);
-      fairLimits = LeaseAllocation.computeLimits(demand, reports, memberCount, connectionLimit, concurrency);
+      fairLimits =
+          LeaseAllocation.computeLimits(demand, reports, memberCount, connectionLimit, concurrency);
     }
     queue.setLimits(
         fairLimits.withConnectionCount(
@@ -70,9 +74,10 @@ final class BackendShare {
     }
   }
 
-
   private int getLowestClaim() {
-    return reportsByVersion.values().stream().mapToInt(report -> report.connections().claimedCount()).min().orElseThrow();
+    return reportsByVersion.values().stream()
+        .mapToInt(report -> report.connections().claimedCount())
+        .min()
+        .orElseThrow();
   }
-
 }

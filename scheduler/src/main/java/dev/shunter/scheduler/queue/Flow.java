@@ -28,7 +28,7 @@ final class Flow {
     long sizeNanos = hasDuration ? Math.min(estimateNanos, meanDurationNanos) : estimateNanos;
     for (Slot slot : runningSlots) {
       // A start cannot be undone, so no burst may rely on an estimate that no run has confirmed.
-sizeNanos = Math.max(sizeNanos, hasDuration ? lastDurationNanos : SlotRequest.LONG_NANOS);
+      sizeNanos = Math.max(sizeNanos, hasDuration ? lastDurationNanos : SlotRequest.LONG_NANOS);
       // The age of a statement says nothing about a waiter once a later statement has completed.
       if (!hasDuration || slot.startNanos - lastStartNanos >= 0) {
         return Math.max(sizeNanos, nowNanos - slot.startNanos);
@@ -49,7 +49,9 @@ sizeNanos = Math.max(sizeNanos, hasDuration ? lastDurationNanos : SlotRequest.LO
     lastStartNanos = startNanos;
     lastDurationNanos = Math.max(SlotRequest.MINIMUM_SIZE_NANOS, durationNanos);
     meanDurationNanos =
-        meanDurationNanos == 0 ? lastDurationNanos : (3 * meanDurationNanos + lastDurationNanos) / 4;
+        meanDurationNanos == 0
+            ? lastDurationNanos
+            : (3 * meanDurationNanos + lastDurationNanos) / 4;
   }
 
   boolean hasCompletion() {

@@ -2,7 +2,6 @@ package dev.shunter.scheduler.queue;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.IntBinaryOperator;
 import java.util.function.ToIntFunction;
 
@@ -60,8 +59,8 @@ public final class LeaseAllocation {
     return Math.clamp(connectionLimit / memberCount, 1, 2);
   }
 
-
-  private static int sumOthers(Report own, List<Report> reports, ToIntFunction<SlotDemand> getCount) {
+  private static int sumOthers(
+      Report own, List<Report> reports, ToIntFunction<SlotDemand> getCount) {
     return reports.stream().map(Report::connections).mapToInt(getCount).sum()
         - getCount.applyAsInt(own.connections());
   }
@@ -72,7 +71,10 @@ public final class LeaseAllocation {
    * @param reports in the order in which they get the remainder of the division
    */
   private static int[] computeShares(List<Report> reports, int minimumCount, int totalCount) {
-    int[] demands = reports.stream().mapToInt(report -> Math.max(minimumCount, report.connections().desiredCount())).toArray();
+    int[] demands =
+        reports.stream()
+            .mapToInt(report -> Math.max(minimumCount, report.connections().desiredCount()))
+            .toArray();
     boolean hasSurplus = sumShares(demands, Math::max, 0) < totalCount;
     IntBinaryOperator applyLevel = hasSurplus ? Math::max : Math::min;
     int level = 0;
@@ -84,7 +86,7 @@ public final class LeaseAllocation {
     long remainder = totalCount - sumShares(demands, applyLevel, level);
     int[] shares = new int[demands.length];
     for (int index = 0; index < demands.length; index++) {
-      
+
       shares[index] = applyLevel.applyAsInt(demands[index], remainder > 0 ? level + 1 : level);
       remainder -= shares[index] - applyLevel.applyAsInt(demands[index], level);
     }

@@ -69,7 +69,8 @@ public final class LeaseProtocol {
           peers.stream().map(peer -> getReport(peer, site, memberCount)).toList();
       reports.put(
           site.name,
-          share.updateLimits(peerReports, memberCount, site.connectionLimit, site.concurrency, isNewPeriod));
+          share.updateLimits(
+              peerReports, memberCount, site.connectionLimit, site.concurrency, isNewPeriod));
     }
     if (--ticksUntilSend > 0 && !isNewPeriod && !hasNewSite) {
       return null;
@@ -114,6 +115,6 @@ public final class LeaseProtocol {
       return report;
     }
     int equalShare = site.connectionLimit / memberCount;
- return Report.create(peer, equalShare, equalShare);
+    return Report.create(peer, equalShare, equalShare);
   }
 }

@@ -1,10 +1,10 @@
 package dev.shunter.scheduler.queue;
 
-import dev.shunter.core.connector.SpareConnections;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.shunter.core.connector.BackendOverloadedException;
+import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.scheduler.queue.Slot.State;
 import java.time.Duration;
@@ -13,10 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +56,10 @@ public final class SiteQueue {
 
   /** {@code timer} runs an action on another thread, after a delay in nanoseconds. */
   public SiteQueue(
-      String siteName, QueueLimits limits, LongSupplier nanoClock, ObjLongConsumer<Runnable> timer) {
+      String siteName,
+      QueueLimits limits,
+      LongSupplier nanoClock,
+      ObjLongConsumer<Runnable> timer) {
     this.siteName = siteName;
     this.limits = limits;
     this.timer = timer;
@@ -109,7 +112,9 @@ public final class SiteQueue {
   /** Returns the connections that may be in use even if the lease falls to its minimum. */
   synchronized int getCommittedCount() {
     int heldCount =
-        grantedSlots.stream().mapToInt(slot -> slot.request.isHeld() ? slot.connectionCount : 0).sum();
+        grantedSlots.stream()
+            .mapToInt(slot -> slot.request.isHeld() ? slot.connectionCount : 0)
+            .sum();
     return Math.max(activeCount, heldCount + (limits.hasReserve() ? 1 : 0));
   }
 
@@ -125,7 +130,8 @@ public final class SiteQueue {
         && new RefusalRule(queuedLimit, timeoutNanos)
                 .findReason(request, user, queuedQueryCount, countWaitingFlows(), clock.getAsLong())
             instanceof String reason
-        && !(user.getWaiters(request.toHeld()).isEmpty() && testArrival(request, slot -> canStart(slot, slot.arrivalNanos)))) {
+        && !(user.getWaiters(request.toHeld()).isEmpty()
+            && testArrival(request, slot -> canStart(slot, slot.arrivalNanos)))) {
       throw createOverloadError(reason);
     }
   }
@@ -193,10 +199,12 @@ public final class SiteQueue {
   }
 
   /** Tests whether short work has been frequent during the last second. */
-public synchronized boolean isServingShortWork() { return rule.isServingShortWork(clock.getAsLong()); }
+  public synchronized boolean isServingShortWork() {
+    return rule.isServingShortWork(clock.getAsLong());
+  }
 
-/**
- * Adds up to {@code desiredCount} connections for parallel ranges to a granted slot, out of the
+  /**
+   * Adds up to {@code desiredCount} connections for parallel ranges to a granted slot, out of the
    * unused concurrency, and returns how many.
    */
   public synchronized int acquireExtraConnections(Slot slot, int desiredCount) {
@@ -244,9 +252,12 @@ public synchronized boolean isServingShortWork() { return rule.isServingShortWor
     }
     slot.flow.removeRunningSlot(slot);
     // A flow whose statements are all cut short, as by a LIMIT, needs a duration too.
-if (isComplete || !slot.flow.hasCompletion()) { long durationNanos = Math.max(1, clock.getAsLong() - slot.startNanos);
- slot.longestDurationNanos = Math.max(slot.longestDurationNanos, durationNanos);
- if (durationNanos < SlotRequest.LONG_NANOS) { recordShortWork(); }
+    if (isComplete || !slot.flow.hasCompletion()) {
+      long durationNanos = Math.max(1, clock.getAsLong() - slot.startNanos);
+      slot.longestDurationNanos = Math.max(slot.longestDurationNanos, durationNanos);
+      if (durationNanos < SlotRequest.LONG_NANOS) {
+        recordShortWork();
+      }
     }
     if (slot.request.isHeld()) {
       grantWaiters();
@@ -307,9 +318,9 @@ if (isComplete || !slot.flow.hasCompletion()) { long durationNanos = Math.max(1,
         slot.user.grantedCount--;
         slot.flow.removeRunningSlot(slot);
         if (slot.longestDurationNanos > 0) {
- slot.flow.recordCompletion(slot.startNanos, slot.longestDurationNanos);
-}
-grantedSlots.remove(slot);
+          slot.flow.recordCompletion(slot.startNanos, slot.longestDurationNanos);
+        }
+        grantedSlots.remove(slot);
         addConnections(slot, -slot.connectionCount);
       }
     }
@@ -382,7 +393,8 @@ grantedSlots.remove(slot);
     }
     checkState(
         activeCount <= limits.connectionCount()
-            || grantedSlots.stream().allMatch(other -> other.request.isHeld() != other.equals(slot)),
+            || grantedSlots.stream()
+                .allMatch(other -> other.request.isHeld() != other.equals(slot)),
         "a grant raised activeCount to %s, above %s",
         activeCount,
         limits);

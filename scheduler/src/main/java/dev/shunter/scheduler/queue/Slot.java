@@ -32,8 +32,8 @@ public final class Slot {
   /** The time of the grant, or of the start of the latest statement. */
   long startNanos;
 
-/** The duration of the longest statement that has completed in the slot; 0 if none has. */
-long longestDurationNanos;
+  /** The duration of the longest statement that has completed in the slot; 0 if none has. */
+  long longestDurationNanos;
 
   Slot(
       SlotRequest request,

@@ -16,7 +16,9 @@ final class StartRule {
   /** What a long statement counts as, so that short ones find idle cores. */
   private static final int LONG_WEIGHT = 4;
 
-  /** The short statements per {@link SlotRequest#LONG_NANOS} up to which ranges may use all cores. */
+  /**
+   * The short statements per {@link SlotRequest#LONG_NANOS} up to which ranges may use all cores.
+   */
   private static final int SHORT_RATE = 10;
 
   /** A ring buffer whose oldest entry is at {@code shortWorkIndex}. */
@@ -49,7 +51,8 @@ final class StartRule {
     for (Slot slot : grantedSlots) {
       long slotSizeNanos = slot.getSizeNanos(nowNanos);
       // The owner of an idle slot may be waiting for a request that is not held.
-      if (slotSizeNanos > SIZE_RATIO * sizeNanos || !(slot.isRunning() || waiter.request.isHeld())) {
+      if (slotSizeNanos > SIZE_RATIO * sizeNanos
+          || !(slot.isRunning() || waiter.request.isHeld())) {
         continue;
       }
       int load = slot.connectionCount * getWeight(slotSizeNanos);
@@ -107,7 +110,9 @@ final class StartRule {
     for (Slot slot : grantedSlots) {
       spareLoad -= slot.connectionCount * getWeight(slot.getSizeNanos(nowNanos));
     }
-    return isServingShortWork(nowNanos) ? spareLoad / getWeight(owner.getSizeNanos(nowNanos)) : spareLoad;
+    return isServingShortWork(nowNanos)
+        ? spareLoad / getWeight(owner.getSizeNanos(nowNanos))
+        : spareLoad;
   }
 
   boolean isServingShortWork(long nowNanos) {
@@ -115,6 +120,6 @@ final class StartRule {
   }
 
   private static int getWeight(long sizeNanos) {
- return sizeNanos >= LONG_NANOS ? LONG_WEIGHT : 1;
+    return sizeNanos >= LONG_NANOS ? LONG_WEIGHT : 1;
   }
 }

@@ -22,7 +22,7 @@ class LeaseProtocolTest {
   private final List<LeaseProtocol> members = new ArrayList<>();
   private final List<Runnable> deliveries = new ArrayList<>();
   private long nextFlowKey;
-private int concurrency = CONNECTION_LIMIT;
+  private int concurrency = CONNECTION_LIMIT;
 
   private void startMembers(int memberCount) {
     for (int index = 0; index < memberCount; index++) {
@@ -39,14 +39,17 @@ private int concurrency = CONNECTION_LIMIT;
         members
             .get(index)
             .runTick(
-                List.of(new LeaseProtocol.Site("site", queues.get(index), CONNECTION_LIMIT, concurrency)),
+                List.of(
+                    new LeaseProtocol.Site(
+                        "site", queues.get(index), CONNECTION_LIMIT, concurrency)),
                 peers.stream().map(peer -> "member" + peer).toList(),
                 members.size(),
                 true);
     peers.forEach(peer -> deliveries.add(() -> members.get(peer).receiveMessage(message)));
     assertThat(
             queues.stream()
-                .mapToInt(queue -> Math.max(queue.getActiveCount(), queue.getLimits().connectionCount()))
+                .mapToInt(
+                    queue -> Math.max(queue.getActiveCount(), queue.getLimits().connectionCount()))
                 .sum())
         .isLessThanOrEqualTo(CONNECTION_LIMIT);
   }
@@ -60,9 +63,9 @@ private int concurrency = CONNECTION_LIMIT;
     }
   }
 
-
   private Slot enqueue(SiteQueue queue) {
-    return queue.enqueue(new SlotRequest("user", nextFlowKey++, 0, false), new CompletableFuture<>());
+    return queue.enqueue(
+        new SlotRequest("user", nextFlowKey++, 0, false), new CompletableFuture<>());
   }
 
   @ParameterizedTest
@@ -113,6 +116,8 @@ private int concurrency = CONNECTION_LIMIT;
     assertThat(queues.getFirst().getActiveCount()).isEqualTo(concurrency);
     queues.forEach(queue -> slots.forEach(_ -> enqueue(queue)));
     exchangeReports();
-    assertThat(queues).allMatch(queue -> queue.getLimits().concurrency() == Math.ceilDiv(concurrency, memberCount));
+    assertThat(queues)
+        .allMatch(
+            queue -> queue.getLimits().concurrency() == Math.ceilDiv(concurrency, memberCount));
   }
 }

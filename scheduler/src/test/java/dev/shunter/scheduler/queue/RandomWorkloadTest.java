@@ -141,7 +141,8 @@ class RandomWorkloadTest {
   }
 
   private static boolean isWaiting(Query query) {
-    return Stream.of(query.slotsBySite).anyMatch(slot -> slot != null && slot.state == State.WAITING);
+    return Stream.of(query.slotsBySite)
+        .anyMatch(slot -> slot != null && slot.state == State.WAITING);
   }
 
   private void assertEveryWaitHasACause(Site site) {

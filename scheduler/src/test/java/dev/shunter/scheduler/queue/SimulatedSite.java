@@ -19,13 +19,12 @@ final class SimulatedSite {
     int arrivalMillis;
     double latencyMillis = Double.POSITIVE_INFINITY;
     boolean isRefused;
-    
 
     /** The time until which the statement waits for a lock. */
     int lockEndMillis;
 
     private int sendMillis;
-private double workMillis;
+    private double workMillis;
     private double remainingMillis;
     private CompletableFuture<Boolean> grant;
     private Slot slot;
@@ -34,8 +33,8 @@ private double workMillis;
   final List<Query> queries = new ArrayList<>();
   final UserShares shares = new UserShares();
 
-/** The {@code queue_timeout} of later queries; 0 for none. */
-int timeoutMillis;
+  /** The {@code queue_timeout} of later queries; 0 for none. */
+  int timeoutMillis;
 
   /** 1 for a warm backend, 0 for a paused one. */
   double speed = 1;
@@ -49,19 +48,17 @@ int timeoutMillis;
   private final SplittableRandom random = new SplittableRandom(1);
   private int nowMillis;
   private final SimulatedTimer timer = new SimulatedTimer();
-final SiteQueue queue = timer.createQueue(new QueueLimits(64, 3 * CORE_COUNT / 2, true));
+  final SiteQueue queue = timer.createQueue(new QueueLimits(64, 3 * CORE_COUNT / 2, true));
 
   SimulatedSite() {
     queue.setUserShares(shares);
-queue.setQueuedLimit(1000);
+    queue.setQueuedLimit(1000);
   }
-
 
   /** Sends all later queries through one pool. */
   void openPool(int connectionCount) {
     idleConnectionCount = connectionCount;
   }
-
 
   /** Adds one millisecond of Poisson arrivals. */
   void addArrivals(String user, int flow, double ratePerSecond, double workMillis) {
@@ -73,7 +70,7 @@ queue.setQueuedLimit(1000);
   }
 
   /** Adds a query that is expected to take 10 ms. */
-Query addQuery(String user, int flow, double workMillis) {
+  Query addQuery(String user, int flow, double workMillis) {
     return addQuery(new SlotRequest(user, flow, 10_000_000, false), workMillis);
   }
 
@@ -107,7 +104,6 @@ Query addQuery(String user, int flow, double workMillis) {
 
   private void endQuery(Query query) {
     idleConnectionCount++;
-    
   }
 
   void runSeconds(int seconds, Runnable arrivals) {
@@ -116,10 +112,9 @@ Query addQuery(String user, int flow, double workMillis) {
       sendQueries();
       waiting.removeIf(this::tryStart);
       nowMillis++;
-timer.advanceTime(1_000_000);
+      timer.advanceTime(1_000_000);
       double progress = speed * Math.min(1, (double) CORE_COUNT / running.size());
       running.removeIf(query -> tryFinish(query, progress));
-      
     }
   }
 
@@ -136,7 +131,7 @@ timer.advanceTime(1_000_000);
 
   private void enqueue(Query query) {
     query.sendMillis = nowMillis;
-query.remainingMillis = query.workMillis;
+    query.remainingMillis = query.workMillis;
     query.grant = new CompletableFuture<>();
     query.slot = queue.enqueue(query.request, query.grant);
     waiting.add(query);
@@ -145,8 +140,13 @@ query.remainingMillis = query.workMillis;
   private boolean tryStart(Query query) {
     if (query.grant.isDone()) {
       running.add(query);
-      queue.startStatement(query.slot); } else if (timeoutMillis > 0 && nowMillis - query.sendMillis >= timeoutMillis) {
-  queue.release(query.slot); query.isRefused = true; endQuery(query); return true; }
+      queue.startStatement(query.slot);
+    } else if (timeoutMillis > 0 && nowMillis - query.sendMillis >= timeoutMillis) {
+      queue.release(query.slot);
+      query.isRefused = true;
+      endQuery(query);
+      return true;
+    }
     return query.grant.isDone();
   }
 
@@ -161,5 +161,4 @@ query.remainingMillis = query.workMillis;
     endQuery(query);
     return true;
   }
-
 }

@@ -1,15 +1,13 @@
 package dev.shunter.scheduler.queue;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static java.util.stream.Collectors.averagingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.shunter.scheduler.queue.SimulatedSite.Query;
-import dev.shunter.testing.KnownBug;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +21,7 @@ class SiteQueueTest {
 
   private static final long LONG_NANOS = 2 * SlotRequest.LONG_NANOS;
 
-private final SimulatedSite site = new SimulatedSite();
+  private final SimulatedSite site = new SimulatedSite();
 
   private void addLookups(double load) {
     for (int flow = 0; flow < LOOKUP_FLOW_COUNT; flow++) {
@@ -49,12 +47,11 @@ private final SimulatedSite site = new SimulatedSite();
     return query.request.flowKey() < OTHER_FLOW;
   }
 
-
   @ParameterizedTest
   @ValueSource(ints = {300, 5000})
   void coldBackendCausesNoRefusal(int connectionCount) {
-site.queue.setQueuedLimit(Math.max(1000, connectionCount));
-    site.openPool( connectionCount);
+    site.queue.setQueuedLimit(Math.max(1000, connectionCount));
+    site.openPool(connectionCount);
     for (int second = 1; second <= 10; second++) {
       site.speed = 0.01 * second * second;
       runLookups(1, 0.5);
@@ -68,8 +65,8 @@ site.queue.setQueuedLimit(Math.max(1000, connectionCount));
   @ParameterizedTest
   @ValueSource(ints = {300, 5000})
   void slowStartCausesNoRefusal(int connectionCount) {
-site.queue.setQueuedLimit(Math.max(1000, connectionCount));
-    site.openPool( connectionCount);
+    site.queue.setQueuedLimit(Math.max(1000, connectionCount));
+    site.openPool(connectionCount);
     site.speed = 0.4;
     runLookups(25, 0.5);
     site.speed = 1;
@@ -79,7 +76,7 @@ site.queue.setQueuedLimit(Math.max(1000, connectionCount));
 
   @Test
   void backlogOfAPauseDrainsWithoutARefusal() {
-    site.openPool( 300);
+    site.openPool(300);
     runLookups(2, 0.5);
     site.speed = 0;
     runLookups(8, 0.5);
@@ -88,14 +85,15 @@ site.queue.setQueuedLimit(Math.max(1000, connectionCount));
     assertThat(site.queries).noneMatch(query -> query.isRefused);
   }
 
-
-
-  /** HIST53: a pool sends the arrivals of an outage of 8 s, and continues at half the site's capacity. */
+  /**
+   * HIST53: a pool sends the arrivals of an outage of 8 s, and continues at half the site's
+   * capacity.
+   */
   @ParameterizedTest
-@ValueSource(ints = {640, 5000})
-void clientBacklogDrainsWithoutARefusal(int connectionCount) {
-site.queue.setQueuedLimit(Math.max(1000, connectionCount));
-site.openPool(connectionCount);
+  @ValueSource(ints = {640, 5000})
+  void clientBacklogDrainsWithoutARefusal(int connectionCount) {
+    site.queue.setQueuedLimit(Math.max(1000, connectionCount));
+    site.openPool(connectionCount);
     for (int index = 0; index < 8 * 0.5 * CAPACITY; index++) {
       site.addQuery("pool", index % LOOKUP_FLOW_COUNT, LOOKUP_MILLIS);
     }
@@ -108,7 +106,7 @@ site.openPool(connectionCount);
 
   @Test
   void siteNearItsCapacityRefusesNothing() {
-    site.openPool( 640);
+    site.openPool(640);
     runLookups(10, 2);
     runLookups(60, 0.98);
     assertThat(site.queries).noneMatch(query -> query.isRefused && query.arrivalMillis > 13_000);
@@ -118,8 +116,8 @@ site.openPool(connectionCount);
   @ParameterizedTest
   @ValueSource(ints = {100, 300, 600, 2000})
   void exhaustedPoolIsServedAtTheSiteCapacity(int connectionCount) {
-site.queue.setQueuedLimit(Math.max(1000, connectionCount));
-    site.openPool( connectionCount);
+    site.queue.setQueuedLimit(Math.max(1000, connectionCount));
+    site.openPool(connectionCount);
     runLookups(20, 2);
     assertThat(site.queries).noneMatch(query -> query.isRefused);
     assertThat(site.queries.stream().filter(query -> Double.isFinite(query.latencyMillis)).count())
@@ -128,14 +126,19 @@ site.queue.setQueuedLimit(Math.max(1000, connectionCount));
 
   @Test
   void exhaustedPoolIsRefusedIfItsStatementsWaitForSeconds() {
-    site.openPool( 5000);
+    site.openPool(5000);
     runLookups(20, 20);
     assertThat(site.queries).anyMatch(query -> query.isRefused);
   }
 
   @Test
   void saturatingUserLeavesLargerStatementsOfAnotherUserTheirShare() {
-    List<Query> reports = Stream.generate(() -> site.addQuery(new SlotRequest("analyst", OTHER_FLOW, 500_000_000, false), 500)).limit(40).toList();
+    List<Query> reports =
+        Stream.generate(
+                () ->
+                    site.addQuery(new SlotRequest("analyst", OTHER_FLOW, 500_000_000, false), 500))
+            .limit(40)
+            .toList();
     runLookups(10, 2);
     assertThat(reports).allMatch(report -> report.latencyMillis < 10_000);
   }
@@ -161,8 +164,6 @@ site.queue.setQueuedLimit(Math.max(1000, connectionCount));
         .isLessThan(10 * LOOKUP_MILLIS);
   }
 
-
-
   /** HIST43: the statements are expected to be short. */
   @Test
   void planThatKeepsProvingLongIsRefused() {
@@ -170,9 +171,9 @@ site.queue.setQueuedLimit(Math.max(1000, connectionCount));
     assertThat(site.queries.stream().filter(query -> !isLookup(query) && query.isRefused))
         .hasSizeGreaterThan(300);
     assertThat(site.queries).noneMatch(query -> isLookup(query) && query.isRefused);
-assertThat(site.getP99Millis(query -> isLookup(query) && query.arrivalMillis > 7000)).isLessThanOrEqualTo(2 * LOOKUP_MILLIS);
+    assertThat(site.getP99Millis(query -> isLookup(query) && query.arrivalMillis > 7000))
+        .isLessThanOrEqualTo(2 * LOOKUP_MILLIS);
   }
-
 
   @Test
   void lookupThatWaitedForALockDoesNotWaitForLongStatements() {
@@ -185,11 +186,10 @@ assertThat(site.getP99Millis(query -> isLookup(query) && query.arrivalMillis > 7
     assertThat(lookup.latencyMillis).as("latency of the look-up").isLessThan(1500);
   }
 
-
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 100})
   void usersDivideABusySiteByTheirShares(int share) {
-site.queue.setQueuedLimit(20_000);
+    site.queue.setQueuedLimit(20_000);
     site.shares.setShare("pool", share);
     for (int index = 0; index < 10_000; index++) {
       site.addQuery("pool", index % LOOKUP_FLOW_COUNT, LOOKUP_MILLIS);
@@ -204,11 +204,12 @@ site.queue.setQueuedLimit(20_000);
         .isPositive();
   }
 
-
   /** KC9: a full pool looks like a closed loop, so its client must declare a timeout. */
-@ParameterizedTest @ValueSource(ints = {300, 3500, 5000}) void overloadKeepsTheGoodputAndEndsAtOnce(int connectionCount) {
-site.timeoutMillis = 100;
-    site.openPool( connectionCount);
+  @ParameterizedTest
+  @ValueSource(ints = {300, 3500, 5000})
+  void overloadKeepsTheGoodputAndEndsAtOnce(int connectionCount) {
+    site.timeoutMillis = 100;
+    site.openPool(connectionCount);
     runLookups(5, 0.3);
     runLookups(60, 2);
     runLookups(10, 0.5);
@@ -228,7 +229,7 @@ site.timeoutMillis = 100;
 
   @Test
   void burstAndPauseCauseNoRefusal() {
-site.openPool(1000);
+    site.openPool(1000);
     runLookups(2, 0.3);
     runLookups(1, 2.5);
     runLookups(5, 0.3);
@@ -236,7 +237,7 @@ site.openPool(1000);
     runLookups(3, 0.02);
     site.speed = 1;
     runLookups(5, 0.3);
-    assertThat(site.queries).noneMatch(query -> query.isRefused );
+    assertThat(site.queries).noneMatch(query -> query.isRefused);
   }
 
   @Test
@@ -244,7 +245,6 @@ site.openPool(1000);
     runBesideLookups(30, 1e6);
     assertThat(site.getP99Millis(SiteQueueTest::isLookup)).isLessThan(10 * LOOKUP_MILLIS);
   }
-
 
   @Test
   void servesStatementsThatAreAllUnderestimated() {
@@ -273,10 +273,11 @@ site.openPool(1000);
       site.addQuery(new SlotRequest("pool", index % 2, LONG_NANOS, false), LOOKUP_MILLIS);
     }
     runLookups(3, 0.3);
-    assertThat(site.getP99Millis(query -> isLookup(query) && query.request.estimateNanos() == LONG_NANOS))
+    assertThat(
+            site.getP99Millis(
+                query -> isLookup(query) && query.request.estimateNanos() == LONG_NANOS))
         .isLessThan(1000);
   }
-
 
   @Test
   void sessionsThatWaitForAnotherSiteLeaveAQuarterOfTheSlots() {
@@ -286,8 +287,6 @@ site.openPool(1000);
     }
     assertThat(queue.getActiveCount()).isEqualTo(12);
   }
-
-
 
   /** HIST31. */
   @Test
@@ -321,6 +320,4 @@ site.openPool(1000);
     assertThat(site.getP99Millis(query -> !isLookup(query))).isFinite();
     assertThat(site.getP99Millis(SiteQueueTest::isLookup)).isLessThan(1.5 * LOOKUP_MILLIS);
   }
-
-
 }

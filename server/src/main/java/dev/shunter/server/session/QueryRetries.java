@@ -124,9 +124,12 @@ final class QueryRetries implements RequestSource {
   }
 
   @Override
-public Duration getQueueTimeout() { return  session.settings.getValues().getQueueTimeout(); }
+  public Duration getQueueTimeout() {
+    return session.settings.getValues().getQueueTimeout();
+  }
 
-@Override public QueryProgress getProgress() {
+  @Override
+  public QueryProgress getProgress() {
     return progress;
   }
 

@@ -1,7 +1,7 @@
 package dev.shunter.server.session;
 
-import com.google.common.collect.Multiset;
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.access.view.ViewStore;
@@ -10,7 +10,6 @@ import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.scheduler.queue.UserShares;
 import dev.shunter.pgcatalog.ActivityDirectory;
 import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.pgcatalog.settings.SettingDefinitions;
@@ -19,6 +18,7 @@ import dev.shunter.pgwire.ClientConnection;
 import dev.shunter.pgwire.Login;
 import dev.shunter.pgwire.Session;
 import dev.shunter.pgwire.SessionFactory;
+import dev.shunter.scheduler.queue.UserShares;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -40,8 +40,8 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   private final Consumer<StatementOutcome> outcomeListener;
   private final Map<Integer, ClientSession> sessions = new ConcurrentHashMap<>();
   private final Multiset<String> sessionCounts = ConcurrentHashMultiset.create();
-private final Multiset<String> runningQueryCounts = ConcurrentHashMultiset.create();
-private final UserShares userShares;
+  private final Multiset<String> runningQueryCounts = ConcurrentHashMultiset.create();
+  private final UserShares userShares;
   private final ClusterSessions clusterSessions;
   private final CancelForwarder cancelForwarder;
   private final PeriodicTask scheduler = new PeriodicTask("sessions");
@@ -155,10 +155,14 @@ private final UserShares userShares;
     var limits = services.configuration().getConfiguration().limits();
     return new SettingValues(
         Map.of(
-            SettingDefinitions.SESSION_AUTHORIZATION, user.name(),
-            SettingDefinitions.NODE, services.nodeName(),
-            SettingDefinitions.STATEMENT_TIMEOUT, Durations.format(limits.statementTimeout()),
-SettingDefinitions.QUEUE_TIMEOUT, Durations.format(limits.queueTimeout())));
+            SettingDefinitions.SESSION_AUTHORIZATION,
+            user.name(),
+            SettingDefinitions.NODE,
+            services.nodeName(),
+            SettingDefinitions.STATEMENT_TIMEOUT,
+            Durations.format(limits.statementTimeout()),
+            SettingDefinitions.QUEUE_TIMEOUT,
+            Durations.format(limits.queueTimeout())));
   }
 
   /** Ends the sessions of removed users, and gives the others their current queue shares. */

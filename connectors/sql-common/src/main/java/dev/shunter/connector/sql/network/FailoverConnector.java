@@ -1,6 +1,5 @@
 package dev.shunter.connector.sql.network;
 
-import java.util.OptionalInt;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -174,9 +174,12 @@ public abstract class FailoverConnector implements Connector {
   }
 
   @Override
-public OptionalInt readCoreCount() { return getConnector().readCoreCount(); }
+  public OptionalInt readCoreCount() {
+    return getConnector().readCoreCount();
+  }
 
-@Override public boolean supportsOperators() {
+  @Override
+  public boolean supportsOperators() {
     return getConnector().supportsOperators();
   }
 

@@ -87,7 +87,7 @@ final class SimulatedSite {
 
   private void sendQueries() {
     while (idleConnectionCount > 0 && unsent.poll() instanceof Query query) {
-      sendQuery(query);
+      sidleConnectionCount++;
     }
   }
 
@@ -98,13 +98,10 @@ final class SimulatedSite {
       enqueue(query);
     } catch (SqlException _) {
       query.isRefused = true;
-      endQuery(query);
+      idleConnectionCount++;
     }
   }
 
-  private void endQuery(Query query) {
-    idleConnectionCount++;
-  }
 
   void runSeconds(int seconds, Runnable arrivals) {
     for (int step = 0; step < 1000 * seconds; step++) {
@@ -144,7 +141,7 @@ final class SimulatedSite {
     } else if (timeoutMillis > 0 && nowMillis - query.sendMillis >= timeoutMillis) {
       queue.release(query.slot);
       query.isRefused = true;
-      endQuery(query);
+      idleConnectionCount++;
       return true;
     }
     return query.grant.isDone();
@@ -158,7 +155,7 @@ final class SimulatedSite {
     query.latencyMillis = nowMillis - query.arrivalMillis;
     queue.finishStatement(query.slot, true);
     queue.release(query.slot);
-    endQuery(query);
+    idleConnectionCount++;
     return true;
   }
 }

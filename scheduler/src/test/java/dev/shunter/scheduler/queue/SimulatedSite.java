@@ -102,7 +102,6 @@ final class SimulatedSite {
     }
   }
 
-
   void runSeconds(int seconds, Runnable arrivals) {
     for (int step = 0; step < 1000 * seconds; step++) {
       arrivals.run();

@@ -87,7 +87,7 @@ final class SimulatedSite {
 
   private void sendQueries() {
     while (idleConnectionCount > 0 && unsent.poll() instanceof Query query) {
-      sidleConnectionCount++;
+      sendQuery(query);
     }
   }
 

@@ -88,7 +88,6 @@ public final class Attempt {
   private final List<Retry> retries = new ArrayList<>();
   private final Map<String, RetainedSnapshot> retainedSnapshots = new HashMap<>();
   private final Map<String, RetainedSnapshot> pinnedSnapshots = new HashMap<>();
-  private final long creationNanos = System.nanoTime();
   private PhysicalPlan plan;
   private MeasuredRows measured;
   private volatile @Nullable RunningPlan running;

@@ -1,6 +1,6 @@
 # CORE114: a replaced process votes after every peer has restarted
 
-**Found by** simulation seed 119252. **Open. The log can fork, and lose committed entries.** The checker is right.
+**Found by** simulation seed 119252. **Fixed.** The log could fork, and lose committed entries. The checker was right.
 
 A member's successor takes part in Raft, but is cut off before it has joined. Both peers restart, and so forget its claim. The old process still counts as joined, and its vote elects a leader in term 9,
 while the successor can campaign from term 7. The checker reports `NO_FORGOTTEN_VOTE`, and without that check `NO_FORGOTTEN_ENTRY`. Without both, this seed passes: a fork needs one more partition.
@@ -8,11 +8,11 @@ while the successor can campaign from term 7. The checker reports `NO_FORGOTTEN_
 **Cause.** [CORE9](CORE9-unfenced-process.md) argues that every majority includes a witness for which the old process has ended. That is a promise of the witness, like a vote, but it is kept only in memory.
 A witness that restarts has forgotten it, and still counts as intact. Two processes then vote under one name, and two majorities need no common process.
 
-**Workaround.** Stop the old process before its member starts elsewhere. Every schedule below needs both to run, and the old one never to hear of the new claim.
+Every schedule below needs both processes to run, and the old one never to hear of the new claim.
 
 ## Schedules that fork
 
-O is the old process, S its successor, and A (the leader), B and C the other members. O is cut off before S starts. Each schedule was scripted on the simulation and run once; the scripts are not in the repository, and no real process was run.
+O is the old process, S its successor, and A (the leader), B and C the other members. O is cut off before S starts. Each schedule was scripted on the simulation and run once before the fix.
 
 | | Schedule | Result | Control |
 |---|---|---|---|
@@ -31,18 +31,42 @@ Views and catalog entries are confirmed by a commit alone, so either side's can 
 | Any other rule without stored state | Cannot close schedule 2. O, A and B are in the state of a run without S, in which one empty disk must not stop the cluster |
 | Store the claims | A prototype, which copied them to the simulated disk at each heartbeat, passes seed 119252 and schedules 1 and 2. Schedule 3 still fails |
 
-## Design of a fix
+## Fix
 
-1. Each node stores the highest claim per name, with its cluster id, in a new file of the data directory. `ProcessRegistry` loads it before the first heartbeat, and `assignCluster` discards it.
-   A missing file means no claims, so released directories open unchanged.
-2. A node fences a lower claim at once, as today. It echoes a peer's token only after that peer's claim is on its disk, so every witness has stored the claim that it answers.
-   The write runs outside the protocol's thread, since a disk can hang.
+1. Each node stores the highest claim per name in the file `claims`. A missing or damaged file means no claims, as on an old disk, so released directories open unchanged. No message changes.
+2. A node fences a lower claim at once, as before. It takes a peer's new token only while all its claims are durable. So every witness has stored the claim that it answers,
+   and a node accepts no entry from a newly reachable leader before it has stored that leader's claims. The write runs outside the protocol's thread, since a disk can hang.
 3. A recovering node stores the claims of its witnesses before it leaves `CLOSED`. An old or empty disk thus regains them, as it regains the term.
-4. With an even number of voters, two sufficient sets of witnesses can share only the replaced name and the lost disk, as in schedule 3. A starting process must have its claim stored by f + 2 other members, or by all.
-   Its barrier already waits for as many, except after [an addition](CORE43-addition-beside-a-failed-member.md). This step is reasoned, and not run.
+4. It also needs answers from a majority of the voters without itself, or from all (`Witnesses.canAdmitProcess`). For an odd number, sufficient witnesses already imply that.
 
-Every sufficient set of witnesses then has an intact one, under another name, that knows the claim.
+At most f voters, the old process included, then lack the claim. Every sufficient set of witnesses has f + 1 intact ones, so one of them knows it.
 
-**Expected cost.** One fsync per peer and new claim. In schedules 1 and 2, O stops for good, and the cluster waits until S is reachable or the member is started again.
+The file names its cluster, and the first heartbeat decides whether it applies. The first design loaded it unconditionally. But a node with an empty log can restart into another cluster with the same names,
+where the stored epochs would stop the running processes for good.
 
-**Test.** `SimulationTest.countsNoVoteOfAReplacedProcessAfterEveryPeerHasRestarted` is expected to fail. A fix changes the random draws of that seed, so it needs the three schedules as tests.
+Step 4 counts voters, not the view's members. Counting members would match the barrier, and so never add a wait, but the argument fails while a change has reached only the view.
+
+## What each step gains
+
+`ReplacementTest` runs the three schedules and a random one, for 2 to 8 members. With 50 seeds per schedule and size:
+
+| Step left out | Failures |
+|---|---|
+| 1 | Schedule 1 for 2 to 7 members, schedule 2 for 3, 4, 5 and 7, the random one for 2 to 6, and seed 119252 |
+| The waits of 2 and 3 | Schedule 1 and the random one for 2 members, and both tests with a hung write |
+| 4 | Schedule 3 for 4, 6 and 8 members |
+
+SEEDRESULTS
+`SplitBrainTest.stopsTheOldProcessAfterEveryPeerHasRestarted` uses Ratis, sockets and files.
+The latency of a claim's write changes every later random draw, so `SimulationTest` replays the seeds of earlier bugs without it. Stored claims still change most of those runs.
+
+## Cost
+
+A node writes one small file when a peer starts, and again when it joins. In schedules 1 and 2, O stops for good, and the cluster waits until S is reachable or the member is started again.
+With an even number of voters, a restarted node does not vote while half of them, itself included, are down or recovering. It could not serve then before either,
+except after [its own addition](CORE43-addition-beside-a-failed-member.md) or in the middle of a removal.
+
+## Limits
+
+- Of two members, only one stores the other's claim. If it loses its disk while it reaches only O, both are in the state of a run without S, and they continue from O's log. No minority has failed there.
+- A planner of 38670cd3 stores no claims.

@@ -11,7 +11,7 @@ A process stops for good once a higher claim shows that its holder ran later. An
 **Rejected or failed.** Fencing by the committed `Join` alone leaves the time before the commit open. In the simulation, two starting processes raised their claims forever, so the lower id waits;
 and an old process overtook its successor while it was cut off, or on a stale peer's report, so it raises its claim only after news and its epoch only with sufficient witnesses.
 
-**Limits.** Processes of releases without claims are not fenced. If all witnesses restart while the successor is unreachable, the old process can recover as the member, like a restored disk.
+**Limits.** Processes of releases without claims are not fenced. Witnesses that restarted forgot the claim, which [CORE114](CORE114-vote-of-a-replaced-process.md) fixed.
 
 **Cost.** Heartbeats grow by about 35 bytes per member, and a restart can take one more exchange of them; not measured. No stored format changes.
 

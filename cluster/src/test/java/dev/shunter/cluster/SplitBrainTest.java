@@ -10,6 +10,7 @@ import dev.shunter.cluster.admin.ClusterAdmin;
 import dev.shunter.cluster.node.ReplicatedNode;
 import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -289,6 +290,33 @@ class SplitBrainTest {
       cluster.startAndWait(0, 2);
       assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(2))).containsExactly("view");
       cluster.assertRecordsTrainedOnce();
+    }
+  }
+
+  /** CORE114 */
+  @Test
+  void stopsTheOldProcessAfterEveryPeerHasRestarted() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3)) {
+      cluster.createProxies();
+      cluster.startAndWait(0, 1, 2);
+      cluster.partitionNodes(Set.of(2));
+      try (var successor = startSuccessor(cluster)) {
+        assertThat(successor.waitUntilReady(TIMEOUT)).isTrue();
+        LocalCluster.storeDefinition(successor, "view", 10);
+      }
+      cluster.stopNode(0);
+      cluster.stopNode(1);
+      Files.writeString(cluster.getDataDirectory(0).resolve("claims"), "damaged");
+
+      cluster.partitionNodes(Set.of());
+      cluster.startNode(0);
+      cluster.startNode(1);
+      cluster.waitForRefusal(
+          2, "has stopped serving, because another process has started as node2");
+
+      cluster.stopNode(2);
+      cluster.startAndWait(2);
+      assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(2))).containsExactly("view");
     }
   }
 

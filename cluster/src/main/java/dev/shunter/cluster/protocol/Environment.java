@@ -60,6 +60,9 @@ public interface Environment {
   /** Returns whether any incarnation on this disk has discarded its Raft state. */
   boolean hasDiscardedRaftState();
 
+  /** Replaces the stored claims. The next call must follow this one's {@code onDurable}. */
+  void writeClaims(StoredClaims claims, Runnable onDurable);
+
   /** Calls {@code onDurable} after the batch is fsynced. */
   void writeBatch(RecordBatch batch, Runnable onDurable);
 

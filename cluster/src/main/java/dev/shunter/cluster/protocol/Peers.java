@@ -30,6 +30,7 @@ public final class Peers implements Router {
   private final Map<String, Contact> lastContacts = new HashMap<>();
 
   private final Links links;
+  private final ClaimWriter claimWriter;
   private final ForeignNodes foreignNodes = new ForeignNodes();
 
   private long token;
@@ -45,6 +46,7 @@ public final class Peers implements Router {
     this.incarnation = environment.nextRandomLong();
     this.view = view;
     links = new Links(localName, heartbeats);
+    claimWriter = new ClaimWriter(environment);
     configuredNames = view.getMemberNames();
     token = environment.nextRandomLong();
     this.readableFormats = readableFormats;
@@ -88,6 +90,11 @@ public final class Peers implements Router {
   /** See {@link Status#isLogOutdated}. */
   boolean isLogOutdated() {
     return environment.getProcessRegistry().isLogOutdated();
+  }
+
+  /** Returns whether every claim that this node has received is on its disk. */
+  boolean areClaimsDurable() {
+    return claimWriter.areClaimsDurable();
   }
 
   public long getTickCount() {
@@ -356,9 +363,13 @@ public final class Peers implements Router {
     if (claim == null) {
       return registry.findRefusal() == null;
     }
+    registry.recordCluster(
+        view.getClusterId().isFounded() ? view.getClusterId() : status.getClusterId(),
+        raftStatus.isLogEmpty());
     List<String> changedNames = registry.mergeClaims(status.knownClaims());
     changedNames.addAll(registry.mergeClaims(Map.of(sender, claim)));
     changedNames.remove(localName);
+    claimWriter.writeChangedClaims();
     if (status.knownClaims().get(localName) instanceof ProcessClaim rival
         && status.uptimesNanos().get(localName) instanceof Long uptimeNanos) {
       registry.recordRival(rival, uptimeNanos, environment.getNanoTime());
@@ -402,6 +413,7 @@ public final class Peers implements Router {
     tickCount++;
     links.advanceTick();
     foreignNodes.advanceTick();
+    claimWriter.writeChangedClaims();
     if (environment.getProcessRegistry().handleTick()) {
       token = environment.nextRandomLong();
     }

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Every heartbeat carries the highest {@link ProcessClaim} that its sender knows for each name.
  * A starting process raises its claim above all that its witnesses know, and they ignore its
- * predecessors from then on. journal/bugs/CORE9-unfenced-process.md has the argument.
+ * predecessors from then on, also after their own restart. journal/bugs/CORE9-unfenced-process.md
+ * and CORE114-vote-of-a-replaced-process.md have the argument.
  */
 public final class ProcessRegistry {
   /** The id of a process whose release makes no claims. It is never fenced. */
@@ -41,6 +42,12 @@ public final class ProcessRegistry {
 
   private volatile ClusterId assignedClusterId = ClusterId.NONE;
 
+  /** The claims that an earlier process has stored, until the first heartbeat arrives. */
+  private StoredClaims loadedClaims = StoredClaims.EMPTY;
+
+  private ClusterId claimClusterId = ClusterId.NONE;
+  private long revision;
+
   private ProcessClaim localClaim;
   private boolean isClaimUsed;
   private boolean isReplaced;
@@ -63,6 +70,36 @@ public final class ProcessRegistry {
   public ProcessRegistry(String localName, long processId, long startMillis) {
     this.localName = localName;
     localClaim = new ProcessClaim(0, startMillis, processId, 0);
+  }
+
+  /** Must precede the first incarnation. */
+  public void loadClaims(StoredClaims storedClaims) {
+    loadedClaims = storedClaims;
+  }
+
+  /**
+   * Records the cluster in which a heartbeat has arrived. The first call restores or discards the
+   * loaded claims.
+   */
+  void recordCluster(ClusterId clusterId, boolean isLogEmpty) {
+    if (!loadedClaims.claims().isEmpty() && loadedClaims.belongsToCluster(clusterId, isLogEmpty)) {
+      claims.putAll(loadedClaims.claims());
+      claimClusterId = loadedClaims.clusterId();
+    }
+    loadedClaims = StoredClaims.EMPTY;
+    if (clusterId.isFounded() && !clusterId.equals(claimClusterId)) {
+      claimClusterId = clusterId;
+      revision++;
+    }
+  }
+
+  StoredClaims createStoredClaims() {
+    return new StoredClaims(claimClusterId, getClaims());
+  }
+
+  /** Returns a number that grows whenever a heartbeat changes {@link #createStoredClaims}. */
+  long getRevision() {
+    return revision;
   }
 
   /**
@@ -196,7 +233,9 @@ public final class ProcessRegistry {
         (name, claim) -> {
           ProcessClaim previous = claims.getOrDefault(name, claim);
           ProcessClaim newer = claim.selectNewer(previous);
-          claims.put(name, newer);
+          if (!newer.equals(claims.put(name, newer))) {
+            revision++;
+          }
           if (newer.processId() != previous.processId()) {
             changedNames.add(name);
           }

@@ -46,6 +46,7 @@ final class RaftRecovery {
   private final Peers peers;
   private final Environment environment;
   private final List<Member> configuredMembers;
+  private final Map<String, Long> peerTokens = new HashMap<>();
   private Mode mode = Mode.CLOSED;
   private boolean hasJoined;
   private long minimumTerm;
@@ -118,15 +119,7 @@ final class RaftRecovery {
         proposeJoin();
       }
     }
-    Map<String, Long> peerTokens = new HashMap<>();
-    peers
-        .getHeartbeats()
-        .forEach(
-            (name, status) -> {
-              RaftAdmission admission = status.raft().admission();
-              peerTokens.put(name, admission == null ? RaftAdmission.NO_TOKEN : admission.token());
-              minimumTerm = Math.max(minimumTerm, admission == null ? 0 : admission.minimumTerm());
-            });
+    readPeerAdmissions();
     environment.setRaftAdmission(
         new RaftAdmission(
             mode,
@@ -135,7 +128,26 @@ final class RaftRecovery {
             minimumVoteTerm,
             minimumLastEntry,
             peers.getToken(),
-            peerTokens));
+            Map.copyOf(peerTokens)));
+  }
+
+  /**
+   * Echoing a token promises to ignore the predecessors of its process, and admits that process to
+   * Raft. So this node takes new tokens only while its claims are durable.
+   */
+  private void readPeerAdmissions() {
+    peerTokens.keySet().retainAll(peers.getHeartbeats().keySet());
+    peers
+        .getHeartbeats()
+        .forEach(
+            (name, status) -> {
+              RaftAdmission admission = status.raft().admission();
+              if (peers.areClaimsDurable()) {
+                peerTokens.put(
+                    name, admission == null ? RaftAdmission.NO_TOKEN : admission.token());
+              }
+              minimumTerm = Math.max(minimumTerm, admission == null ? 0 : admission.minimumTerm());
+            });
   }
 
   /**
@@ -171,7 +183,7 @@ final class RaftRecovery {
     if (registry.findRefusal() != null || (canRaiseClaim && peers.raiseClaimEpoch())) {
       return;
     }
-    if (witnesses.isSufficient()) {
+    if (witnesses.canAdmitProcess() && peers.areClaimsDurable()) {
       registry.markClaimUsed();
       mode = Mode.FOLLOWING;
       minimumTerm = Math.max(minimumTerm, witnesses.getHighestTerm());

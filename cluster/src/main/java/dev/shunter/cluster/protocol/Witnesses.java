@@ -116,6 +116,23 @@ final class Witnesses {
   }
 
   /**
+   * Returns whether these witnesses suffice, and every other sufficient set has an intact one that
+   * stores this process's claim. That takes a majority without this node, or all other voters,
+   * because a predecessor can answer under this node's name. For an odd number of voters, {@link
+   * #isSufficient} implies it.
+   */
+  boolean canAdmitProcess() {
+    Set<String> peerNames = new HashSet<>(logs.keySet());
+    peerNames.remove(peers.getLocalName());
+    return isSufficient()
+        && getVoterGroups().stream()
+            .allMatch(
+                voters ->
+                    countAmong(voters, peerNames) > voters.size() / 2
+                        || logs.keySet().containsAll(voters));
+  }
+
+  /**
    * Returns the silent nodes that may have been added again since the removals that the witnesses'
    * disks record. The larger cluster would allow more old disks than the witnesses can outvote.
    */

@@ -8,6 +8,7 @@ import dev.shunter.cluster.protocol.ProcessRegistry;
 import dev.shunter.cluster.protocol.RaftAdmission;
 import dev.shunter.cluster.protocol.RaftStatus;
 import dev.shunter.cluster.protocol.Replica;
+import dev.shunter.cluster.protocol.StoredClaims;
 import dev.shunter.cluster.raft.RaftLog;
 import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.Command;
@@ -20,6 +21,7 @@ import dev.shunter.cluster.transport.Calls;
 import dev.shunter.cluster.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
@@ -57,7 +59,9 @@ public final class Incarnation<M> implements Environment {
   private final boolean hasDiscardedRaftState;
   private final BatchLog batchLog;
   private final BatchWriter writer;
+  private final Path claimFile;
 
+  private volatile CompletableFuture<Void> claimWrite = CompletableFuture.completedFuture(null);
   private volatile @Nullable View preferredView;
   private volatile @Nullable Throwable failure;
 
@@ -75,6 +79,7 @@ public final class Incarnation<M> implements Environment {
     this.transport = transport;
     calls = setup.calls();
     hasDiscardedRaftState = directory.hasQuarantinedState();
+    claimFile = directory.getClaimFile();
     this.executor = setup.executor();
 
     batchLog = new BatchLog(directory.getBatchDirectory(), executor);
@@ -183,6 +188,9 @@ public final class Incarnation<M> implements Environment {
     stopped.join();
     try (writer) {
       raftLog.close();
+    } finally {
+      // A late write would replace the claims of the next incarnation.
+      claimWrite.join();
     }
   }
 
@@ -286,6 +294,21 @@ public final class Incarnation<M> implements Environment {
   @Override
   public void setRaftAdmission(RaftAdmission admission) {
     raftLog.setAdmission(admission);
+  }
+
+  @Override
+  public void writeClaims(StoredClaims claims, Runnable onDurable) {
+    claimWrite =
+        CompletableFuture.runAsync(
+            () -> {
+              try {
+                ClaimFile.writeClaims(claimFile, claims);
+                executeTask(onDurable);
+              } catch (IOException | RuntimeException | Error e) {
+                failure = e;
+              }
+            },
+            executor);
   }
 
   @Override

@@ -101,6 +101,7 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
     try {
       openedDirectory = new DataDirectory(options.dataDirectory());
       directory = openedDirectory;
+      processRegistry.loadClaims(ClaimFile.readClaims(directory.getClaimFile()));
       history = new ModelHistory(directory.getHistoryDirectory());
       setup = new RaftLog.Setup<>(options.nodeName(), names, machine, calls, executor, history);
       openListener();

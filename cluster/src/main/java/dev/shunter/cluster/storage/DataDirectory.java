@@ -85,6 +85,10 @@ public final class DataDirectory implements Closeable {
     return createSubdirectory("batches");
   }
 
+  public Path getClaimFile() {
+    return root.resolve("claims");
+  }
+
   public Path getHistoryDirectory() throws IOException {
     return createSubdirectory("history");
   }

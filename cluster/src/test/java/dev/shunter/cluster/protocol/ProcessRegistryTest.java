@@ -2,8 +2,12 @@ package dev.shunter.cluster.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.cluster.state.ClusterId;
+import dev.shunter.cluster.state.RecoveryId;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProcessRegistryTest {
   /** CORE16 */
@@ -23,6 +27,20 @@ class ProcessRegistryTest {
     successor.mergeClaims(Map.of("node", earlier.getLocalClaim()));
 
     assertThat(successor.findRefusal()).isNull();
+  }
+
+  /** CORE114 */
+  @ParameterizedTest
+  @CsvSource({"7, false, true", "7, true, true", "0, false, true", "0, true, false", "8, true, false"})
+  void restoresOnlyTheClaimsOfItsCluster(long foundingId, boolean isLogEmpty, boolean isRestored) {
+    ProcessRegistry registry = new ProcessRegistry("node", 1, 1000);
+    registry.loadClaims(
+        new StoredClaims(
+            new ClusterId(7, RecoveryId.NONE), Map.of("peer", new ProcessClaim(5, 2000, 2, 6))));
+
+    registry.recordCluster(new ClusterId(foundingId, RecoveryId.NONE), isLogEmpty);
+
+    assertThat(registry.isSuperseded("peer", new ProcessClaim(4, 1000, 3, 5))).isEqualTo(isRestored);
   }
 
   /** CORE30 */

@@ -471,7 +471,7 @@ final class FaultInjector {
     return scenario == Scenario.LOST_DISKS && countLostDisks() < (memberCount - 1) / 2;
   }
 
-  private long countLostDisks() {
+  long countLostDisks() {
     return simulation.nodes.values().stream().filter(SimulatedNode::hasLostDisk).count();
   }
 
@@ -521,7 +521,7 @@ final class FaultInjector {
   }
 
   /** Returns the task that heals this partition, and leaves others in place. */
-  private Runnable cutOffNodes(List<SimulatedNode> side, boolean isSymmetric) {
+  Runnable cutOffNodes(List<SimulatedNode> side, boolean isSymmetric) {
     forEachOutwardLink(side, isSymmetric, simulation.network::cutLink);
     return () -> forEachOutwardLink(side, isSymmetric, simulation.network::healLink);
   }

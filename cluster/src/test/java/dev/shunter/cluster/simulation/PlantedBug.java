@@ -18,5 +18,7 @@ enum PlantedBug {
   /** A witness that has restarted counts as if it had recovered. */
   TRUST_RESTARTED_WITNESS,
   /** A witness of a restart still votes in an election that began before it. */
-  NO_ELECTION_TOKEN
+  NO_ELECTION_TOKEN,
+  /** A restarted process ignores the claims on its disk. */
+  FORGET_CLAIMS
 }

@@ -1,5 +1,6 @@
 package dev.shunter.cluster.simulation;
 
+import dev.shunter.cluster.protocol.StoredClaims;
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.RecordBatch;
 import java.util.LinkedHashMap;
@@ -9,6 +10,7 @@ import java.util.SequencedMap;
 final class SimulatedDisk {
   final SequencedMap<BatchId, RecordBatch> batches = new LinkedHashMap<>();
   boolean hasDiscardedRaftState;
+  StoredClaims claims = StoredClaims.EMPTY;
   long term;
   String votedFor;
   LogEntry lastEntry = LogEntry.NONE;
@@ -17,6 +19,7 @@ final class SimulatedDisk {
   SimulatedDisk createBackup() {
     var backup = new SimulatedDisk();
     backup.batches.putAll(batches);
+    backup.claims = claims;
     backup.term = term;
     backup.votedFor = votedFor;
     backup.lastEntry = lastEntry;

@@ -15,6 +15,7 @@ import dev.shunter.cluster.protocol.ProcessClaim;
 import dev.shunter.cluster.protocol.ProcessRegistry;
 import dev.shunter.cluster.protocol.RaftAdmission;
 import dev.shunter.cluster.protocol.Replica;
+import dev.shunter.cluster.protocol.StoredClaims;
 import dev.shunter.cluster.protocol.Ticks;
 import dev.shunter.cluster.state.BatchId;
 import dev.shunter.cluster.state.BatchSet;
@@ -46,6 +47,7 @@ final class SimulatedNode implements Environment {
   Replica<SortedMap<Long, Integer>> replica;
   SimulatedRaft raft;
   boolean isDiskHung;
+  boolean isClaimWriteHung;
   boolean isTrainerHung;
 
   /** Whether the node receives no Raft entries, although its streams work. */
@@ -139,6 +141,9 @@ final class SimulatedNode implements Environment {
     if (processRegistry == null) {
       processId = nextRandomLong();
       processRegistry = new ProcessRegistry(name, processId, getNanoTime() / MILLISECOND);
+      if (simulation.bug != PlantedBug.FORGET_CLAIMS) {
+        processRegistry.loadClaims(disk.claims);
+      }
     }
     configuredMembers = members;
     queue = new CommitQueue<>();
@@ -239,8 +244,8 @@ final class SimulatedNode implements Environment {
 
   /**
    * An old process becomes the member again if it recovers with the higher claim, or after its
-   * successor has exited. That is like a restore of its disk, and happens when every witness has
-   * restarted while its successor was cut off.
+   * successor has exited. That is like a restore of its disk, and happens when the successor was
+   * cut off before its witnesses had stored its claim.
    */
   private void resumeAsMember() {
     SimulatedNode successor = simulation.nodes.get(name);
@@ -388,6 +393,21 @@ final class SimulatedNode implements Environment {
   @Override
   public void setRaftAdmission(RaftAdmission newAdmission) {
     raft.admission = newAdmission;
+  }
+
+  @Override
+  public void writeClaims(StoredClaims claims, Runnable onDurable) {
+    Runnable write =
+        () -> {
+          disk.claims = claims;
+          onDurable.run();
+        };
+    if (simulation.hasClaimWriteLatency) {
+      scheduleUnlessHung(
+          scheduler.drawDelay(meanSyncNanos), () -> isDiskHung || isClaimWriteHung, write);
+    } else {
+      scheduleTask(0, write);
+    }
   }
 
   @Override

@@ -33,6 +33,10 @@ final class Simulation {
   final ConsensusChecker consensus;
   final FaultInjector faults;
   final HistoryChecker history;
+
+  /** False keeps writes of claims from drawing random numbers, which changes a seed's schedule. */
+  boolean hasClaimWriteLatency = true;
+
   private final BudgetChecker budget;
   private final List<Member> initialMembers = new ArrayList<>();
   private long loadEndNanos;
@@ -48,6 +52,14 @@ final class Simulation {
   }
 
   Simulation(long seed, PlantedBug bug) {
+    this(seed, bug, List.of(1, 1, 2, 3, 3, 3, 4, 5, 5, 5, 7));
+  }
+
+  Simulation(long seed, PlantedBug bug, int memberCount) {
+    this(seed, bug, List.of(memberCount));
+  }
+
+  private Simulation(long seed, PlantedBug bug, List<Integer> memberCounts) {
     this.bug = bug;
     scheduler = new Scheduler(seed);
     network = new SimulatedNetwork(scheduler, machines, bug);
@@ -55,7 +67,7 @@ final class Simulation {
     faults = new FaultInjector(this, seed);
     history = new HistoryChecker(this);
     budget = new BudgetChecker(this);
-    for (int count = drawElement(List.of(1, 1, 2, 3, 3, 3, 4, 5, 5, 5, 7)); count > 0; count--) {
+    for (int count = drawElement(memberCounts); count > 0; count--) {
       initialMembers.add(createNode());
     }
   }

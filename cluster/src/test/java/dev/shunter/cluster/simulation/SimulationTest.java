@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.simulation.InvariantViolation.Invariant;
 import dev.shunter.cluster.simulation.Simulation.Summary;
-import dev.shunter.testing.KnownBug;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -38,7 +37,7 @@ class SimulationTest {
   /** KC46: the added node waited for removed nodes, with which it exchanged no heartbeats. */
   @Test
   void recoversFromARestartDuringAnAdditionAfterAForcedRecovery() {
-    assertThat(runSeed(16_770).committedCount()).isPositive();
+    assertThat(replaySeed(16_770).committedCount()).isPositive();
   }
 
   /**
@@ -46,37 +45,37 @@ class SimulationTest {
    */
   @Test
   void servesAfterAMoveToAClusterThatKnowsAnEarlierProcess() {
-    assertThat(runSeed(5889).committedCount()).isPositive();
+    assertThat(replaySeed(5889).committedCount()).isPositive();
   }
 
   /** CORE9: a replaced process, an empty disk and a restarted member formed a second history. */
   @Test
   void countsNoReplacedProcessAsAnIntactWitness() {
-    assertThat(runSeed(34_795).committedCount()).isPositive();
+    assertThat(replaySeed(34_795).committedCount()).isPositive();
   }
 
   /** CORE110: the first cluster removed the coordinator, and deleted batches that its log lacks. */
   @Test
   void keepsBatchesForTheRemovedCoordinatorOfAForcedRecovery() {
-    assertThat(runSeed(51_036).committedCount()).isPositive();
+    assertThat(replaySeed(51_036).committedCount()).isPositive();
   }
 
   /** CORE113: the delayed join of a crashed process made its intact disk count as lost. */
   @Test
   void ignoresTheDelayedJoinOfAnEarlierIncarnation() {
-    assertThat(runSeed(102_819).committedCount()).isPositive();
+    assertThat(replaySeed(102_819).committedCount()).isPositive();
   }
 
+  /** CORE114 */
   @Test
-  @KnownBug(id = "CORE114", symptom = "NO_FORGOTTEN_VOTE")
   void countsNoVoteOfAReplacedProcessAfterEveryPeerHasRestarted() {
-    assertThat(runSeed(119_252).committedCount()).isPositive();
+    assertThat(replaySeed(119_252).committedCount()).isPositive();
   }
 
   /** CORE115: a delayed heartbeat confirmed a rival that had already been moved. */
   @Test
   void commitsNoConflictAfterTheOperatorHasEndedIt() {
-    assertThat(runSeed(117_210).committedCount()).isPositive();
+    assertThat(replaySeed(117_210).committedCount()).isPositive();
   }
 
   @ParameterizedTest
@@ -103,6 +102,13 @@ class SimulationTest {
     } catch (RuntimeException e) {
       throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Keeps the schedule of a seed that has found a bug. */
+  private static Summary replaySeed(long seed) {
+    var simulation = new Simulation(seed, PlantedBug.NONE);
+    simulation.hasClaimWriteLatency = false;
+    return simulation.run();
   }
 
   private static Optional<Invariant> findViolation(long seed, PlantedBug bug) {

@@ -38,6 +38,7 @@ Views and catalog entries are confirmed by a commit alone, so either side's can 
    and a node accepts no entry from a newly reachable leader before it has stored that leader's claims. The write runs outside the protocol's thread, since a disk can hang.
 3. A recovering node stores the claims of its witnesses before it leaves `CLOSED`. An old or empty disk thus regains them, as it regains the term.
 4. It also needs answers from a majority of the voters without itself, or from all (`Witnesses.canAdmitProcess`). For an odd number, sufficient witnesses already imply that.
+5. A process that has taken part in Raft and then outbids a claim reports its log as outdated. If it has joined, it still stops for a successor, and raises its epoch only with sufficient witnesses.
 
 At most f voters, the old process included, then lack the claim. Every sufficient set of witnesses has f + 1 intact ones, so one of them knows it.
 
@@ -45,6 +46,10 @@ The file names its cluster, and the first heartbeat decides whether it applies. 
 where the stored epochs would stop the running processes for good.
 
 Step 4 counts voters, not the view's members. Counting members would match the barrier, and so never add a wait, but the argument fails while a change has reached only the view.
+
+Steps 1 to 4 passed 50 seeds per schedule, and forked in one of 20,000 runs. O heard S's first claim, whose epoch of 0 proves no order, and outbid it after 5 s. It then counted as starting,
+raised its epoch while it was cut off, and later displaced S with a log that counted as intact. That led to step 5.
+Marking the log of a process that has never joined was tried too. A stale uptime then made a dead predecessor look later, and one empty disk stopped the cluster.
 
 ## What each step gains
 
@@ -55,8 +60,8 @@ Step 4 counts voters, not the view's members. Counting members would match the b
 | 1 | Schedule 1 for 2 to 7 members, schedule 2 for 3, 4, 5 and 7, the random one for 2 to 6, and seed 119252 |
 | The waits of 2 and 3 | Schedule 1 and the random one for 2 members, and both tests with a hung write |
 | 4 | Schedule 3 for 4, 6 and 8 members |
+| 5 | Seed 1803 of the random schedule, for 3 members |
 
-SEEDRESULTS
 `SplitBrainTest.stopsTheOldProcessAfterEveryPeerHasRestarted` uses Ratis, sockets and files.
 The latency of a claim's write changes every later random draw, so `SimulationTest` replays the seeds of earlier bugs without it. Stored claims still change most of those runs.
 
@@ -69,4 +74,5 @@ except after [its own addition](CORE43-addition-beside-a-failed-member.md) or in
 ## Limits
 
 - Of two members, only one stores the other's claim. If it loses its disk while it reaches only O, both are in the state of a run without S, and they continue from O's log. No minority has failed there.
+- A process that has never joined can take over from an unreachable successor, with the disk that it started on. That counts as an old disk under [the restart rule](../cluster-restart-rule.md#the-rule).
 - A planner of 38670cd3 stores no claims.

@@ -280,7 +280,10 @@ public final class ProcessRegistry {
       return false;
     }
     outbidProcessId = highest.processId();
-    isClaimUsed = false;
+    // The holder of the higher claim may have been the member after this process.
+    isLogOutdated |= isClaimUsed;
+    // A process that has joined must still stop for a successor, and never counts as starting.
+    isClaimUsed = localClaim.joinEpoch() != 0;
     isDiskCurrent = false;
     suspendedTicks = 0;
     localClaim =

@@ -43,6 +43,24 @@ class ProcessRegistryTest {
     assertThat(registry.isSuperseded("peer", new ProcessClaim(4, 1000, 3, 5))).isEqualTo(isRestored);
   }
 
+  /** CORE114 */
+  @Test
+  void stopsForASuccessorWhoseFirstClaimItHasOutbid() {
+    ProcessRegistry original = new ProcessRegistry("node", 1, 1000);
+    original.markClaimUsed();
+    original.recordJoin(1);
+    for (int tick = 0; tick < Ticks.convertMillis(6000); tick++) {
+      original.mergeClaims(Map.of("node", new ProcessClaim(0, 2000, 2, 0)));
+      original.handleTick();
+    }
+    assertThat(original.findRefusal()).isNull();
+    assertThat(original.isLogOutdated()).isTrue();
+
+    original.mergeClaims(Map.of("node", new ProcessClaim(3, 2000, 2, 6)));
+
+    assertThat(original.findRefusal()).contains("has stopped serving");
+  }
+
   /** CORE30 */
   @Test
   void earlierProcessTakesOverOnlyWhileItHearsPeersThatMissItsSuccessor() {

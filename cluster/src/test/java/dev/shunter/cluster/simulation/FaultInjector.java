@@ -471,7 +471,7 @@ final class FaultInjector {
     return scenario == Scenario.LOST_DISKS && countLostDisks() < (memberCount - 1) / 2;
   }
 
-  long countLostDisks() {
+  private long countLostDisks() {
     return simulation.nodes.values().stream().filter(SimulatedNode::hasLostDisk).count();
   }
 

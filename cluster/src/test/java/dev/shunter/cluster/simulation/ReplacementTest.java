@@ -49,6 +49,16 @@ class ReplacementTest {
         .isEmpty();
   }
 
+  /** The original process outbid an early claim of its successor, and later displaced that. */
+  @Test
+  void keepsOneLogIfTheOriginalProcessHasOutbidItsSuccessor() {
+    var replacement = new Replacement(new Simulation(1803, PlantedBug.NONE, 3));
+    replacement.movePeersRandomly();
+    replacement.checkRecovery();
+
+    assertThat(replacement.original.replica.getStatus().refusal()).contains("has stopped serving");
+  }
+
   @Test
   void detectsAForkIfProcessesForgetTheirClaims() {
     assertThat(listViolations(3, PlantedBug.FORGET_CLAIMS, Replacement::loseDisksWithJoin))
@@ -208,8 +218,10 @@ class ReplacementTest {
           Stream.concat(Stream.of(original), originalSide.stream()).toList(), true);
     }
 
+    /** A successor that has not recovered counts, even while the original process is the member. */
     private void loseDiskIfTolerated(SimulatedNode node) {
-      if (simulation.faults.countLostDisks() < getMinoritySize()) {
+      if (simulation.machines.stream().filter(SimulatedNode::hasLostDisk).count()
+          < getMinoritySize()) {
         node.replaceDisk(node.drawOlderDisk());
       }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.simulation.InvariantViolation.Invariant;
 import dev.shunter.cluster.simulation.Simulation.Summary;
+import dev.shunter.testing.KnownBug;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,12 @@ class SimulationTest {
   @Test
   void ignoresTheDelayedJoinOfAnEarlierIncarnation() {
     assertThat(replaySeed(102_819).committedCount()).isPositive();
+  }
+
+  @Test
+  @KnownBug(id = "CORE140", symptom = "have lost their data")
+  void ignoresAJoinThatIsDelayedBeyondARemovalAndAnAddition() {
+    assertThat(runSeed(215_503).committedCount()).isPositive();
   }
 
   /** CORE114 */

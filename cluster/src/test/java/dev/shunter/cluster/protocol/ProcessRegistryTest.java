@@ -31,7 +31,13 @@ class ProcessRegistryTest {
 
   /** CORE114 */
   @ParameterizedTest
-  @CsvSource({"7, false, true", "7, true, true", "0, false, true", "0, true, false", "8, true, false"})
+  @CsvSource({
+    "7, false, true",
+    "7, true, true",
+    "0, false, true",
+    "0, true, false",
+    "8, true, false"
+  })
   void restoresOnlyTheClaimsOfItsCluster(long foundingId, boolean isLogEmpty, boolean isRestored) {
     ProcessRegistry registry = new ProcessRegistry("node", 1, 1000);
     registry.loadClaims(
@@ -40,7 +46,8 @@ class ProcessRegistryTest {
 
     registry.recordCluster(new ClusterId(foundingId, RecoveryId.NONE), isLogEmpty);
 
-    assertThat(registry.isSuperseded("peer", new ProcessClaim(4, 1000, 3, 5))).isEqualTo(isRestored);
+    assertThat(registry.isSuperseded("peer", new ProcessClaim(4, 1000, 3, 5)))
+        .isEqualTo(isRestored);
   }
 
   /** CORE114 */

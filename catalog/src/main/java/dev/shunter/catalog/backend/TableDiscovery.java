@@ -208,7 +208,19 @@ final class TableDiscovery implements AutoCloseable {
     return coreCount;
   }
 
-  private Discovery readRelations() {
+  private void updateCoreCount() {
+  try {
+    OptionalInt newCount = backend.getConnector().readCoreCount();
+    if (newCount.isPresent() && !newCount.equals(coreCount)) {
+      LOGGER.info("Backend {} has {} cores", backend.getName(), newCount.getAsInt());
+    }
+    coreCount = newCount;
+  } catch (RuntimeException exception) {
+    LOGGER.debug("Cannot read the core count of backend {}", backend.getName(), exception);
+  }
+}
+
+private Discovery readRelations() {
     long startNanos = System.nanoTime();
     try {
       if (watcher != null) {
@@ -229,7 +241,7 @@ final class TableDiscovery implements AutoCloseable {
         result = newResult;
         onChange.run();
       }
-      coreCount = backend.getConnector().readCoreCount();
+      updateCoreCount();
     } catch (RuntimeException | Error exception) {
       String reason = ManagedBackend.describeFailure(exception);
       if (!reason.equals(failureReason) && !isClosed) {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.clickhouse;
 
+import java.util.OptionalInt;
 import dev.shunter.connector.clickhouse.catalog.ClickHouseCatalog;
 import dev.shunter.connector.clickhouse.copy.TrackedTable;
 import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
@@ -122,7 +123,11 @@ final class ClickHouseConnector implements Connector {
   }
 
   @Override
-  public void checkHealth() {
+public OptionalInt readCoreCount() {
+  return client.queryTexts("SELECT toString(getSetting('max_threads'))", 1).stream().mapToInt(row -> Integer.parseInt(row.getString(0))).findFirst();
+}
+
+@Override public void checkHealth() {
     client.checkHealth();
   }
 

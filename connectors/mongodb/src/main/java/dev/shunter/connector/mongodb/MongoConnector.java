@@ -1,5 +1,8 @@
 package dev.shunter.connector.mongodb;
 
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.MongoCommandException;
+import java.util.OptionalInt;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoException;
 import dev.shunter.connector.mongodb.pipeline.PlanTranslator;
@@ -177,7 +180,22 @@ final class MongoConnector implements Connector {
   }
 
   @Override
-  public void checkHealth() {
+public OptionalInt readCoreCount() {
+  try {
+    MongoDatabase database = client.getDatabase(DISCOVERY_TIMEOUT);
+    // A router's cores say nothing about those of its shards.
+    if ("isdbgrid".equals(database.runCommand(new Document("hello", 1)).get("msg"))) {
+      return OptionalInt.empty();
+    }
+    Document system = database.runCommand(new Document("hostInfo", 1)).get("system", new Document());
+    return system.get("numCoresAvailableToProcess") instanceof Number count && count.intValue() > 0 ? OptionalInt.of(count.intValue()) : OptionalInt.empty();
+  } catch (MongoCommandException _) {
+    // The user lacks the privilege hostInfo.
+    return OptionalInt.empty();
+  }
+}
+
+@Override public void checkHealth() {
     try {
       client.checkClient(candidate -> clock.queryTime(candidate, HEALTH_TIMEOUT));
     } catch (MongoException exception) {

@@ -1,5 +1,8 @@
 package dev.shunter.connector.postgresql;
 
+import dev.shunter.core.type.Type;
+import dev.shunter.connector.postgresql.wire.WireStatement;
+import java.util.OptionalInt;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.StatementCheck;
 import dev.shunter.connector.postgresql.wire.WireBackend;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class PostgresConnector extends WireConnector {
   private final @Nullable String schema;
   private final RoleReader roleReader;
+private final boolean isLoopback;
   private final PostgresCopySource copySource;
   private final SlowStatementDetector detector = new SlowStatementDetector();
 
@@ -37,6 +41,7 @@ final class PostgresConnector extends WireConnector {
     super(new WireBackend(backendName, login, new PostgresEngine()));
     this.schema = schema;
     this.profile = profile;
+isLoopback = login.endpoint().isLoopback();
     roleReader = new RoleReader(login.endpoint().toString(), backend);
     copySource = new PostgresCopySource(this, this::getBackend, this::getMajorVersion);
   }
@@ -81,8 +86,15 @@ final class PostgresConnector extends WireConnector {
     return catalog.createDiscovery(filter);
   }
 
-  @Override
-  public Set<Table> findChangedTables(Set<Table> tables) {
+  /** PostgreSQL reports no cores. A server behind a local proxy sees another client address. */
+@Override
+public OptionalInt readCoreCount() {
+  String query = "SELECT pg_catalog.inet_client_addr() IS NOT DISTINCT FROM pg_catalog.inet_server_addr()";
+  return isLoopback && backend.queryRows(WireStatement.createPrepared(query, Type.BOOLEAN)).getFirst().getBoolean(0)
+     ? OptionalInt.of(Runtime.getRuntime().availableProcessors()) : OptionalInt.empty();
+}
+
+@Override public Set<Table> findChangedTables(Set<Table> tables) {
     return ChangedTables.findChangedTables(backend, tables);
   }
 

@@ -47,7 +47,7 @@ public final class Endpoint {
     this.host = host;
     this.port = port;
     if (tls == null) {
-      mode = LOOPBACK_HOST.matcher(host).matches() ? Mode.DISABLE : Mode.VERIFY_FULL;
+      mode = isLoopback() ? Mode.DISABLE : Mode.VERIFY_FULL;
     } else {
       mode = Objects.requireNonNullElse(tls.mode(), Mode.VERIFY_FULL);
     }
@@ -94,8 +94,9 @@ public final class Endpoint {
   }
 
   /** Returns {@code host:port}, with brackets around an IPv6 address. */
-  @Override
-  public String toString() {
+  public boolean isLoopback() { return LOOPBACK_HOST.matcher(host).matches(); }
+
+@Override public String toString() {
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
   }
 

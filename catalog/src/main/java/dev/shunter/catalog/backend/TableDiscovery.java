@@ -209,18 +209,18 @@ final class TableDiscovery implements AutoCloseable {
   }
 
   private void updateCoreCount() {
-  try {
-    OptionalInt newCount = backend.getConnector().readCoreCount();
-    if (newCount.isPresent() && !newCount.equals(coreCount)) {
-      LOGGER.info("Backend {} has {} cores", backend.getName(), newCount.getAsInt());
+    try {
+      OptionalInt newCount = backend.getConnector().readCoreCount();
+      if (newCount.isPresent() && !newCount.equals(coreCount)) {
+        LOGGER.info("Backend {} has {} cores", backend.getName(), newCount.getAsInt());
+      }
+      coreCount = newCount;
+    } catch (RuntimeException exception) {
+      LOGGER.debug("Cannot read the core count of backend {}", backend.getName(), exception);
     }
-    coreCount = newCount;
-  } catch (RuntimeException exception) {
-    LOGGER.debug("Cannot read the core count of backend {}", backend.getName(), exception);
   }
-}
 
-private Discovery readRelations() {
+  private Discovery readRelations() {
     long startNanos = System.nanoTime();
     try {
       if (watcher != null) {

@@ -1,6 +1,5 @@
 package dev.shunter.connector.clickhouse;
 
-import java.util.OptionalInt;
 import dev.shunter.connector.clickhouse.catalog.ClickHouseCatalog;
 import dev.shunter.connector.clickhouse.copy.TrackedTable;
 import dev.shunter.connector.clickhouse.dialect.ClickHouseDialect;
@@ -26,6 +25,7 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PreparedFragment;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -123,11 +123,14 @@ final class ClickHouseConnector implements Connector {
   }
 
   @Override
-public OptionalInt readCoreCount() {
-  return client.queryTexts("SELECT toString(getSetting('max_threads'))", 1).stream().mapToInt(row -> Integer.parseInt(row.getString(0))).findFirst();
-}
+  public OptionalInt readCoreCount() {
+    return client.queryTexts("SELECT toString(getSetting('max_threads'))", 1).stream()
+        .mapToInt(row -> Integer.parseInt(row.getString(0)))
+        .findFirst();
+  }
 
-@Override public void checkHealth() {
+  @Override
+  public void checkHealth() {
     client.checkHealth();
   }
 

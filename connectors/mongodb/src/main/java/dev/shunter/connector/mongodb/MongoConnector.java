@@ -1,10 +1,9 @@
 package dev.shunter.connector.mongodb;
 
-import com.mongodb.client.MongoDatabase;
-import com.mongodb.MongoCommandException;
-import java.util.OptionalInt;
 import com.mongodb.MongoClientSettings;
+import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
+import com.mongodb.client.MongoDatabase;
 import dev.shunter.connector.mongodb.pipeline.PlanTranslator;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.CollectionSampler;
@@ -33,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.bson.Document;
 import org.jspecify.annotations.Nullable;
@@ -180,22 +180,27 @@ final class MongoConnector implements Connector {
   }
 
   @Override
-public OptionalInt readCoreCount() {
-  try {
-    MongoDatabase database = client.getDatabase(DISCOVERY_TIMEOUT);
-    // A router's cores say nothing about those of its shards.
-    if ("isdbgrid".equals(database.runCommand(new Document("hello", 1)).get("msg"))) {
+  public OptionalInt readCoreCount() {
+    try {
+      MongoDatabase database = client.getDatabase(DISCOVERY_TIMEOUT);
+      // A router's cores say nothing about those of its shards.
+      if ("isdbgrid".equals(database.runCommand(new Document("hello", 1)).get("msg"))) {
+        return OptionalInt.empty();
+      }
+      Document system =
+          database.runCommand(new Document("hostInfo", 1)).get("system", new Document());
+      return system.get("numCoresAvailableToProcess") instanceof Number count
+              && count.intValue() > 0
+          ? OptionalInt.of(count.intValue())
+          : OptionalInt.empty();
+    } catch (MongoCommandException _) {
+      // The user lacks the privilege hostInfo.
       return OptionalInt.empty();
     }
-    Document system = database.runCommand(new Document("hostInfo", 1)).get("system", new Document());
-    return system.get("numCoresAvailableToProcess") instanceof Number count && count.intValue() > 0 ? OptionalInt.of(count.intValue()) : OptionalInt.empty();
-  } catch (MongoCommandException _) {
-    // The user lacks the privilege hostInfo.
-    return OptionalInt.empty();
   }
-}
 
-@Override public void checkHealth() {
+  @Override
+  public void checkHealth() {
     try {
       client.checkClient(candidate -> clock.queryTime(candidate, HEALTH_TIMEOUT));
     } catch (MongoException exception) {

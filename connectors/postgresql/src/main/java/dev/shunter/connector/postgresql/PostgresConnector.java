@@ -1,13 +1,11 @@
 package dev.shunter.connector.postgresql;
 
-import dev.shunter.core.type.Type;
-import dev.shunter.connector.postgresql.wire.WireStatement;
-import java.util.OptionalInt;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.StatementCheck;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
 import dev.shunter.connector.postgresql.wire.WireSession;
+import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.CopySource;
@@ -17,7 +15,9 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PreparedFragment;
+import dev.shunter.core.type.Type;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class PostgresConnector extends WireConnector {
   private final @Nullable String schema;
   private final RoleReader roleReader;
-private final boolean isLoopback;
+  private final boolean isLoopback;
   private final PostgresCopySource copySource;
   private final SlowStatementDetector detector = new SlowStatementDetector();
 
@@ -41,7 +41,7 @@ private final boolean isLoopback;
     super(new WireBackend(backendName, login, new PostgresEngine()));
     this.schema = schema;
     this.profile = profile;
-isLoopback = login.endpoint().isLoopback();
+    isLoopback = login.endpoint().isLoopback();
     roleReader = new RoleReader(login.endpoint().toString(), backend);
     copySource = new PostgresCopySource(this, this::getBackend, this::getMajorVersion);
   }
@@ -87,14 +87,21 @@ isLoopback = login.endpoint().isLoopback();
   }
 
   /** PostgreSQL reports no cores. A server behind a local proxy sees another client address. */
-@Override
-public OptionalInt readCoreCount() {
-  String query = "SELECT pg_catalog.inet_client_addr() IS NOT DISTINCT FROM pg_catalog.inet_server_addr()";
-  return isLoopback && backend.queryRows(WireStatement.createPrepared(query, Type.BOOLEAN)).getFirst().getBoolean(0)
-     ? OptionalInt.of(Runtime.getRuntime().availableProcessors()) : OptionalInt.empty();
-}
+  @Override
+  public OptionalInt readCoreCount() {
+    String query =
+        "SELECT pg_catalog.inet_client_addr() IS NOT DISTINCT FROM pg_catalog.inet_server_addr()";
+    return isLoopback
+            && backend
+                .queryRows(WireStatement.createPrepared(query, Type.BOOLEAN))
+                .getFirst()
+                .getBoolean(0)
+        ? OptionalInt.of(Runtime.getRuntime().availableProcessors())
+        : OptionalInt.empty();
+  }
 
-@Override public Set<Table> findChangedTables(Set<Table> tables) {
+  @Override
+  public Set<Table> findChangedTables(Set<Table> tables) {
     return ChangedTables.findChangedTables(backend, tables);
   }
 

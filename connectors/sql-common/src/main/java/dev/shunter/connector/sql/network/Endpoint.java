@@ -94,9 +94,12 @@ public final class Endpoint {
   }
 
   /** Returns {@code host:port}, with brackets around an IPv6 address. */
-  public boolean isLoopback() { return LOOPBACK_HOST.matcher(host).matches(); }
+  public boolean isLoopback() {
+    return LOOPBACK_HOST.matcher(host).matches();
+  }
 
-@Override public String toString() {
+  @Override
+  public String toString() {
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
   }
 

@@ -422,8 +422,33 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
     }
   }
 
+  /** KA8. Both tables gain a part before every listing, and their sum is 0 between the pairs. */
   @Test
-  @KnownBug(id = "KA8", symptom = "could not read one snapshot")
+  void joinsTablesThatGainPartsBeforeEveryListing() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (v Int32) ORDER BY v AS SELECT 0",
+        "CREATE TABLE @.u (v Int32) ORDER BY v AS SELECT 0",
+        "SYSTEM STOP MERGES @.t",
+        "SYSTEM STOP MERGES @.u");
+    try (CuttingProxy proxy = createProxy();
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
+      proxy.setInterceptor(
+          chunk -> {
+            if (chunk.contains("FROM system.parts")) {
+              executeUnchecked("INSERT INTO @.t SELECT 1");
+              executeUnchecked("INSERT INTO @.u SELECT -1");
+            }
+            return true;
+          });
+      assertThat(
+              own.readRows(
+                  "SELECT sum(v), count(*) > 2 FROM (SELECT v FROM t UNION ALL SELECT v FROM u) AS r"))
+          .containsExactly("0|t");
+    }
+  }
+
+  /** KA8. */
+  @Test
   void acceptsAMergeOnAShardAfterTheLastStatement() throws Exception {
     createDatabase(
         "CREATE TABLE @.t ORDER BY k AS SELECT 1 AS k",

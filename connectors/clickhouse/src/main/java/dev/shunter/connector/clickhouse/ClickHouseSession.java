@@ -164,13 +164,15 @@ final class ClickHouseSession implements StateSession {
     AtomicBoolean hasRows = new AtomicBoolean();
     for (int executionCount = 1; ; executionCount++) {
       try {
+        Map<Source, Pin> pins = snapshot.registerReads(reads, !isMultiStatement, runner);
         runStatement(
             request,
-            snapshot.registerReads(reads, !isMultiStatement, runner),
+            pins,
             batch -> {
               hasRows.set(true);
               sink.accept(batch);
             });
+        snapshot.confirmShardReads(reads, pins, runner);
         return;
       } catch (PartReplacedException _) {
         if (hasRows.get() || executionCount == MAXIMUM_EXECUTION_COUNT) {

@@ -152,7 +152,9 @@ final class LakeSession implements StateSession {
   public Map<Table, TableState> readStates() {
     Map<Table, TableState> states = new HashMap<>();
     for (Table table : copiedTables) {
-      if (resources.tableStates().readState(table, snapshot, scope) instanceof TableState state) {
+      if (resources.tableStates().readState(table, snapshot, scope)
+              instanceof TableState.Parts state
+          && resources.tableStates().canReadFile(state, scope)) {
         states.put(table, state);
       }
     }

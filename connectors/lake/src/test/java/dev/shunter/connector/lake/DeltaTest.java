@@ -124,9 +124,18 @@ final class DeltaTest extends MockS3Suite {
                 vector.capacity(),
                 "cardinality",
                 2));
-    commitActions(createProtocol("deletionVectors"), createMetadata("none", "id", "id"), action);
+    commitActions(
+        createProtocol("deletionVectors"),
+        createMetadata("none", "id", "id"),
+        createAddAction("1.parquet", "x"),
+        addFile("2.parquet", "SELECT 9 AS id", "x"));
+    TableMirror mirror = new TableMirror(connector, "silver_rates");
+    assertThat(mirror.refreshParts()).isEqualTo(2);
+    commitActions(Map.of("remove", Map.of("path", "1.parquet", "dataChange", true)), action);
     assertThat(readRows(connector, createScan(connector, "silver_rates")))
-        .containsExactly("1|x", "3|x");
+        .containsExactly("1|x", "3|x", "9|x");
+    assertThat(mirror.refreshParts()).isEqualTo(1);
+    assertThat(mirror.listValues()).containsExactly(1L, 3L, 9L);
   }
 
   @Test

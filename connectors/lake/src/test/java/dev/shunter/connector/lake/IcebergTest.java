@@ -173,6 +173,30 @@ final class IcebergTest {
   }
 
   @Test
+  void replacesOnlyThePartsWhoseRowsACommitChanges() throws Exception {
+    appendRows(1, 3);
+    TableMirror mirror = new TableMirror(connector, "silver_rates");
+    assertThat(mirror.refreshParts()).isEqualTo(1);
+    commitEqualityDeletes("SELECT 1 AS id", "{id: 1}", 1);
+    assertThat(mirror.refreshParts()).isEqualTo(1);
+    appendRows(3, 4);
+    assertThat(mirror.refreshParts()).isEqualTo(1);
+    assertThat(mirror.listValues()).containsExactly(2L, 3L);
+
+    table.updateSchema().renameColumn("id", "key").commit();
+    assertThat(mirror.readState(null)).isNull();
+  }
+
+  @Test
+  void replacesAllPartsWhenAColumnIsDroppedAndAddedAgain() throws Exception {
+    appendRows(1, 3);
+    TableMirror mirror = new TableMirror(connector, "silver_rates");
+    assertThat(mirror.refreshParts()).isEqualTo(1);
+    table.updateSchema().deleteColumn("s.a").addColumn("s", "a", Types.IntegerType.get()).commit();
+    assertThat(mirror.refreshParts()).isEqualTo(1);
+  }
+
+  @Test
   void asksTheCatalogWhichMetadataIsCommitted() throws Exception {
     appendRows(1, 2);
     Files.writeString(

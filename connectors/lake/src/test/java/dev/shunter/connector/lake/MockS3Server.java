@@ -60,6 +60,7 @@ final class MockS3Server implements AutoCloseable {
 
   private volatile String lastAuthorization;
   private volatile boolean hasEmptyListings;
+  private volatile boolean areReadsForbidden;
   private volatile PageListener pageListener = _ -> {};
 
   static {
@@ -76,7 +77,7 @@ final class MockS3Server implements AutoCloseable {
   }
 
   Connector openConnector() {
-    return openConnector(Map.of("accessKey", "access", "secretKey", "secret", "copies", false));
+    return openConnector(Map.of("accessKey", "access", "secretKey", "secret"));
   }
 
   Connector openConnector(Map<String, Object> components) {
@@ -119,6 +120,10 @@ final class MockS3Server implements AutoCloseable {
     hasEmptyListings = isEnabled;
   }
 
+  void forbidReads() {
+    areReadsForbidden = true;
+  }
+
   void setPageListener(PageListener listener) {
     pageListener = listener;
   }
@@ -141,6 +146,10 @@ final class MockS3Server implements AutoCloseable {
         return;
       }
       boolean isRead = !exchange.getRequestURI().getPath().equals(BUCKET_PATH);
+      if (isRead && areReadsForbidden) {
+        exchange.sendResponseHeaders(403, -1);
+        return;
+      }
       byte[] body =
           isRead ? readObject(exchange) : listObjects(exchange.getRequestURI().getQuery());
       exchanges.add(

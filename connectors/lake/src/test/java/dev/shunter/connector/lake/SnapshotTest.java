@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -333,7 +335,33 @@ final class SnapshotTest extends MockS3Suite {
     assertThat(readRows(connector, scan.join())).containsExactlyInAnyOrder("2", "3");
   }
 
-  /** KA13. */
+  /**
+   * KA13. During each listing of the table, a file appears behind the cursor and then one ahead of
+   * it. So every listing shows one file too few, in a state that never existed.
+   */
+  @Test
+  void readsATableWhosePartitionsGrowDuringEveryListingOfIt() throws Exception {
+    for (int partition = 1; partition <= 6; partition++) {
+      copyFile("w/p=" + partition + "/0.parquet");
+    }
+    Scan scan = createScan(connector, "w");
+    AtomicInteger fileCount = new AtomicInteger();
+    AtomicBoolean isSecondPage = new AtomicBoolean();
+    server.setPageListener(
+        isFirstPage -> {
+          if (server.takeListedPrefixes().contains("w/*") && isSecondPage.getAndSet(isFirstPage)) {
+            copyFile("w/p=1/" + fileCount.incrementAndGet() + ".parquet");
+            copyFile("w/p=6/" + fileCount.get() + ".parquet");
+          }
+        });
+    List<String> rows = readRows(connector, scan);
+    assertThat(Collections.frequency(rows, "1|1"))
+        .isGreaterThan(1)
+        .isEqualTo(Collections.frequency(rows, "1|6"));
+    assertThat(rows).containsOnlyOnce("1|2", "1|3", "1|4", "1|5");
+  }
+
+  /** KA13. No two listings of the one directory agree. */
   @Test
   @KnownBug(id = "KA13", symptom = "files kept changing")
   void readsATableThatGrowsDuringEveryListing() throws Exception {

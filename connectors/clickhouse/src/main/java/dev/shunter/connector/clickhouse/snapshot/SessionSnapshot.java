@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -81,6 +82,10 @@ public final class SessionSnapshot {
 
   private final Set<Source.UnlistedPolicy> unlistedPolicies = new HashSet<>();
   private final List<Read> reads = new ArrayList<>();
+
+  /** Those of {@link #reads} that are proven to have seen the cut, whatever changes later. */
+  private final List<Read> confirmedReads = new ArrayList<>();
+
   private Map<Tracked, ChangeToken> cut = Map.of();
 
   /** {@code catalogCheck} is passed to {@link CutReader#readCut}. */
@@ -164,6 +169,27 @@ public final class SessionSnapshot {
   }
 
   /**
+   * Confirms that a statement which has just ended found its pinned parts on shards. Shards do not
+   * check their parts, so a merge before this reading is a conflict, and a later one is not.
+   */
+  public void confirmShardReads(
+      List<Read> statementReads, Map<Source, Pin> pins, QueryRunner runner) {
+    for (Read read : statementReads) {
+      if (read.restriction == Restriction.FILTER
+          && read.source instanceof Source.Parts source
+          && source.isOnShards()) {
+        ChangeToken token = getToken(tokenReader.readTokens(List.of(source), runner), source);
+        if (!requireNonNull(pins.get(source)).isIntact(token)) {
+          throw createConflict();
+        }
+        synchronized (this) {
+          confirmedReads.add(read);
+        }
+      }
+    }
+  }
+
+  /**
    * Withdraws the reads of a statement that met a replaced part before it returned rows, and finds
    * the pins for its next execution.
    */
@@ -205,6 +231,11 @@ public final class SessionSnapshot {
 
   /** Confirms, after the last statement, that all of them saw one state. */
   public synchronized void verifyReads(QueryRunner runner) {
+    List<Read> openReads = new ArrayList<>(reads);
+    if (reads.stream().noneMatch(Read::canBeLate)) {
+      confirmedReads.forEach(openReads::remove);
+    }
+    Set<Source> openSources = openReads.stream().map(Read::source).collect(Collectors.toSet());
     // An ALTER that applied to a statement is either still pending, or has rewritten the parts.
     Map<Tracked, ChangeToken> mappedTokens =
         tokenReader.readTokens(List.copyOf(mappedDefinitions), runner);
@@ -215,7 +246,8 @@ public final class SessionSnapshot {
     long startNanos = System.nanoTime();
     Map<Tracked, ChangeToken> current =
         tokenReader.readTokensSince(
-            Stream.concat(cutSources.stream().filter(this::isRead), listedDefinitions).toList(),
+            Stream.concat(cutSources.stream().filter(openSources::contains), listedDefinitions)
+                .toList(),
             startNanos,
             runner);
     if (mappedDefinitions.stream()
@@ -226,7 +258,7 @@ public final class SessionSnapshot {
     }
     verifyDefinitions(current, startNanos, runner);
     List<Read> changedReads =
-        reads.stream().filter(read -> !isUnchanged(read.source, current)).toList();
+        openReads.stream().filter(read -> !isUnchanged(read.source, current)).toList();
     boolean isOneLateRead = changedReads.size() == 1 && changedReads.getFirst().canBeLate();
     if (!isOneLateRead && !changedReads.stream().allMatch(read -> hasReadCut(read, current))) {
       throw createConflict();

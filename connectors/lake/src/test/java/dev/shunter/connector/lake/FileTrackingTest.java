@@ -1,0 +1,119 @@
+package dev.shunter.connector.lake;
+
+import static dev.shunter.connector.lake.LakeFixture.compareColumn;
+import static dev.shunter.connector.lake.LakeFixture.createScan;
+import static dev.shunter.connector.lake.LakeFixture.readRows;
+import static dev.shunter.connector.lake.LakeFixture.writeQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Sets;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.core.connector.TableState;
+import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The barriers and loads by which the store of copies follows plain Parquet tables. */
+final class FileTrackingTest extends MockS3Suite {
+  @BeforeEach
+  void writeTable() throws Exception {
+    writeQuery(directory.resolve("t/1.parquet"), "SELECT 1 AS v");
+    writeQuery(directory.resolve("t/2.parquet"), "SELECT 2 AS v");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loadsOnlyAddedAndReplacedFiles(boolean isS3) throws Exception {
+    try (Connector own = isS3 ? server.openConnector() : LakeFixture.openDirectory(directory)) {
+      TableMirror mirror = new TableMirror(own, "t");
+      assertThat(mirror.refreshParts()).isEqualTo(2);
+      assertThat(mirror.refreshParts()).isZero();
+      writeQuery(directory.resolve("t/3.parquet"), "SELECT 3 AS v");
+      writeQuery(directory.resolve("t/2.parquet"), "SELECT 4 AS v");
+      assertThat(mirror.refreshParts()).isEqualTo(2);
+      Files.delete(directory.resolve("t/1.parquet"));
+      assertThat(mirror.refreshParts()).isZero();
+      assertThat(mirror.listValues()).containsExactly(3L, 4L);
+    }
+  }
+
+  @Test
+  void refusesToLoadAReplacedFile() throws Exception {
+    PlanNode scan = createScan(connector, "t");
+    Set<?> parts = new TableMirror(connector, "t").readState(null).parts();
+    writeQuery(directory.resolve("t/2.parquet"), "SELECT 4 AS v");
+    assertThatThrownBy(
+            () ->
+                connector
+                    .findCopySource()
+                    .loadParts(scan, parts, TableMirror.createDeadline(), (_, _) -> {}))
+        .isInstanceOf(SnapshotChangedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 3 AS v, 4 AS added", "SELECT 3::BIGINT AS v"})
+  void omitsATableWhoseColumnsHaveChanged(String query) throws Exception {
+    TableMirror mirror = new TableMirror(connector, "t");
+    writeQuery(directory.resolve("t/3.parquet"), query);
+    assertThat(mirror.readState(null)).isNull();
+  }
+
+  @Test
+  void omitsATableThatMayBeListedButNotRead() {
+    TableMirror mirror = new TableMirror(connector, "t");
+    assertThat(mirror.refreshParts()).isEqualTo(2);
+    server.forbidReads();
+    assertThat(mirror.readState(null)).isNull();
+  }
+
+  @Test
+  void listsOnlyThePartitionsThatAFilterSelects() throws Exception {
+    writeQuery(
+        directory.resolve("u"),
+        "SELECT range AS v, 0 AS w, range AS p FROM range(20)",
+        "PARTITION_BY p");
+    TableMirror mirror = new TableMirror(connector, "u");
+    Set<?> allParts = mirror.readState(null).parts();
+    PlanNode scan = Plans.createScan(createScan(connector, "u").table(), List.of(0, 2));
+    Object partitions =
+        connector
+            .findCopySource()
+            .findPartitions(
+                new PlanNode.Filter(
+                    scan, compareColumn(scan, "p", ComparisonOperator.GREATER, 18L)),
+                FragmentArguments.NONE.context());
+    writeQuery(directory.resolve("u/p=20/data_0.parquet"), "SELECT 20::BIGINT AS v, 0 AS w");
+    server.takeListedPrefixes();
+
+    TableState.Parts state = mirror.readState(partitions);
+    assertThat(server.takeListedPrefixes()).containsOnly("u/", "u/p=19/*", "u/p=20/*");
+    assertThat(state.parts()).hasSize(2);
+    assertThat(Sets.filter(allParts, state.isInScope()::test))
+        .hasSize(1)
+        .allMatch(state.parts()::contains);
+  }
+
+  @Test
+  void reportsTheFilesOfTheInstantThatASessionSaw() throws Exception {
+    writeQuery(directory.resolve("u/1.parquet"), "SELECT 1 AS v");
+    Table table = createScan(connector, "t").table();
+    try (StateSession session =
+        connector.findCopySource().openSession(LakeFixture.createOptions(true), List.of(table))) {
+      assertThat(readRows(connector, session, createScan(connector, "u"), 1)).containsExactly("1");
+      writeQuery(directory.resolve("t/3.parquet"), "SELECT 3 AS v");
+      assertThat(((TableState.Parts) session.readStates().get(table)).parts()).hasSize(2);
+    }
+  }
+}

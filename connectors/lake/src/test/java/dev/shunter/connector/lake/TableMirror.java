@@ -1,0 +1,56 @@
+package dev.shunter.connector.lake;
+
+import com.google.common.collect.Sets;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.TableState;
+import dev.shunter.core.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Follows the first column of a table by barriers and loads, as the store of copies does. */
+final class TableMirror {
+  private final CopySource source;
+  private final PlanNode.Scan scan;
+  private final Map<Object, List<Object>> valuesByPart = new HashMap<>();
+
+  TableMirror(Connector connector, String tableName) {
+    source = connector.findCopySource();
+    scan = LakeFixture.createScan(connector, tableName);
+  }
+
+  /** Returns null if the barrier omits the table. */
+  TableState.Parts readState(Object partitions) {
+    CopySource.Scope scope = new CopySource.Scope(scan.table(), partitions);
+    return (TableState.Parts) source.readBarrier(Set.of(scope), createDeadline()).get(scope);
+  }
+
+  /** Moves to the current state, and returns the number of parts that it has loaded. */
+  int refreshParts() {
+    Set<?> parts = readState(null).parts();
+    valuesByPart.keySet().retainAll(parts);
+    Set<?> addedParts = Set.copyOf(Sets.difference(parts, valuesByPart.keySet()));
+    addedParts.forEach(part -> valuesByPart.put(part, new ArrayList<>()));
+    source.loadParts(
+        scan,
+        addedParts,
+        createDeadline(),
+        (part, batch) -> {
+          for (int row = 0; row < batch.rowCount(); row++) {
+            valuesByPart.get(part).add(batch.getColumn(0).getValue(row));
+          }
+        });
+    return addedParts.size();
+  }
+
+  List<Object> listValues() {
+    return valuesByPart.values().stream().flatMap(List::stream).sorted().toList();
+  }
+
+  static long createDeadline() {
+    return LakeFixture.createOptions(false).deadlineNanos();
+  }
+}

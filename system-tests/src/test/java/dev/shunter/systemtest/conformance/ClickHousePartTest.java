@@ -47,7 +47,8 @@ final class ClickHousePartTest extends ClickHouseFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1 << 20}) @Timeout(60)
+  @ValueSource(ints = {0, 1 << 20})
+  @Timeout(60)
   void replacesAPartWhoseColumnsExchangeTheirNames(int wideByteCount) throws Exception {
     createDatabase(
         "CREATE TABLE @.t (k Int32, v Int32) ORDER BY () SETTINGS min_bytes_for_wide_part = %d, cleanup_delay_period = 1, max_cleanup_delay_period = 1, cleanup_delay_period_random_add = 0 AS SELECT 1, 2"
@@ -59,9 +60,13 @@ final class ClickHousePartTest extends ClickHouseFixture {
           "ALTER TABLE @.t RENAME COLUMN v TO k",
           "ALTER TABLE @.t RENAME COLUMN w TO v",
           "ALTER TABLE @.t MODIFY COLUMN k Int32 FIRST");
-// The renames count as pending until the table's next cleanup.
-while (getSource(own).readBarrier(Set.of(createScope(own, "t")), createDeadline()).isEmpty()) { Thread.sleep(100); }
-assertThat(loadKeys(own, Sets.difference(readParts(own), earlierParts)).values())
+      // The renames count as pending until the table's next cleanup.
+      while (getSource(own)
+          .readBarrier(Set.of(createScope(own, "t")), createDeadline())
+          .isEmpty()) {
+        Thread.sleep(100);
+      }
+      assertThat(loadKeys(own, Sets.difference(readParts(own), earlierParts)).values())
           .containsExactly(List.of(2L));
     }
   }

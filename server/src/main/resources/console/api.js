@@ -6,7 +6,8 @@
  *   p99Ms: number, maximumMs: number}} Sample
  * @typedef {{name: string, type: string, isAvailable: boolean, error: string?, tableCount: number,
  *   connectionLimit: number, activeConnections: number, queuedRequests: number,
- *   statementCount: number, transferredRows: number, loadFactor: number}} Backend
+ *   statementCount: number, transferredRows: number, loadFactor: number, copyReadCount: number,
+ *   copyMissCount: number, copyBytes: number, barrierCount: number}} Backend
  * @typedef {{backend: string, availableMs: number, spentMs: number, runningExperiments: number,
  *   queryTokens: number, queryShare: number, observationCount: number, grantedCount: number, deniedCount: number,
  *   isPaused: boolean}} Budget

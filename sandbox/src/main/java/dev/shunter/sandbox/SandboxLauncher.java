@@ -182,11 +182,11 @@ final class SandboxLauncher {
     if (network != null) {
       layout.selectLocal(layout.getProxies()).forEach(proxy -> proxy.setConditions(network));
     }
-    Tasks.runConcurrently(
+    String copyMemory = layout.findCopyMemory(); Tasks.runConcurrently(
         "configure a planner",
         layout.selectLocal(layout.getPlanners()),
         planner ->
-            planner.writeConfiguration(layout.getPlanners(), layout.createPlannerBackends()));
+            planner.writeConfiguration(layout.getPlanners(), layout.createBackendConfigurations(), copyMemory));
   }
 
   private void startPlanners(SandboxLayout layout) {

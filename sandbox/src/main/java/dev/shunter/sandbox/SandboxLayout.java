@@ -1,5 +1,9 @@
 package dev.shunter.sandbox;
 
+import org.jspecify.annotations.Nullable;
+
+import java.util.Objects;
+
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
@@ -29,7 +33,7 @@ import java.util.stream.Stream;
  * <p>The port range holds the planners' SQL, console and cluster ports, then each backend's ports.
  */
 final class SandboxLayout {
-  private static final int MAXIMUM_COPY_KILOBYTE_COUNT = 128 << 10;
+  private static final double DEFAULT_COPY_SHARE = 0.1;
 
   private final Path directory;
   private final SandboxSpecification specification;
@@ -174,36 +178,14 @@ final class SandboxLayout {
     return configurations;
   }
 
-  /**
-   * As {@link #createBackendConfigurations}, with copies within 2% of the dataset: the lake gets
-   * 0.5% of its bytes, ClickHouse 1% of its values, and the small tables have less than 0.5%.
-   */
-  Map<String, Map<String, Object>> createPlannerBackends() {
-    Dataset dataset = getDataset();
-    long byteCount =
-        dataset.getTables().stream()
-            .mapToLong(table -> dataset.getFile(table).toFile().length())
-            .sum();
+  /** Returns each planner's memory for copies, or null on a machine without data. An uncompressed value counts as eight bytes. */
+ @Nullable String findCopyMemory() { Dataset dataset = getDataset();
     long valueCount =
         dataset.getTables().stream()
             .filter(table -> Files.exists(dataset.getFile(table)))
             .mapToLong(table -> dataset.countRows(table) * table.columns().size())
             .sum();
-    Map<String, Map<String, Object>> configurations = createBackendConfigurations();
-    configurations.replaceAll((_, keys) -> new LinkedHashMap<>(keys));
-    for (Map<String, Object> keys : configurations.values()) {
-      if ("lake".equals(keys.get("type"))) {
-        keys.put("copy_memory", formatCopyMemory(byteCount / 200));
-      } else if ("clickhouse".equals(keys.get("type"))) {
-        keys.put("table_copy_memory", formatCopyMemory(valueCount * Long.BYTES / 100));
-      }
-    }
-    return configurations;
-  }
-
-  private static String formatCopyMemory(long byteCount) {
-    return Math.clamp(byteCount / 1024, 1, MAXIMUM_COPY_KILOBYTE_COUNT) + "KB";
-  }
+    double share = Objects.requireNonNullElse(specification.copyShare(), DEFAULT_COPY_SHARE); return valueCount == 0 && share > 0 ? null : (long) (share * valueCount * Long.BYTES) / 1024 + "KB"; }
 
   private ServerAddress createAddress(String name, String host, int port) {
     return new ServerAddress(name, directory.resolve(name), host, port);

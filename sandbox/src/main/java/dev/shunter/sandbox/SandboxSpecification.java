@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public record SandboxSpecification(
     int plannerCount,
     Engines engines,
-    boolean areChangeFeedsDisabled,
+    boolean areChangeFeedsDisabled, @Nullable Double copyShare,
     DatasetSchema schema,
     double scale,
     long seed,

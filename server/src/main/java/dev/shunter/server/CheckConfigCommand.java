@@ -1,5 +1,7 @@
 package dev.shunter.server;
 
+import dev.shunter.core.connector.CopySource;
+
 import com.google.common.collect.Iterables;
 import dev.shunter.access.LdapSettings;
 import dev.shunter.access.TlsContexts;
@@ -60,7 +62,7 @@ final class CheckConfigCommand implements Callable<Integer> {
 
   @Spec private CommandSpec specification;
   private final Set<String> warnings = new ConcurrentSkipListSet<>();
-  private int failureCount;
+  private final Map<String, String> feedsByBackend = new ConcurrentHashMap<>(); private int failureCount;
 
   @Override
   public Integer call() {
@@ -123,7 +125,7 @@ final class CheckConfigCommand implements Callable<Integer> {
           if (check.isCompletedExceptionally()) {
             undiscovered.put(name, () -> "its check failed");
           } else {
-            discoveries.add(check.join());
+            discoveries.add(check.join()); if (feedsByBackend.get(name) instanceof String feed) { specification.commandLine().getOut().println("feed    backend " + name + ": " + feed); }
           }
         });
     return new CatalogSnapshot(0, List.of(), discoveries, views, undiscovered);
@@ -153,7 +155,7 @@ final class CheckConfigCommand implements Callable<Integer> {
         throw new IllegalStateException(failure);
       }
       discovery.warnings().forEach(warning -> warnings.add("backend " + name + ": " + warning));
-      return discovery;
+      if (connector.findCopySource() instanceof CopySource source) { feedsByBackend.put(name, source.describeFeed()); } return discovery;
     }
   }
 

@@ -42,23 +42,13 @@ public final class EnvironmentOptions extends CommonSandboxOptions {
 
   @Option(
       names = "--no-copies",
-      description = "The planners keep no copies of tables or of lake files.")
+      description = "The same as --copy-share 0.")
   public boolean omitsCopies;
 
   SandboxOptions.Builder createBuilder(Path sandboxDirectory, DatasetSchema schema) {
     DatasetSchema rotated = rotateKinds(schema);
     SandboxOptions.Builder builder = createBuilder(sandboxDirectory);
-    if (omitsCopies) {
-      rotated
-          .backends()
-          .forEach(
-              (backend, kind) -> {
-                builder.plannerSetting("backends." + backend + ".table_copy_memory", "0MB");
-                if (kind == BackendKind.LAKE) {
-                  builder.plannerSetting("backends." + backend + ".copies", false);
-                }
-              });
-    }
+    if (omitsCopies) { builder.copyShare(0.0); }
     return builder.schema(rotated).scale(scale).port(port);
   }
 

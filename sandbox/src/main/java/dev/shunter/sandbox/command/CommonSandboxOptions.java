@@ -49,6 +49,9 @@ public class CommonSandboxOptions {
       description = "The share of queries that may be experiments.")
   public double explorationShare = 0.05;
 
+ @Option(names = "--copy-share", paramLabel = "SHARE", description = "Each planner's memory for copies, as a share of the data's uncompressed values. Default: 0.1")
+ public @Nullable Double copyShare;
+
   @Option(
       names = "--profile-seed",
       paramLabel = "SEED",
@@ -76,7 +79,7 @@ public class CommonSandboxOptions {
             .disableChangeFeeds(areChangeFeedsDisabled)
             .seed(seed)
             .dataDirectory(dataDirectory)
-            .explorationShare(explorationShare)
+            .explorationShare(explorationShare).copyShare(copyShare)
             .profileSeed(profileSeed)
             .progress(System.out::println);
     if (roundTripMillis != null || megabitsPerSecond != null) {

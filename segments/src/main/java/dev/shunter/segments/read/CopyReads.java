@@ -1,5 +1,8 @@
 package dev.shunter.segments.read;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
@@ -56,7 +59,7 @@ public final class CopyReads {
   private final boolean isMultiStatement;
   private final ToDoubleFunction<Table> tableSizes;
   private final long queryStartNanos;
-  private final ReadSet reads = new ReadSet();
+  private final AtomicLong waitNanos = new AtomicLong(); private final ReadSet reads = new ReadSet();
   private final Set<CopySource.Scope> scopes = new HashSet<>(4);
   private @Nullable CompletableFuture<Map<CopySource.Scope, TableState>> barrier;
   private @Nullable List<Table> sessionTables;
@@ -88,6 +91,7 @@ public final class CopyReads {
   /**
    * Finds the segments of a fragment, and on a hit requests the barrier that will prove them.
    *
+   * @param estimateNanos the model's duration of the fragment's statement
    * @param blockingRunner runs any wait, on the calling thread
    * @return null if copies cannot serve the fragment at present, whatever they hold
    */
@@ -95,13 +99,13 @@ public final class CopyReads {
       FragmentScans fragment,
       EvaluationContext context,
       List<List<Batch>> sentTables,
-      Executor blockingRunner) {
-    FragmentRead read = findSegments(fragment, context, sentTables);
+      long estimateNanos, Executor blockingRunner) {
+    FragmentRead read = findSegments(fragment, context, sentTables, estimateNanos);
     if (read != null && read.isHit() && fragment.takeBarrierWait()) {
       List<ScanRead> scans = read.listReads();
       List<CopySource.Scope> readScopes = createScopes(scans, context);
       blockingRunner.execute(() -> advanceCopies(scans, readScopes, context.cancellation()));
-      read = findSegments(fragment, context, sentTables);
+      read = findSegments(fragment, context, sentTables, estimateNanos);
     }
     if (read != null && read.isHit() && !addReads(read, createScopes(read.listReads(), context))) {
       read = null;
@@ -113,9 +117,8 @@ public final class CopyReads {
   /** Records that the statement of a fragment took {@code nanos}, since {@code read} was no hit. */
   public void recordStatement(FragmentRead read, long nanos) {
     backend.recordMiss();
-    UnloadedDuration duration = read.getStatementDuration();
-    duration.addSample(nanos);
-    for (Miss miss : read.listMisses(duration.getNanos(), tableSizes)) {
+    read.getFragment().getStatementDuration().addSample(nanos);
+    for (Miss miss : read.listMisses(tableSizes)) {
       miss.copy().getStatementDuration().addSample(nanos);
       store.recordMiss(backend, miss);
     }
@@ -132,18 +135,11 @@ public final class CopyReads {
     if (!isMultiStatement || !(backend.findSource() instanceof CopySource source)) {
       return null;
     }
-    addPlannedScopes();
-    sessionTables = scopes.stream().map(CopySource.Scope::table).toList();
-    return scopes.isEmpty() ? null : source.openSession(options, sessionTables);
+    sessionTables = Stream.concat(scopes.stream(), listPlannedScopes().stream()).map(CopySource.Scope::table).distinct().toList();
+    return sessionTables.isEmpty() ? null : source.openSession(options, sessionTables);
   }
 
-  /** Stops further reads, for a statement whose state is unknown. Returns false after any read. */
-  public synchronized boolean forbidReads() {
-    if (reads.isEmpty()) {
-      sessionTables = List.of();
-    }
-    return reads.isEmpty();
-  }
+  
 
   public synchronized void setSessionStates(Map<Table, TableState> states) {
     sessionStates = states;
@@ -153,7 +149,10 @@ public final class CopyReads {
     return !reads.isEmpty();
   }
 
-  /** Tests whether the run has also sent statements. */
+  /** Returns for how long the run has waited for barriers and changes. */
+ public long getWaitNanos() { return waitNanos.get(); }
+
+ /** Tests whether the run has also sent statements. */
   public synchronized boolean hasSession() {
     return sessionTables != null;
   }
@@ -166,14 +165,14 @@ public final class CopyReads {
     if (!hasReads()) {
       return true;
     }
-    boolean isValid;
+    long startNanos = System.nanoTime(); boolean isValid;
     if (findSessionStates() instanceof Map<Table, TableState> states) {
       isValid = reads.validateAll(scope -> states.get(scope.table()), true);
     } else {
       var states = waitForBarrier(List.of(), BARRIER_TIMEOUT_NANOS, cancellation);
       isValid = states != null && reads.validateAll(states::get, false);
     }
-    if (!isValid) {
+    waitNanos.addAndGet(System.nanoTime() - startNanos); if (!isValid) {
       backend.recordRepeat();
     }
     return isValid;
@@ -184,12 +183,11 @@ public final class CopyReads {
   }
 
   private @Nullable FragmentRead findSegments(
-      FragmentScans fragment, EvaluationContext context, List<List<Batch>> sentTables) {
-    List<@Nullable TableCopy> copies = findCopies(fragment);
+      FragmentScans fragment, EvaluationContext context, List<List<Batch>> sentTables, long estimateNanos) { List<@Nullable TableCopy> copies = findCopies(fragment);
     try {
       return copies == null
           ? null
-          : new FragmentRead(fragment, copies, context, sentTables, store::reserveIndex);
+          : new FragmentRead(fragment, copies, context, sentTables, estimateNanos, store::reserveIndex);
     } catch (SqlException error) {
       // The statement decides whether the query has this error.
       LOGGER.debug("Could not evaluate a filter on segments", error);
@@ -215,17 +213,16 @@ public final class CopyReads {
   private static boolean hasSlowBarrier(TableCopy copy, FragmentScans fragment) {
     long barrierNanos = copy.getBarrierNanos();
     return barrierNanos > NEGLIGIBLE_BARRIER_NANOS
-        && barrierNanos > 2 * fragment.getStatementDuration(0).getNanos();
+        && barrierNanos > 2 * fragment.getStatementDuration().getNanos();
   }
 
-  /** A barrier is narrowed only for a run's single read, since later ones may need other parts. */
+  
   private List<CopySource.Scope> createScopes(List<ScanRead> scans, EvaluationContext context) {
     List<CopySource.Scope> created = new ArrayList<>(scans.size());
     for (ScanRead read : scans) {
       FilteredScan scan = read.getScan();
       Object partitions =
-          !isMultiStatement
-                  && scan.findUncorrelatedFilter() instanceof PlanNode.Filter filter
+          scan.findUncorrelatedFilter() instanceof PlanNode.Filter filter
                   && backend.findSource() instanceof CopySource source
               ? source.findPartitions(filter, context)
               : null;
@@ -255,33 +252,29 @@ public final class CopyReads {
       return null;
     }
     if (scopes.addAll(addedScopes)) {
-      addPlannedScopes();
-      barrier = backend.getBarriers().requestBarrier(scopes, queryStartNanos);
+      // Where barriers are narrowed, a second one costs less than one for whole tables.
+ if (addedScopes.getFirst().partitions() == null) { scopes.addAll(listPlannedScopes()); } barrier = backend.getBarriers().requestBarrier(scopes, queryStartNanos);
     }
     return barrier;
   }
 
-  /** Adds the tables that other fragments may read, so that one state serves all. */
-  private void addPlannedScopes() {
+  /** Lists the tables that other fragments may read, so that one state serves all. */
+ private List<CopySource.Scope> listPlannedScopes() { List<CopySource.Scope> planned = new ArrayList<>();
     for (FragmentScans fragment : isMultiStatement ? plannedFragments : List.<FragmentScans>of()) {
       if (findCopies(fragment) instanceof List<@Nullable TableCopy> copies) {
         for (TableCopy copy : copies) {
           if (copy != null && !copy.isEmpty()) {
-            scopes.add(new CopySource.Scope(copy.getTable(), null));
-          }
-        }
-      }
-    }
+            planned.add(new CopySource.Scope(copy.getTable(), null)); } } } } return planned;
   }
 
   private void advanceCopies(
       List<ScanRead> scans, List<CopySource.Scope> readScopes, CancellationToken cancellation) {
-    var states = waitForBarrier(readScopes, EARLY_TIMEOUT_NANOS, cancellation);
+    long startNanos = System.nanoTime(); var states = waitForBarrier(readScopes, EARLY_TIMEOUT_NANOS, cancellation);
     for (int index = 0; states != null && index < scans.size(); index++) {
       if (states.get(readScopes.get(index)) instanceof TableState state) {
         scans.get(index).getTableRead().copy().advanceTo(state);
       }
-    }
+    } waitNanos.addAndGet(System.nanoTime() - startNanos);
   }
 
   /** Returns null if there is a session, or if the barrier fails or is late. */

@@ -1,5 +1,7 @@
 package dev.shunter.segments.read;
 
+import java.time.Duration;
+
 import com.google.common.collect.Lists;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.WorkMeter;
@@ -37,6 +39,12 @@ public final class FragmentRead {
   private static final int NANOS_PER_ROW = 20;
   private static final int NANOS_PER_VALUE = 5;
 
+  /** Less local work than this is always preferred to a statement. */
+  private static final long NEGLIGIBLE_LOCAL_NANOS = Duration.ofMillis(3).toNanos();
+
+  /** A statement also costs the planner's CPU, and may use several of the backend's cores. */
+  private static final int STATEMENT_COST_RATIO = 4;
+
   private final FragmentScans fragment;
   private final List<@Nullable TableCopy> copies;
   private final EvaluationContext context;
@@ -45,16 +53,22 @@ public final class FragmentRead {
   private final List<List<Constraint>> constraintLists = new ArrayList<>();
   private final @Nullable ScanRead[] reads;
   private final BitSet unresolvedLeaves = new BitSet();
-  private final long localNanos;
+  private final long estimateNanos;
   private final boolean isHit;
 
-  /** {@code copies} has an entry for each leaf, which is null for a sent table. */
+  /**
+   * Finds the segments.
+   *
+   * @param copies has an entry for each leaf, which is null for a sent table
+   * @param estimateNanos the model's duration of the fragment's statement
+   */
   FragmentRead(
       FragmentScans fragment,
       List<@Nullable TableCopy> copies,
       EvaluationContext context,
       List<List<Batch>> sentTables,
-      LongPredicate indexBudget) {
+      long estimateNanos, LongPredicate indexBudget) {
+this.estimateNanos = estimateNanos;
     this.fragment = fragment;
     this.copies = copies;
     this.context = context;
@@ -68,8 +82,7 @@ public final class FragmentRead {
           read.getEstimatedRowCount()
               * (NANOS_PER_ROW + NANOS_PER_VALUE * read.getScan().getColumns().cardinality());
     }
-    localNanos = unresolvedLeaves.isEmpty() ? (long) nanos : 0;
-    isHit = unresolvedLeaves.isEmpty() && !fragment.prefersStatement(localNanos);
+    isHit = unresolvedLeaves.isEmpty() && (nanos < NEGLIGIBLE_LOCAL_NANOS || nanos / STATEMENT_COST_RATIO < getStatementNanos());
   }
 
   /** Tests whether the fragment should be evaluated on segments. */
@@ -86,9 +99,8 @@ public final class FragmentRead {
     return fragment;
   }
 
-  UnloadedDuration getStatementDuration() {
-    return fragment.getStatementDuration(localNanos);
-  }
+  /** Returns the backend time that a hit saves. A plan's estimate can predate all measurements. */
+  long getStatementNanos() { return Math.max(estimateNanos, fragment.getStatementDuration().getNanos()); }
 
   List<ScanRead> listReads() {
     List<ScanRead> found = new ArrayList<>(reads.length);
@@ -100,8 +112,8 @@ public final class FragmentRead {
     return found;
   }
 
-  /** Lists the scans that no segments cover, among which {@code statementNanos} are divided. */
-  List<Miss> listMisses(long statementNanos, ToDoubleFunction<Table> tableSizes) {
+  /** Lists the scans that no segments cover, among which the statement's time is divided. */
+  List<Miss> listMisses( ToDoubleFunction<Table> tableSizes) {
     return unresolvedLeaves.stream()
         .mapToObj(
             index ->
@@ -109,7 +121,7 @@ public final class FragmentRead {
                     getCopy(index),
                     constraintLists.get(index),
                     getScan(index).getColumns(),
-                    statementNanos / unresolvedLeaves.cardinality(),
+                    getStatementNanos() / unresolvedLeaves.cardinality(),
                     tableSizes.applyAsDouble(getScan(index).getTable())))
         .toList();
   }

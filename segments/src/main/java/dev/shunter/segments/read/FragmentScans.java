@@ -17,21 +17,16 @@ public final class FragmentScans {
   private static final int WAIT_COUNT_PER_CONFLICT = 32;
   private static final int MAXIMUM_WAIT_COUNT = 256;
 
-  /** Local work up to this estimate is not compared with the statement's duration. */
-  private static final long UNCOMPARED_NANOS = Duration.ofMillis(100).toNanos();
-
-  /** The same for a fragment that a backend may answer from the end of an index. */
-  private static final long UNCOMPARED_SHORTCUT_NANOS = Duration.ofMillis(3).toNanos();
+  
 
   private final FragmentLeaves leaves;
   private final List<@Nullable FilteredScan> scans = new ArrayList<>();
   private final UnloadedDuration statementDuration = new UnloadedDuration();
 
-  /** By the binary logarithm of the estimated local work. */
-  private final Map<Integer, UnloadedDuration> largeStatementDurations = new ConcurrentHashMap<>(0);
+  
 
   private final AtomicInteger remainingWaitCount = new AtomicInteger();
-  private boolean mayHaveShortcut;
+  
   private volatile boolean wasHit;
 
   public FragmentScans(PlanNode fragment) {
@@ -46,14 +41,7 @@ public final class FragmentScans {
             default -> null;
           });
     }
-    Plans.visitAll(
-        fragment,
-        node ->
-            mayHaveShortcut |=
-                node instanceof PlanNode.Limit
-                    || node instanceof PlanNode.Apply
-                    || (node instanceof PlanNode.Aggregate aggregate
-                        && aggregate.keys().isEmpty()));
+    
   }
 
   /**
@@ -84,18 +72,7 @@ public final class FragmentScans {
     return scans;
   }
 
-  /** Returns the duration of those statements that would take about {@code localNanos} here. */
-  UnloadedDuration getStatementDuration(long localNanos) {
-    return isCompared(localNanos)
-        ? largeStatementDurations.computeIfAbsent(
-            Long.numberOfLeadingZeros(localNanos), _ -> new UnloadedDuration())
-        : statementDuration;
-  }
-
-  /** Tests whether the statement is much faster than {@code localNanos}, or has to be measured. */
-  boolean prefersStatement(long localNanos) {
-    return isCompared(localNanos) && 2 * getStatementDuration(localNanos).getNanos() < localNanos;
-  }
+  UnloadedDuration getStatementDuration() { return statementDuration; }
 
   /** Records that rows changed between a read and its barrier, so that the query ran again. */
   void recordConflict() {
@@ -108,7 +85,5 @@ public final class FragmentScans {
     return remainingWaitCount.get() > 0 && remainingWaitCount.getAndDecrement() > 0;
   }
 
-  private boolean isCompared(long localNanos) {
-    return localNanos > (mayHaveShortcut ? UNCOMPARED_SHORTCUT_NANOS : UNCOMPARED_NANOS);
-  }
+  
 }

@@ -28,12 +28,11 @@ final class ReadSet {
   /** {@code scopes} has an entry for each scan of {@code fragment}. */
   void addReads(FragmentRead fragment, List<CopySource.Scope> scopes) {
     List<ScanRead> scans = fragment.listReads();
-    long statementNanos = fragment.getStatementDuration().getNanos();
+    long statementNanos = fragment.getStatementNanos();
     for (int index = 0; index < scans.size(); index++) {
       TableRead read = scans.get(index).getTableRead();
-      long nanos =
-          statementNanos > 0 ? statementNanos : read.copy().getStatementDuration().getNanos();
-      entries.add(new Entry(read, scopes.get(index), fragment.getFragment(), nanos / scans.size()));
+      
+      entries.add(new Entry(read, scopes.get(index), fragment.getFragment(), statementNanos / scans.size()));
     }
   }
 

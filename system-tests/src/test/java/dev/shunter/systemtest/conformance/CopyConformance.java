@@ -1,0 +1,241 @@
+package dev.shunter.systemtest.conformance;
+
+import com.google.common.collect.Maps;
+import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** What every connector's {@link CopySource} must achieve on its engine, with the real store. */
+abstract class CopyConformance {
+  private static final int ROW_COUNT = 40_000;
+  private static final int HOT_ID_COUNT = 60;
+  private static final int HOT_OWNER_COUNT = 6;
+  private static final int COMMIT_COUNT = 60;
+  private static final long WHOLE_TABLE_BYTE_LIMIT = 16 << 20;
+  private static final long RANGE_BYTE_LIMIT = 150_000;
+  private static final String SUMMARY = "SELECT count(*), sum(amount), max(note) FROM item WHERE amount >= 0";
+
+  /** A row of the table {@code item}, whose columns have these names and are bigint or text. */
+  record Item(long id, Long owner, long amount, String note) {}
+
+  /** An insert if {@code before} is null, a delete if {@code after} is, and else an update. */
+  record Write(Item before, Item after) {}
+
+  private record Query(String condition, Predicate<Item> filter) {
+    String getText() {
+      return "SELECT id, owner, amount, note FROM item WHERE " + condition + " ORDER BY id";
+    }
+
+    List<String> evaluateOn(SortedMap<Long, Item> items) {
+      return items.values().stream().filter(filter)
+          .map(item -> Stream.of(item.id, item.owner, item.amount, item.note)
+              .map(value -> Objects.toString(value, Outcome.NULL)).collect(Collectors.joining(Outcome.SEPARATOR)))
+          .toList();
+    }
+  }
+
+  private final RandomGenerator random = new SplittableRandom(1);
+
+  /** The rows that queries select, after each commit that has started. */
+  private final List<SortedMap<Long, Item>> history = new CopyOnWriteArrayList<>();
+
+  private volatile int acknowledgedCount;
+  ConnectorHarness harness;
+
+  /**
+   * Replaces the table {@code item}, with the key {@code id} and an index on {@code owner}. Returns
+   * a new harness that has discovered it, and whose user may only read.
+   */
+  abstract ConnectorHarness createTable(List<Item> items) throws Exception;
+
+  /** Commits {@code writes} in order and atomically. An update sets only the columns that differ. */
+  abstract void commitWrites(List<Write> writes) throws Exception;
+
+  /** If false, each commit has one write, which keeps the row's {@code id}. */
+  abstract boolean hasTransactions();
+
+  /** Removes all rows with the engine's bulk operation. */
+  abstract void truncateTable() throws Exception;
+
+  /** Makes the harness's statements on the table fail, by a revoked grant if the engine has any. */
+  abstract void revokeAccess() throws Exception;
+
+  /** Changes what {@code note} holds or means, by DDL if the engine has any. */
+  abstract void changeDefinition() throws Exception;
+
+  /** Ends the feed's connection in the backend, or replaces the table's parts with equal rows. */
+  abstract void interruptFeed() throws Exception;
+
+  @BeforeEach
+  final void createHarness() throws Exception {
+    List<Item> items =
+        LongStream.range(0, ROW_COUNT)
+            .mapToObj(id -> id < HOT_ID_COUNT ? drawItem(id) : new Item(id, HOT_OWNER_COUNT + id / 10, id * id, "note " + id % 7))
+            .toList();
+    history.add(new TreeMap<>(Maps.uniqueIndex(items.subList(0, HOT_ID_COUNT), Item::id)));
+    harness = createTable(items);
+    harness.getCopies().setByteLimit(WHOLE_TABLE_BYTE_LIMIT);
+  }
+
+  @AfterEach
+  final void closeHarness() {
+    harness.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {WHOLE_TABLE_BYTE_LIMIT, RANGE_BYTE_LIMIT})
+  final void showsOneCurrentStateBesideWriters(long byteLimit) throws Exception {
+    harness.getCopies().setByteLimit(byteLimit);
+    List<Query> queries =
+        List.of(
+            new Query("id BETWEEN 0 AND " + (HOT_ID_COUNT - 1), _ -> true),
+            new Query("id IN (1, 2, 3, 5, 8)", item -> Set.of(1L, 2L, 3L, 5L, 8L).contains(item.id)),
+            new Query("owner BETWEEN 1 AND 3", item -> item.owner != null && item.owner >= 1 && item.owner <= 3));
+    AtomicBoolean isWriting = new AtomicBoolean(true);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<?>> readers = new ArrayList<>();
+      try {
+        for (Query query : queries) {
+          readers.add(threads.submit(() -> { while (isWriting.get()) { checkQuery(query); } }));
+        }
+        for (int count = 0; count <= COMMIT_COUNT; count++) {
+          if (count % 20 == 0) {
+            for (Query query : queries) {
+              assertThat(harness.readRowsFromCopies(query.getText())).isEqualTo(query.evaluateOn(history.getLast()));
+            }
+          }
+          commitRandomWrites();
+          checkQuery(queries.get(count % queries.size()));
+        }
+      } finally {
+        isWriting.set(false);
+      }
+      for (Future<?> reader : readers) {
+        reader.get();
+      }
+    }
+  }
+
+  @Test
+  final void showsATruncatedTable() throws Exception {
+    assertThat(harness.readRowsFromCopies(SUMMARY).getFirst()).startsWith(ROW_COUNT + Outcome.SEPARATOR);
+    truncateTable();
+    assertThat(readAfterChange(SUMMARY).rows().getFirst()).startsWith("0" + Outcome.SEPARATOR);
+  }
+
+  @Test
+  final void failsAfterARevokedGrant() throws Exception {
+    harness.readRowsFromCopies(SUMMARY);
+    revokeAccess();
+    assertThatThrownBy(() -> harness.readRows(SUMMARY)).isInstanceOf(SqlException.class);
+  }
+
+  @Test
+  final void actsAsWithoutCopiesAfterAChangedDefinition() throws Exception {
+    List<String> earlierRows = harness.readRowsFromCopies(SUMMARY);
+    changeDefinition();
+    Outcome outcome = readAfterChange(SUMMARY);
+    harness.getCopies().setByteLimit(0);
+    assertThat(outcome).isEqualTo(readAfterChange(SUMMARY));
+    assertThat(outcome.rows()).isNotEqualTo(earlierRows);
+  }
+
+  @Test
+  final void missesNoChangeInAGapOfTheFeed() throws Exception {
+    Query query = new Query("id BETWEEN 0 AND " + (HOT_ID_COUNT - 1), _ -> true);
+    harness.readRowsFromCopies(query.getText());
+    interruptFeed();
+    for (int count = 0; count < 5; count++) {
+      commitRandomWrites();
+      checkQuery(query);
+    }
+    assertThat(harness.readRowsFromCopies(query.getText())).isEqualTo(query.evaluateOn(history.getLast()));
+  }
+
+  /** Repeats a query that lost its snapshot, after a discovery, as the server does. */
+  private Outcome readAfterChange(String query) {
+    try {
+      try {
+        return new Outcome(harness.readRows(query), null);
+      } catch (SnapshotChangedException _) {
+        return new Outcome(harness.discoverTables().readRows(query), null);
+      }
+    } catch (SqlException error) {
+      return new Outcome(List.of(), error.getState().getCode());
+    }
+  }
+
+  private void checkQuery(Query query) {
+    int firstIndex = acknowledgedCount;
+    List<String> rows = harness.readRowsWithRetries(query.getText());
+    assertThat(history.stream().skip(firstIndex).map(query::evaluateOn)).as(query.condition).contains(rows);
+  }
+
+  private void commitRandomWrites() throws Exception {
+    SortedMap<Long, Item> items = new TreeMap<>(history.getLast());
+    List<Write> writes = new ArrayList<>();
+    for (int count = hasTransactions() ? random.nextInt(1, 6) : 1; count > 0; count--) {
+      Write write = drawWrite(items);
+      writes.add(write);
+      if (write.before != null) {
+        items.remove(write.before.id);
+      }
+      if (write.after != null) {
+        items.put(write.after.id, write.after);
+      }
+    }
+    history.add(items);
+    commitWrites(writes);
+    acknowledgedCount = history.size() - 1;
+  }
+
+  private Write drawWrite(Map<Long, Item> items) {
+    Item drawn = drawItem(random.nextInt(HOT_ID_COUNT));
+    Item old = items.get(drawn.id);
+    long otherId = random.nextInt(HOT_ID_COUNT);
+    if (old == null) {
+      return new Write(null, drawn);
+    }
+    if (hasTransactions() && !items.containsKey(otherId)) {
+      return new Write(old, new Item(otherId, old.owner, old.amount, old.note));
+    }
+    return new Write(old,
+        switch (random.nextInt(4)) {
+          case 0 -> null;
+          case 1 -> new Item(old.id, old.owner, old.amount + 1, drawn.note);
+          default -> new Item(old.id, drawn.owner, old.amount + 1, old.note);
+        });
+  }
+
+  /** Some rows get an owner outside the held ranges, or none. */
+  private Item drawItem(long id) {
+    int owner = random.nextInt(-2, HOT_OWNER_COUNT);
+    return new Item(id, owner == -2 ? null : Long.valueOf(owner == -1 ? 1_000_000 : owner), random.nextInt(1000), random.nextInt(5) == 0 ? null : "é " + random.nextInt(100));
+  }
+}

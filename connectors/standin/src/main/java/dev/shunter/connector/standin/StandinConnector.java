@@ -1,5 +1,7 @@
 package dev.shunter.connector.standin;
 
+import dev.shunter.core.connector.CopySource;
+
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
@@ -63,7 +65,9 @@ final class StandinConnector extends WireConnector {
     return statement == null ? null : new Fragment(backend.getName(), fragment, statement.text());
   }
 
-  /** DuckDB cannot share a snapshot between connections. */
+  @Override public CopySource findCopySource() { return new StandinCopySource(backend); }
+
+ /** DuckDB cannot share a snapshot between connections. */
   @Override
   public boolean allowsConcurrentStatements() {
     return false;

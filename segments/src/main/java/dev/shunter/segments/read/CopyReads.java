@@ -201,7 +201,7 @@ public final class CopyReads {
     boolean hasScan = false;
     for (FilteredScan scan : fragment.getScans()) {
       TableCopy copy = scan == null ? null : backend.findCopy(scan.getTable());
-      if (scan != null && (copy == null || copy.isLate() || hasSlowBarrier(copy, fragment))) {
+      if (scan != null && (copy == null || scan.discoversFields() || copy.isLate() || hasSlowBarrier(copy, fragment))) {
         return null;
       }
       hasScan |= scan != null;

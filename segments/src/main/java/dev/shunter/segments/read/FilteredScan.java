@@ -1,5 +1,7 @@
 package dev.shunter.segments.read;
 
+import dev.shunter.core.connector.InferredSchema;
+
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
@@ -31,14 +33,14 @@ final class FilteredScan {
   private final List<KeyCondition> correlatedConditions = new ArrayList<>();
   private final List<Integer> residualColumnIndexes;
   private final @Nullable CompiledExpression residual;
-  private final boolean isCorrelated;
+  private final boolean isCorrelated; private final boolean discoversFields;
   private final boolean isResidualRepeatable;
 
   /** {@code correlatedIndexes} are the parameters that lateral joins within the fragment set. */
   FilteredScan(
       PlanNode.Scan scan, PlanNode.@Nullable Filter filter, Set<Integer> correlatedIndexes) {
     this.scan = scan;
-    this.filter = filter;
+    this.filter = filter; discoversFields = InferredSchema.readsAllFields(scan);
     scan.columnIndexes().forEach(columns::set);
     Predicate<Expression> isCorrelation =
         node ->
@@ -63,7 +65,10 @@ final class FilteredScan {
     isResidualRepeatable = !isCorrelated && !ExpressionProperties.isVolatile(predicate);
   }
 
-  Table getTable() {
+  /** Tests whether the scan must see fields that are no columns yet, which no segment has. */
+ boolean discoversFields() { return discoversFields; }
+
+ Table getTable() {
     return scan.table();
   }
 

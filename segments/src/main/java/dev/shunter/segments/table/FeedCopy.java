@@ -21,7 +21,7 @@ final class FeedCopy extends TableCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedCopy.class);
 
   /** How long a query waits for the feed, before it sends statements instead. */
-  private static final long FEED_TIMEOUT_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long FEED_TIMEOUT_NANOS = Duration.ofMillis(20).toNanos();
 
   private static final long BACKGROUND_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -88,9 +88,9 @@ final class FeedCopy extends TableCopy {
   public void loadSegments(SegmentLoad load) {
     // Starts the feed, which must cover the load's position.
     readCurrentState();
-    TableState.Position loaded = (TableState.Position) new SegmentReader(this, load).readSnapshot();
+    TableState.Position loaded = requirePosition(new SegmentReader(this, load).readSnapshot());
     // A load without a snapshot is right only from a position after its end.
-    TableState.Position end = (TableState.Position) readCurrentState();
+    TableState.Position end = requirePosition(readCurrentState());
     List<Segment> segments = updateNewSegments(load.segments(), loaded, end);
     updateLock.lock();
     try {
@@ -110,7 +110,10 @@ final class FeedCopy extends TableCopy {
     }
   }
 
-  /** Applies changes to segments that no query can read yet, and returns those that remain. */
+  /** A table's tracking can change during a load. */
+ private TableState.Position requirePosition(TableState state) { if (state instanceof TableState.Position position) { return position; } throw createChangeError(); }
+
+ /** Applies changes to segments that no query can read yet, and returns those that remain. */
   private List<Segment> updateNewSegments(
       List<Segment> segments, TableState.Position from, TableState.Position to) {
     if (!(readChanges(from, to, BACKGROUND_TIMEOUT_NANOS)
@@ -139,29 +142,17 @@ final class FeedCopy extends TableCopy {
         : null;
   }
 
-  /** Waits for the feed without the lock, since a query with an earlier target need not wait. */
-  @SuppressWarnings("ReferenceEquality")
   private boolean applyChanges(TableState.Position target, long timeoutNanos, int changeLimit) {
-    long deadlineNanos = System.nanoTime() + timeoutNanos;
-    while (findEarlierPosition(target) instanceof TableState.Position current) {
-      TableChanges changes =
-          readChanges(current, target, Math.max(0, deadlineNanos - System.nanoTime()));
-      if (changes == TableChanges.Gap.LATE
-          || (changes instanceof TableChanges.Rows(var rows) && rows.size() > changeLimit)
-          || !Uninterruptibles.tryLockUninterruptibly(
-              updateLock, timeoutNanos, TimeUnit.NANOSECONDS)) {
-        return false;
-      }
-      try {
-        if (findState() == current) {
-          commitChanges(current, target, changes);
-        }
-      } finally {
-        updateLock.unlock();
-      }
-    }
-    return true;
+ long deadlineNanos = System.nanoTime() + timeoutNanos;
+ if (!Uninterruptibles.tryLockUninterruptibly(updateLock, timeoutNanos, TimeUnit.NANOSECONDS)) { return false; }
+ try {
+  if (findEarlierPosition(target) instanceof TableState.Position current) {
+   TableChanges changes = readChanges(current, target, Math.max(0, deadlineNanos - System.nanoTime()));
+   if (changes == TableChanges.Gap.LATE || (changes instanceof TableChanges.Rows(var rows) && rows.size() > changeLimit)) { return false; }
+   commitChanges(current, target, changes);
   }
+  return true;
+ } finally { updateLock.unlock(); } }
 
   private void commitChanges(
       TableState.Position from, TableState.Position to, TableChanges changes) {

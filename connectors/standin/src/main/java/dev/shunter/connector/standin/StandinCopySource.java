@@ -1,6 +1,5 @@
 package dev.shunter.connector.standin;
 
-import com.google.common.collect.Maps;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.connector.postgresql.wire.WireStatement;
@@ -39,13 +38,7 @@ record StandinCopySource(WireBackend backend) implements CopySource {
       RowCollector rows = new RowCollector();
       session.runStatement(READ_VERSIONS, new WireSession.RunOptions(false, null, null), rows);
       Map<Table, TableState> states = new HashMap<>();
-      Map<String, RowCollector.Row> rowsByName = Maps.uniqueIndex(rows.getRows(), row -> row.getString(0));
-      for (Table table : tables) {
-        if (rowsByName.get(table.name()) instanceof RowCollector.Row row) {
-          states.put(table, new TableState.Version(row.getString(1)));
-        }
-      }
-      return states;
+      for (RowCollector.Row row : rows.getRows()) { for (Table table : tables) { if (table.name().equals(row.getString(0))) { states.put(table, new TableState.Version(row.getString(1))); } } } return states;
     }
 
     @Override

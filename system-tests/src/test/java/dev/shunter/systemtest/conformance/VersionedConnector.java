@@ -3,7 +3,7 @@ package dev.shunter.systemtest.conformance;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import dev.shunter.bench.history.Execution;
+import dev.shunter.executor.Execution;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.concurrent.CancellationToken;
@@ -63,10 +63,10 @@ final class VersionedConnector implements Connector, CopySource {
   /** The rows of each table by {@code id}, and the changes since the previous state. */
   record State(Map<Table, SortedMap<Long, List<Object>>> rows, Map<Table, List<RowChange>> changes) {}
 
-  private record Position(int index) implements TableState.Position {
+  private record Index(int index) implements TableState.Position {
     @Override
     public int compareTo(TableState.Position other) {
-      return Integer.compare(index, ((Position) other).index);
+      return Integer.compare(index, ((Index) other).index);
     }
   }
 
@@ -127,7 +127,7 @@ final class VersionedConnector implements Connector, CopySource {
       return TableChanges.Gap.LATE;
     }
     return new TableChanges.Rows(
-        IntStream.rangeClosed(((Position) from).index + 1, ((Position) to).index).boxed()
+        IntStream.rangeClosed(((Index) from).index + 1, ((Index) to).index).boxed()
             .flatMap(index -> states.get(index).changes.get(table).stream()).toList());
   }
 
@@ -190,7 +190,7 @@ final class VersionedConnector implements Connector, CopySource {
 
   private TableState getTableState(Table table, int stateIndex) {
     if (tracking == Tracking.ROWS) {
-      return new Position(stateIndex);
+      return new Index(stateIndex);
     }
     Map<Long, Part> parts = new HashMap<>();
     for (long id = 0; id <= states.getFirst().rows.get(table).lastKey(); id += PART_WIDTH) {

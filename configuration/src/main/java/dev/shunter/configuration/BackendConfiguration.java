@@ -28,7 +28,7 @@ public record BackendConfiguration(
       @Range(minimum = 1, maximum = 100_000) @Nullable Integer concurrency,
       @Default("1000") @Range(minimum = 1, maximum = 1_000_000) int maxQueued,
       @Default("30s") Duration refreshInterval,
-      @Default("32MB") ByteSize tableCopyMemory,
+      @Nullable ByteSize tableCopyMemory,
       List<String> include,
       List<String> exclude) {
     public CommonKeys {
@@ -37,7 +37,10 @@ public record BackendConfiguration(
       }
     }
 
-    /** Selects what {@code include} matches, or everything if it is empty, less {@code exclude}. */
+    /** Returns the most memory that this backend's copies may take of the planner's. */
+ public long getCopyByteLimit() { return tableCopyMemory == null ? Long.MAX_VALUE : tableCopyMemory.byteCount(); }
+
+ /** Selects what {@code include} matches, or everything if it is empty, less {@code exclude}. */
     public RelationFilter createFilter() {
       RelationFilter included =
           include.isEmpty() ? RelationFilter.ALL : RelationPatterns.compilePatterns(include);

@@ -101,13 +101,14 @@ public record ServerConfiguration(
    *
    * @param statementTimeout the default of the session setting; 0 for none
    * @param queryMemory null for a share of the heap
+   * @param copyMemory null for a share of the heap
    */
   public record Limits(
       @Default("10min") Duration statementTimeout,
       @Default("0s") Duration queueTimeout,
       @Default("10GB") ByteSize resultSize,
       @Default("100GB") ByteSize spillSize,
-      @Nullable ByteSize queryMemory) {
+      @Nullable ByteSize queryMemory, @Nullable ByteSize copyMemory) {
     public Limits {
       if (Arrays.asList(resultSize, spillSize, queryMemory).contains(new ByteSize(0))) {
         throw new IllegalArgumentException(

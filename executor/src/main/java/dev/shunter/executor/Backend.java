@@ -1,11 +1,12 @@
 package dev.shunter.executor;
 
+import dev.shunter.segments.table.BackendCopies;
+
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.executor.copy.TableCopies;
 import dev.shunter.executor.merge.StatementMerger;
 import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.scheduler.queue.SiteQueue;
@@ -27,7 +28,7 @@ public final class Backend {
   private final SiteQueue queue;
   private final Set<CancellationToken> executions = ConcurrentHashMap.newKeySet();
   private final StatementMerger merger;
-  private final TableCopies copies;
+  private final BackendCopies copies;
   private volatile boolean isMergingEnabled;
   private volatile @Nullable String unavailabilityReason;
   private volatile long lastResponseNanos = System.nanoTime();
@@ -42,7 +43,7 @@ public final class Backend {
             System::nanoTime,
             Timeouts::scheduleAction);
     merger = new StatementMerger(connector, queue);
-    copies = new TableCopies(connector, queue);
+    copies = new BackendCopies(new CopyAccess(this));
   }
 
   public String getName() {
@@ -161,7 +162,7 @@ public final class Backend {
     return isMergingEnabled ? merger : null;
   }
 
-  public TableCopies getCopies() {
+  public BackendCopies getCopies() {
     return copies;
   }
 

@@ -1,5 +1,8 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.connector.StateSession;
+import dev.shunter.segments.read.CopyReads;
+
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.RetainedSnapshot;
@@ -46,7 +49,7 @@ final class BackendLease {
   private final List<RetainedResult> results = new ArrayList<>(0);
   private final ReentrantLock acquisitionLock = new ReentrantLock();
   private volatile @Nullable DeferredSlots deferredSlots;
-  private volatile boolean isMultiStatement;
+  private volatile @Nullable CopyReads copyReads; private volatile boolean isMultiStatement;
   private volatile boolean isCancelled;
   private volatile boolean isRunDiscarded;
   private boolean retainsResults;
@@ -77,7 +80,12 @@ final class BackendLease {
     return backend;
   }
 
-  boolean isMultiStatement() {
+  /** Returns the current run's reads of this backend's copies, if it may have any. */
+ @Nullable CopyReads findCopyReads() { return copyReads; }
+
+ void setCopyReads(@Nullable CopyReads reads) { copyReads = reads; }
+
+ boolean isMultiStatement() {
     return isMultiStatement;
   }
 
@@ -268,10 +276,8 @@ final class BackendLease {
               plannedFragments,
               request.repeatBudget());
       RetainedSnapshot retained = request.retainedSnapshots().get(backend.getName());
-      session =
-          retained == null
-              ? backend.getConnector().openSession(options)
-              : retained.openSession(options);
+      BackendSession opened = copyReads instanceof CopyReads reads ? reads.openSession(options) : retained == null ? null : retained.openSession(options);
+ session = opened == null ? backend.getConnector().openSession(options) : opened;
     }
     return session;
   }
@@ -314,8 +320,7 @@ final class BackendLease {
       currentSession = session;
     }
     if (currentSession != null && !isCancelled) {
-      currentSession.verifySnapshot();
-    } else if (isRunDiscarded) {
+      verifySession(currentSession); } else if (isRunDiscarded) {
       return;
     }
     releaseSession();
@@ -362,7 +367,10 @@ final class BackendLease {
     resultReservation.close();
   }
 
-  /** Takes over one acquired slot, and adds spare ones up to {@code desiredCount}. */
+  private void verifySession(BackendSession currentSession) {
+ if (currentSession instanceof StateSession stateSession && copyReads instanceof CopyReads reads && reads.hasReads()) { reads.setSessionStates(stateSession.readStates()); } else { currentSession.verifySnapshot(); } }
+
+ /** Takes over one acquired slot, and adds spare ones up to {@code desiredCount}. */
   private synchronized void adoptSlot(Slot granted, int desiredCount) {
     slot = granted;
     // A wait inside the connector would be measured as the statement's own time.

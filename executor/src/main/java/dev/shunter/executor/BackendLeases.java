@@ -3,7 +3,6 @@ package dev.shunter.executor;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.ExecutablePlan.BackendWork;
-import dev.shunter.executor.copy.CopyRead;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.scheduler.queue.SiteQueue;
@@ -55,11 +54,11 @@ final class BackendLeases {
   private final CancellationToken failure;
   private final QueryResources resources;
   private final List<BackendLease> leases = new CopyOnWriteArrayList<>();
-  private final long startNanos = System.nanoTime();
+  private final ExecutionCopies copies;
   private final Map<String, String> snapshotIds = new HashMap<>();
   private boolean isAdmitted;
 
-  BackendLeases(ExecutionRequest request, CancellationToken failure, QueryResources resources) {
+  BackendLeases(ExecutionRequest request, CancellationToken failure, QueryResources resources, ExecutionCopies copies) { this.copies = copies;
     this.request = request;
     this.failure = failure;
     this.resources = resources;
@@ -169,12 +168,12 @@ final class BackendLeases {
           isRepeated |= fragment.getFragment().isRepeated();
         }
       }
-      if (executed.isEmpty()) {
+      lease.setCopyReads(null); if (executed.isEmpty()) {
         lease.finishSession();
       } else {
         boolean isMultiStatement = isRepeated || executed.size() > 1;
         if (!lease.canContinueSession()) {
-          offerCopies(lease.getBackend(), executed, isMultiStatement);
+          lease.setCopyReads(copies.createReads(lease.getBackend(), executed, isMultiStatement));
         }
         lease.expectFragments(
             executed.stream().map(run -> run.getFragment().remote().fragment()).toList(),
@@ -187,17 +186,7 @@ final class BackendLeases {
     return demands;
   }
 
-  private void offerCopies(Backend backend, List<FragmentRun> fragments, boolean isMultiStatement) {
-    CopyRead read =
-        backend
-            .getCopies()
-            .createRead(
-                fragments.stream().map(FragmentRun::getLocalFragment).toList(),
-                isMultiStatement,
-                request.copyFilter(),
-                startNanos);
-    fragments.forEach(fragment -> fragment.setCopyRead(read));
-  }
+  
 
   /** Returns the earlier lease if all rows would come from its snapshot, or else a new one. */
   private BackendLease chooseLease(String backendName, List<FragmentRun> fragments) {

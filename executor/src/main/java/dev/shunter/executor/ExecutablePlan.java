@@ -5,7 +5,6 @@ import dev.shunter.core.plan.PlanNode.Remote;
 import dev.shunter.executor.compiler.CompiledFragment;
 import dev.shunter.executor.compiler.PlanCompiler;
 import dev.shunter.executor.compiler.PlanCompiler.Compilation;
-import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.executor.merge.StatementShape;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.shunter.executor;
 
+import dev.shunter.segments.load.SegmentStore;
+
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.error.SqlException;
@@ -26,29 +28,50 @@ public final class Execution implements AutoCloseable {
   private final QueryResources resources;
   private final CpuSite cpu;
 
-  private final CancellationToken failure = new CancellationToken();
-  private final BackendLeases leases;
+  private final ExecutionCopies copies; private volatile CancellationToken failure; private volatile BackendLeases leases;
   private volatile @Nullable PlanRun latestRun;
 
-  Execution(ExecutionRequest request, QueryResources resources, CpuSite cpu) {
+  Execution(ExecutionRequest request, QueryResources resources, CpuSite cpu, SegmentStore store) {
     this.request = request;
     this.resources = resources;
     this.cpu = cpu;
-    leases = new BackendLeases(request, failure, resources);
-    failure.addListener(_ -> leases.cancelAll());
-    request.cancellation().addListener(failure::cancel);
+    copies = new ExecutionCopies(store, request); resetLeases();
   }
 
   /**
    * Runs a plan and returns its complete result, which the caller closes and which outlives this
-   * execution. When it returns or throws, no statement is running any more.
+   * execution. When it returns or throws, no statement is running any more. A run that has read outdated copies is repeated.
    *
    * @param controls the control of each fragment, by fragment id
    * @throws CapExceededException if a fragment exceeded a cap; another plan may then be run
    * @throws SqlException the first failure, the cancellation's reason, or 57014 at the deadline
    */
   public BatchSource run(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
-    long remainingNanos = request.deadlineNanos() - System.nanoTime();
+    while (true) {
+ copies.startRun();
+ BatchSource result;
+ try { result = runUntilDeadline(plan, controls); }
+ catch (SqlException error) {
+   if (!error.getState().canDependOnRows() || copies.validateRun()) { throw error; }
+   resetLeases();
+   continue;
+ }
+ boolean isValid = false;
+ try { isValid = copies.validateRun(); } finally { if (!isValid) { result.close(); } }
+ if (isValid) { return result; }
+ resetLeases();
+ } }
+
+ /** Prepares a run that is independent of the sessions, results and error of an earlier one. */
+ private void resetLeases() {
+ CancellationToken newFailure = new CancellationToken();
+ BackendLeases newLeases = new BackendLeases(request, newFailure, resources, copies);
+ newFailure.addListener(_ -> newLeases.cancelAll());
+ request.cancellation().addListener(newFailure::cancel);
+ failure = newFailure; leases = newLeases; }
+
+ private BatchSource runUntilDeadline(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
+ long remainingNanos = request.deadlineNanos() - System.nanoTime();
     if (remainingNanos <= 0) {
       expireDeadline();
     }

@@ -1,5 +1,8 @@
 package dev.shunter.executor;
 
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.RepeatTimeBudget;
@@ -19,7 +22,7 @@ import java.util.function.Predicate;
  * @param isBackground whether the attempt fails with 53000 instead of waiting for a connection slot
  * @param retainedSnapshots by backend name, pinned for the query or from its earlier attempt
  * @param user the user whose share of each queue the attempt takes
- * @param copyFilter selects the tables that may be read from validated copies
+ * @param tableSizes returns the model's row count of a table, or NaN; null forbids reading copies
  * @param repeatBudget shared by all attempts of the query
  * @param admission shared by all attempts of the query
  */
@@ -32,11 +35,11 @@ public record ExecutionRequest(
     boolean isBackground,
     Map<String, RetainedSnapshot> retainedSnapshots,
     String user,
-    Predicate<Table> copyFilter,
+    @Nullable ToDoubleFunction<Table> tableSizes,
     RepeatTimeBudget repeatBudget,
     QueryAdmission admission) {
 
-  /** Creates the request of a first attempt, on behalf of no user, that may read any copy. */
+  /** Creates the request of a first attempt, on behalf of no user, that reads no copy. */
   public ExecutionRequest(
       EvaluationContext context,
       Function<String, Backend> backends,
@@ -53,8 +56,11 @@ public record ExecutionRequest(
         isBackground,
         Map.of(),
         "",
-        _ -> true,
+        null,
         new RepeatTimeBudget(),
         new QueryAdmission(0));
   }
+
+ /** Returns a request that may read copies. */
+ public ExecutionRequest withCopies(ToDoubleFunction<Table> newTableSizes) { return new ExecutionRequest(context, backends, deadlineNanos, cancellation, resultByteLimit, isBackground, retainedSnapshots, user, newTableSizes, repeatBudget, admission); }
 }

@@ -10,13 +10,14 @@ import java.nio.file.Path;
  * @param spillDirectory created on first use; its files are unlinked as soon as they are open
  * @param spillByteLimit the bytes that all queries together may hold on disk
  * @param workerCount the concurrency of the CPU's queue
+ * @param copyMemoryLimit the part of {@code nodeMemoryLimit} that copies may take
  */
 public record ExecutorOptions(
     long nodeMemoryLimit,
     long queryMemoryLimit,
     Path spillDirectory,
     long spillByteLimit,
-    int workerCount) {
+    int workerCount, long copyMemoryLimit) {
   private static final long DEFAULT_SPILL_BYTE_LIMIT = 100L << 30;
 
   public ExecutorOptions {
@@ -26,7 +27,10 @@ public record ExecutorOptions(
     requirePositive("workerCount", workerCount);
   }
 
-  /** Gives half of the heap to all queries, a quarter to one, and all cores to workers. */
+  /** Creates the options of an executor without copies. */
+ public ExecutorOptions(long nodeMemoryLimit, long queryMemoryLimit, Path spillDirectory, long spillByteLimit, int workerCount) { this(nodeMemoryLimit, queryMemoryLimit, spillDirectory, spillByteLimit, workerCount, 0); }
+
+ /** Gives half of the heap to queries and copies, a quarter to one query, and an eighth to copies. */
   public static ExecutorOptions createDefault(Path spillDirectory) {
     Runtime runtime = Runtime.getRuntime();
     return new ExecutorOptions(
@@ -34,10 +38,9 @@ public record ExecutorOptions(
         runtime.maxMemory() / 4,
         spillDirectory,
         DEFAULT_SPILL_BYTE_LIMIT,
-        runtime.availableProcessors());
-  }
+        runtime.availableProcessors(), runtime.maxMemory() / 8); }
 
-  private static void requirePositive(String name, long value) {
+ private static void requirePositive(String name, long value) {
     if (value <= 0) {
       throw new IllegalArgumentException(name + " must be positive, but is " + value);
     }

@@ -1,5 +1,8 @@
 package dev.shunter.executor;
 
+import dev.shunter.segments.read.CopyReads;
+import org.jspecify.annotations.Nullable;
+
 import java.util.Arrays;
 import java.util.List;
 
@@ -17,7 +20,7 @@ final class FragmentCounters {
   private long slotWaitNanos;
   private int executionCount;
   private int completionCount;
-  private boolean isReused;
+  private boolean isReused; private int hitCount; private @Nullable CopyReads copyReads;
   private boolean isStatementRunning;
   private long statementStartNanos;
 
@@ -40,7 +43,12 @@ final class FragmentCounters {
     return inputCount;
   }
 
-  synchronized void recordCompletion() {
+  /** Records an execution on segments, which {@code reads} will validate. */
+ synchronized void recordHit(CopyReads reads) { hitCount++; copyReads = reads; }
+
+ synchronized long getBackendNanos() { return backendNanos; }
+
+ synchronized void recordCompletion() {
     completionCount++;
   }
 
@@ -83,6 +91,6 @@ final class FragmentCounters {
         executionCount > 0 && completionCount == executionCount,
         isReused,
         completionCount < executionCount,
-        isStatementRunning ? System.nanoTime() - statementStartNanos : 0);
+        isStatementRunning ? System.nanoTime() - statementStartNanos : 0, hitCount, copyReads == null ? 0 : copyReads.getWaitNanos());
   }
 }

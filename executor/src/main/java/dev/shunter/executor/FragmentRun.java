@@ -1,13 +1,13 @@
 package dev.shunter.executor;
 
+import dev.shunter.segments.read.CopyReads;
+import dev.shunter.segments.read.FragmentRead;
+
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.compiler.CompiledFragment;
-import dev.shunter.executor.copy.CopiedRows;
-import dev.shunter.executor.copy.CopyRead;
-import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.executor.merge.StatementShape;
 import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
 import dev.shunter.executor.runtime.Scope;
@@ -33,8 +33,9 @@ final class FragmentRun {
   private final FragmentCounters counters;
   private final SlotRequest slotRequest;
   private @Nullable BackendLease lease;
-  private @Nullable CopyRead copyRead;
+  
   private @Nullable List<Batch> reusedBatches;
+ private volatile @Nullable FragmentRead missedRead;
   private volatile @Nullable Statement runningStatement;
 
   /** {@code capListener} receives the fragment id when a cap is exceeded, and stops the run. */
@@ -93,28 +94,22 @@ final class FragmentRun {
     return localFragment;
   }
 
-  void setCopyRead(@Nullable CopyRead read) {
-    copyRead = read;
-  }
+  
 
   /** Returns false, without producing a row, if the fragment needs {@link #produceRows}. */
   boolean produceRowsFromCopies(FragmentInputs inputs, Scope scope, BatchSink sink) {
-    CopyRead read = copyRead;
-    if (read == null || hasEmptyPartitionableKeys(inputs)) {
+    missedRead = null; CopyReads copyReads = Objects.requireNonNull(lease).findCopyReads(); if (copyReads == null || reusedBatches != null || hasEmptyPartitionableKeys(inputs)) {
       return false;
     }
     Scope boundScope = bindKeys(inputs, scope);
-    AtomicReference<@Nullable CopiedRows> acquired = new AtomicReference<>();
-    scope.run().runIdle(() -> acquired.set(read.acquireCopies(boundScope.context())));
-    if (!(acquired.get() instanceof CopiedRows copies)) {
-      return false;
-    }
+    FragmentRead read = copyReads.readFragment(localFragment.getScans(), boundScope.context(), inputs.tables(), control.estimateNanos(), scope.run()::runIdle);
+    if (read == null || !read.isHit()) { missedRead = read; return false; }
+    counters.recordHit(copyReads);
     enforceCap(
         counters.recordStart(inputs.keyLists(), inputs.tableRowCount(), true),
         control.inputCap(),
         scope);
-    localFragment.produceRows(
-        copies,
+    localFragment.produceRows(read,
         inputs.tables(),
         boundScope,
         batch -> {
@@ -143,10 +138,9 @@ final class FragmentRun {
       Statement statement = new Statement(this, currentLease, scope, sink);
       runningStatement = statement;
       try {
-        statement.executeAll(createArguments(inputs, scope));
-        if (copyRead != null) {
-          localFragment.getRemoteDuration().addSample(counters.toStatistics().backendNanos());
-        }
+        long earlierNanos = counters.getBackendNanos();
+ statement.executeAll(createArguments(inputs, scope));
+ if (missedRead instanceof FragmentRead read && currentLease.findCopyReads() instanceof CopyReads copyReads) { copyReads.recordStatement(read, counters.getBackendNanos() - earlierNanos); }
       } catch (StopSignal signal) {
         finishFragment(currentLease, scope);
         throw signal;

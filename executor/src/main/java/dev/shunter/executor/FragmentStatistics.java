@@ -15,10 +15,12 @@ import java.util.List;
  * @param workNanos as {@code backendNanos}, with a shared statement's time divided among its
  *     members
  * @param isComplete whether the fragment was reached and all its rows were returned
- * @param isReused whether the rows came from an earlier run of the same execution
+ * @param isReused whether the rows came from segments, or an earlier run of the same execution
  * @param isPending whether the fragment was reached and has not returned all its rows
  * @param runningNanos the age of the executing statement, which {@code backendNanos} does not
  *     include yet; 0 if none executes
+ * @param hitCount the executions that segments served instead of a statement
+ * @param barrierNanos for how long the run waited for the barriers of the backend of those hits
  */
 public record FragmentStatistics(
     int fragmentId,
@@ -34,4 +36,4 @@ public record FragmentStatistics(
     boolean isComplete,
     boolean isReused,
     boolean isPending,
-    long runningNanos) {}
+    long runningNanos, int hitCount, long barrierNanos) {}

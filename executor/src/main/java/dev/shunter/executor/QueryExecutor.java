@@ -1,10 +1,11 @@
 package dev.shunter.executor;
 
+import dev.shunter.segments.load.SegmentStore;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.executor.copy.LocalFragment;
 import dev.shunter.executor.memory.NodeResources;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.merge.ShapeCache;
@@ -18,7 +19,7 @@ public final class QueryExecutor {
   private final long queryMemoryLimit;
   private final NodeResources resources;
   private final UserShares userShares = new UserShares();
-  private final CpuSite cpu;
+  private final CpuSite cpu; private final SegmentStore store;
   private volatile boolean hasReceivedQuery;
   private final ShapeCache shapes = new ShapeCache();
   private final Cache<PlanNode, LocalFragment> localFragments =
@@ -30,7 +31,7 @@ public final class QueryExecutor {
         new NodeResources(
             options.nodeMemoryLimit(), options.spillDirectory(), options.spillByteLimit());
 
-    cpu = new CpuSite(options.workerCount(), userShares);
+    store = new SegmentStore(options.copyMemoryLimit(), resources::setCopyByteCount); cpu = new CpuSite(options.workerCount(), userShares);
   }
 
   /** Compiles a plan in which every scan lies inside a fragment. Does no I/O. */
@@ -43,7 +44,7 @@ public final class QueryExecutor {
 
   public Execution createExecution(ExecutionRequest request) {
     cpu.recordQueryStart();
-    return new Execution(request, createResources(request.user()), cpu);
+    return new Execution(request, createResources(request.user()), cpu, store);
   }
 
   /**

@@ -88,7 +88,7 @@ class AdmissionTest {
         false,
         Map.of(),
         "",
-        _ -> true,
+        null,
         new RepeatTimeBudget(),
         new QueryAdmission(queueTimeout.toNanos()));
   }

@@ -1,5 +1,8 @@
 package dev.shunter.planner;
 
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.CopySource;
+
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.model.Hashes;
@@ -68,8 +71,7 @@ public record PlanningSubject(
         .filter(table -> table.backend().equals(backend))
         .allMatch(
             table ->
-                connectors.apply(backend).hasTableVersions(table)
-                    && estimation.isSmallEnoughToCopy(table));
+                connectors.apply(backend).findCopySource() instanceof CopySource source && source.findTracking(table) != null && estimation.findRowCount(table) <= BackendSession.MAXIMUM_VERSIONED_ROW_COUNT);
   }
 
   public @Nullable PlanHistory findHistory() {

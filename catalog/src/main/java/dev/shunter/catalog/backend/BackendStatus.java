@@ -1,5 +1,7 @@
 package dev.shunter.catalog.backend;
 
+import dev.shunter.segments.table.BackendCopies;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param error why the backend is unreachable, or why its tables cannot be read
  * @param connectionLimit this node's share of {@code max_connections}
  * @param savedStatementCount the statements that were not sent because queries shared one
- * @param copyReadCount the runs that read table copies instead of the backend
  */
 public record BackendStatus(
     String name,
@@ -20,5 +21,4 @@ public record BackendStatus(
     int activeConnections,
     int queuedRequests,
     long savedStatementCount,
-    long copyReadCount,
-    long copyByteCount) {}
+    BackendCopies.Statistics copies) {}

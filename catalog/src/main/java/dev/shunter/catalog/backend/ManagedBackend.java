@@ -41,7 +41,7 @@ final class ManagedBackend implements AutoCloseable {
     }
     backend.enableMerging();
     backend.getQueue().setQueuedLimit(configuration.commonKeys().maxQueued());
-    backend.getCopies().setByteLimit(configuration.commonKeys().tableCopyMemory().byteCount());
+    backend.getCopies().setByteLimit(configuration.commonKeys().getCopyByteLimit());
     // Every member may use one connection before it has a lease.
     backend.setConnectionLimit(1);
     InferredTableWatcher watcher =
@@ -95,7 +95,7 @@ final class ManagedBackend implements AutoCloseable {
   void adoptConfiguration(BackendConfiguration newConfiguration) {
     configuration = newConfiguration;
     backend.getQueue().setQueuedLimit(newConfiguration.commonKeys().maxQueued());
-    backend.getCopies().setByteLimit(newConfiguration.commonKeys().tableCopyMemory().byteCount());
+    backend.getCopies().setByteLimit(newConfiguration.commonKeys().getCopyByteLimit());
   }
 
   int getMaxConnections() {
@@ -130,8 +130,7 @@ final class ManagedBackend implements AutoCloseable {
         backend.getActiveCount(),
         backend.getQueuedCount(),
         backend.getSavedStatementCount(),
-        backend.getCopies().getReadCount(),
-        backend.getCopies().getByteCount());
+        backend.getCopies().getStatistics());
   }
 
   /** Closes the backend in the background, after the queries that still use it. */
@@ -157,6 +156,6 @@ final class ManagedBackend implements AutoCloseable {
   public void close() {
     health.close();
     discovery.close();
-    backend.getConnector().close();
+    backend.getCopies().setByteLimit(0); backend.getConnector().close();
   }
 }

@@ -64,7 +64,7 @@ record NestedExecution(
             false,
             Map.of(),
             user,
-            _ -> false,
+            null,
             new RepeatTimeBudget(),
             new QueryAdmission(0));
     try (Execution execution = executor.createExecution(request)) {

@@ -4,7 +4,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.PushdownRejectedException;
-import dev.shunter.core.connector.RangeCopies;
+
 import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -245,7 +245,7 @@ public final class Attempt {
   /** A refusal must precede the counts of the inputs, and depend on the plan's own statements. */
   private void admitPlan() {
     PlanRunner.CompiledPlan compiled = runner.compilePlan(plan);
-    try (Execution execution = runner.createExecution(context, limits, Map.of(), _ -> false)) {
+    try (Execution execution = runner.createExecution(context, limits, Map.of(), null)) {
       execution.admitPlan(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
     }
   }
@@ -259,7 +259,7 @@ public final class Attempt {
     Map<String, RetainedSnapshot> snapshots = new HashMap<>(pinnedSnapshots);
     snapshots.putAll(retainedSnapshots);
     try (Execution execution =
-        runner.createExecution(extended, limits, Map.copyOf(snapshots), this::allowsCopy)) {
+        runner.createExecution(extended, limits, Map.copyOf(snapshots), policy.kind().readsCopies() ? subject.estimation()::findRowCount : null)) {
       while (true) {
         BatchSource rows = runPlan(execution);
         if (rows == null) {
@@ -336,13 +336,7 @@ public final class Attempt {
     }
   }
 
-  /** A copy has no ordered index, which a lateral join needs. */
-  private boolean allowsCopy(Table table) {
-    return policy.kind().readsCopies()
-        && !plan.hasLateralJoin()
-        && (table.handle() instanceof RangeCopies.Handle
-            || subject.estimation().isSmallEnoughToCopy(table));
-  }
+  
 
   private FragmentControl getControl(PlanRunner.CompiledPlan compiled, int fragmentId) {
     FragmentControl control = compiled.controls().getOrDefault(fragmentId, FragmentControl.DEFAULT);

@@ -1,5 +1,8 @@
 package dev.shunter.engine.execution;
 
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.catalog.backend.BackendDirectory;
@@ -78,7 +81,7 @@ public final class PlanRunner {
       EvaluationContext context,
       Attempt.Limits limits,
       Map<String, RetainedSnapshot> retainedSnapshots,
-      Predicate<Table> copyFilter) {
+      @Nullable ToDoubleFunction<Table> tableSizes) {
     return executor.createExecution(
         new ExecutionRequest(
             context,
@@ -89,7 +92,7 @@ public final class PlanRunner {
             false,
             retainedSnapshots,
             limits.user(),
-            copyFilter,
+            tableSizes,
             limits.repeatBudget(),
             limits.admission()));
   }

@@ -14,7 +14,7 @@ final class BytePool {
     boolean tryAdd(long byteCount, double fraction) {
       long ownByteCount = userByteCount.addAndGet(byteCount);
       long otherByteCount = totalByteCount.addAndGet(byteCount) - ownByteCount;
-      if (ownByteCount > fraction * (byteLimit - otherByteCount)) {
+      if (ownByteCount > fraction * (byteLimit - withheldByteCount - otherByteCount)) {
         add(-byteCount);
         return false;
       }
@@ -28,19 +28,21 @@ final class BytePool {
 
     String describeUsage() {
       return "the user's queries hold %d bytes, and all queries %d of %d bytes"
-          .formatted(userByteCount.get(), totalByteCount.get(), byteLimit);
+          .formatted(userByteCount.get(), totalByteCount.get(), byteLimit - withheldByteCount);
     }
   }
 
   private final long byteLimit;
   private final AtomicLong totalByteCount = new AtomicLong();
-  private final Map<String, Share> shares = new ConcurrentHashMap<>();
+  private final Map<String, Share> shares = new ConcurrentHashMap<>(); private volatile long withheldByteCount;
 
   BytePool(long byteLimit) {
     this.byteLimit = byteLimit;
   }
 
-  long getByteLimit() {
+  void setWithheldByteCount(long byteCount) { withheldByteCount = byteCount; }
+
+ long getByteLimit() {
     return byteLimit;
   }
 

@@ -26,7 +26,10 @@ public final class NodeResources {
     return memory.getByteCount();
   }
 
-  public long getSpillByteCount() {
+  /** Withholds the memory that copies occupy from queries. */
+ public void setCopyByteCount(long byteCount) { memory.setWithheldByteCount(byteCount); }
+
+ public long getSpillByteCount() {
     return spillSpace.getByteCount();
   }
 

@@ -43,16 +43,16 @@ public record CompiledNode(
    */
   public List<Batch> evaluateOver(List<Batch> sourceRows, Scope scope, int nodeCount) {
     List<Batch> output = Collections.synchronizedList(new ArrayList<>());
-    runOver(_ -> sourceRows, scope, nodeCount, output::add);
+    runOver((_, _, sink) -> sourceRows.forEach(sink::accept), scope, nodeCount, output::add);
     return output;
   }
 
   /**
-   * Runs a separately compiled plan whose fragments yield {@code sourceRows}, by fragment index.
+   * Runs a separately compiled plan whose fragments come from {@code leaves}.
    */
   public void runOver(
-      IntFunction<List<Batch>> sourceRows, Scope scope, int nodeCount, BatchSink sink) {
-    RunContext nestedRun = scope.run().createNestedRun(sourceRows, nodeCount);
+      LeafSource leaves, Scope scope, int nodeCount, BatchSink sink) {
+    RunContext nestedRun = scope.run().createNestedRun(leaves, nodeCount);
     run(new Scope(nestedRun, scope.context(), scope.stopFlag(), null), sink);
   }
 

@@ -101,8 +101,8 @@ public final class RunContext {
     return exception;
   }
 
-  /** Creates the context of another plan within this run, whose fragments yield {@code rows}. */
-  RunContext createNestedRun(IntFunction<List<Batch>> rows, int nodeCount) {
+  /** Creates the context of another plan within this run, whose fragments are {@code leaves}. */
+  RunContext createNestedRun(LeafSource leaves, int nodeCount) {
     FragmentRunner replay =
         new FragmentRunner() {
           @Override
@@ -113,13 +113,13 @@ public final class RunContext {
           @Override
           public void runFragment(
               int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
-            rows.apply(fragmentIndex).forEach(sink::accept);
+            throw new IllegalStateException("fragment " + fragmentIndex + " of a nested run has no backend");
           }
 
           @Override
           public boolean runOnCopies(
               int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
-            return false;
+            leaves.produceRows(fragmentIndex, scope, sink); return true;
           }
 
           @Override

@@ -63,10 +63,8 @@ public record EstimationContext(
     return model.tables().find(Hashes.hashText(table.getQualifiedName()));
   }
 
-  public boolean isSmallEnoughToCopy(Table table) {
-    return findStatistics(table) instanceof TableStatistics statistics
-        && statistics.rowCount() <= BackendSession.MAXIMUM_VERSIONED_ROW_COUNT;
-  }
+  /** Returns the measured rows of {@code table}, or NaN. */
+ public double findRowCount(Table table) { return findStatistics(table) instanceof TableStatistics statistics ? statistics.rowCount() : Double.NaN; }
 
   public SiteTraffic getTraffic(String site) {
     return SiteTraffic.find(model, site);

@@ -35,9 +35,9 @@ public final class SegmentStore {
 
   private final AtomicBoolean isRunning = new AtomicBoolean();
   private final AtomicLong freeByteCount;
-  private long chargedByteCount;
+  
 
-  /** {@code memoryAccount} receives each change in the bytes that are held or being loaded. */
+  /** {@code memoryAccount} periodically receives the bytes that are held or being loaded. */
   public SegmentStore(long byteLimit, LongConsumer memoryAccount) {
     this.byteLimit = byteLimit;
     this.memoryAccount = memoryAccount;
@@ -89,9 +89,7 @@ public final class SegmentStore {
       Thread.ofVirtual().name("segment-load").start(() -> runLoad(load));
     }
     freeByteCount.set(byteLimit - inventory.getByteCount());
-    long byteCount = inventory.getByteCount() + planner.getLoadingByteCount();
-    memoryAccount.accept(byteCount - chargedByteCount);
-    chargedByteCount = byteCount;
+    memoryAccount.accept(inventory.getByteCount() + planner.getLoadingByteCount());
   }
 
   private void runLoad(LoadPlanner.PlannedLoad planned) {

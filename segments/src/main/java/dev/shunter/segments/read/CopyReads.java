@@ -161,7 +161,7 @@ public final class CopyReads {
    * Tests, after the last read, whether all reads and the session show one state that the backend
    * had during the query. Waits for the barrier, so the caller must hold no slot.
    */
-  public boolean validateReads(CancellationToken cancellation) {
+  public boolean validateReads(CancellationToken cancellation, long deadlineNanos) {
     if (!hasReads()) {
       return true;
     }
@@ -169,7 +169,7 @@ public final class CopyReads {
     if (findSessionStates() instanceof Map<Table, TableState> states) {
       isValid = reads.validateAll(scope -> states.get(scope.table()), true);
     } else {
-      var states = waitForBarrier(List.of(), BARRIER_TIMEOUT_NANOS, cancellation);
+      var states = waitForBarrier(List.of(), Math.min(BARRIER_TIMEOUT_NANOS, deadlineNanos - startNanos), cancellation);
       isValid = states != null && reads.validateAll(states::get, false);
     }
     waitNanos.addAndGet(System.nanoTime() - startNanos); if (!isValid) {

@@ -26,6 +26,9 @@ public final class Barriers {
     final Set<CopySource.Scope> scopes = new HashSet<>();
     final CompletableFuture<Map<CopySource.Scope, TableState>> states = new CompletableFuture<>();
     long startNanos;
+
+ /** The scopes of the requests that need one instant for several. */
+ final Set<CopySource.Scope> jointScopes = new HashSet<>();
   }
 
   private final BackendAccess backend;
@@ -45,13 +48,13 @@ public final class Barriers {
       Collection<CopySource.Scope> scopes, long earliestNanos) {
     if (startedRound != null
         && startedRound.startNanos - earliestNanos > 0
-        && startedRound.scopes.containsAll(scopes)) {
+        && (scopes.size() > 1 ? startedRound.jointScopes : startedRound.scopes).containsAll(scopes)) {
       return startedRound.states;
     }
     if (nextRound == null) {
       nextRound = new Round();
     }
-    nextRound.scopes.addAll(scopes);
+    nextRound.scopes.addAll(scopes); if (scopes.size() > 1) { nextRound.jointScopes.addAll(scopes); }
     if (!isReading) {
       Thread.ofVirtual().name("barrier").start(this::readRounds);
       isReading = true;
@@ -88,7 +91,7 @@ public final class Barriers {
             backend.runInSlot(
                 0,
                 deadlineNanos,
-                () -> backend.getCopySource().readBarrier(startRound(round), deadlineNanos)));
+                () -> backend.getCopySource().readBarrier(startRound(round), round.jointScopes, deadlineNanos)));
         long nanos = System.nanoTime() - round.startNanos;
         duration.addSample(nanos);
         if (hasNextRound()) {

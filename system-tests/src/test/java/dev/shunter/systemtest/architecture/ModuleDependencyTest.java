@@ -37,7 +37,7 @@ class ModuleDependencyTest {
     return switch (module) {
       case "core", "cluster" -> false;
       case "planner" -> Set.of("core", "sql", "model", "scheduler").contains(dependency);
-      case "executor" -> Set.of("core", "scheduler").contains(dependency);
+      case "executor" -> Set.of("core", "scheduler", "segments").contains(dependency);
       case "configuration" -> Set.of("core", "pgwire", "cluster").contains(dependency);
       case "peers" -> Set.of("core", "pgwire", "cluster", "executor").contains(dependency);
       case "catalog" -> isSharedByServices(dependency);

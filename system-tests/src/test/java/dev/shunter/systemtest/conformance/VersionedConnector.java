@@ -101,7 +101,7 @@ final class VersionedConnector implements Connector, CopySource {
 
   @Override
   public PreparedFragment prepareFragment(PlanNode fragment) {
-    return FragmentScans.isLeaf(fragment) || isPushed.test(fragment) ? new Fragment(fragment) : null;
+    return FragmentScans.isLeaf(fragment) || (!hasReference(fragment) && isPushed.test(fragment)) ? new Fragment(fragment) : null;
   }
 
   @Override
@@ -227,7 +227,9 @@ final class VersionedConnector implements Connector, CopySource {
     }
   }
 
-  private static PlanNode placeScans(PlanNode node, AtomicInteger nextId) {
+  private static boolean hasReference(PlanNode node) { return node instanceof PlanNode.Reference || Plans.getChildren(node).stream().anyMatch(VersionedConnector::hasReference); }
+
+ private static PlanNode placeScans(PlanNode node, AtomicInteger nextId) {
     return node instanceof PlanNode.Scan
         ? new PlanNode.Remote(nextId.getAndIncrement(), NAME, node, new Fragment(node), List.of(), List.of())
         : Plans.mapChildren(node, child -> placeScans(child, nextId));

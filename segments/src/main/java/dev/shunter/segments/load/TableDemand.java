@@ -216,7 +216,7 @@ final class TableDemand {
   }
 
   void recordFailedLoad(int columnIndex, long nanos) {
-    getEstimator(columnIndex).pauseLoads(nanos);
+    getEstimator(columnIndex).pauseAfterFailure(nanos);
   }
 
   void evictSegments(List<Segment> segments) {
@@ -230,14 +230,14 @@ final class TableDemand {
     }
   }
 
-  /** A table that changes before its loads have paid is loaded less and less often. */
+  /** A table that changes before its loads have paid is loaded only now and then. */
   private void pauseAfterEarlyReset() {
     if (resetCount != copy.getResetCount()) {
       resetCount = copy.getResetCount();
       long wastedNanos = breakEvenNanos - copy.getSavedNanos();
       breakEvenNanos = 0;
       if (wastedNanos > 0) {
-        estimators.values().forEach(estimator -> estimator.pauseLoads(wastedNanos));
+        estimators.values().forEach(estimator -> estimator.pauseAfterWaste(wastedNanos));
       }
     }
   }

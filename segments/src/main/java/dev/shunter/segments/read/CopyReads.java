@@ -183,7 +183,7 @@ public final class CopyReads {
   }
 
   private @Nullable FragmentRead findSegments(
-      FragmentScans fragment, EvaluationContext context, List<List<Batch>> sentTables, long estimateNanos) { List<@Nullable TableCopy> copies = findCopies(fragment);
+      FragmentScans fragment, EvaluationContext context, List<List<Batch>> sentTables, long estimateNanos) { List<@Nullable TableCopy> copies = findCopies(fragment, 2 * Math.max(estimateNanos, fragment.getStatementDuration().getNanos()));
     try {
       return copies == null
           ? null
@@ -195,13 +195,13 @@ public final class CopyReads {
     }
   }
 
-  /** Returns the copy for each leaf, or null if one of them cannot be proven cheaply. */
-  private @Nullable List<@Nullable TableCopy> findCopies(FragmentScans fragment) {
+  /** Returns the copy for each leaf, or null if one of them cannot be proven in {@code barrierNanos}. */
+  private @Nullable List<@Nullable TableCopy> findCopies(FragmentScans fragment, long barrierNanos) {
     List<@Nullable TableCopy> copies = new ArrayList<>(fragment.getScans().size());
     boolean hasScan = false;
     for (FilteredScan scan : fragment.getScans()) {
       TableCopy copy = scan == null ? null : backend.findCopy(scan.getTable());
-      if (scan != null && (copy == null || scan.discoversFields() || copy.isLate() || hasSlowBarrier(copy, fragment))) {
+      if (scan != null && (copy == null || scan.discoversFields() || copy.isLate() || copy.getBarrierNanos() > Math.max(NEGLIGIBLE_BARRIER_NANOS, barrierNanos))) {
         return null;
       }
       hasScan |= scan != null;
@@ -210,11 +210,7 @@ public final class CopyReads {
     return hasScan && !backend.getBarriers().isSuspended() ? copies : null;
   }
 
-  private static boolean hasSlowBarrier(TableCopy copy, FragmentScans fragment) {
-    long barrierNanos = copy.getBarrierNanos();
-    return barrierNanos > NEGLIGIBLE_BARRIER_NANOS
-        && barrierNanos > 2 * fragment.getStatementDuration().getNanos();
-  }
+  
 
   
   private List<CopySource.Scope> createScopes(List<ScanRead> scans, EvaluationContext context) {
@@ -261,7 +257,7 @@ public final class CopyReads {
   /** Lists the tables that other fragments may read, so that one state serves all. */
  private List<CopySource.Scope> listPlannedScopes() { List<CopySource.Scope> planned = new ArrayList<>();
     for (FragmentScans fragment : isMultiStatement ? plannedFragments : List.<FragmentScans>of()) {
-      if (findCopies(fragment) instanceof List<@Nullable TableCopy> copies) {
+      if (findCopies(fragment, fragment.wasHit() ? Long.MAX_VALUE : 0) instanceof List<@Nullable TableCopy> copies) {
         for (TableCopy copy : copies) {
           if (copy != null && !copy.isEmpty()) {
             planned.add(new CopySource.Scope(copy.getTable(), null)); } } } } return planned;

@@ -38,9 +38,11 @@ public record BackendConfiguration(
     }
 
     /** Returns the most memory that this backend's copies may take of the planner's. */
- public long getCopyByteLimit() { return tableCopyMemory == null ? Long.MAX_VALUE : tableCopyMemory.byteCount(); }
+    public long getCopyByteLimit() {
+      return tableCopyMemory == null ? Long.MAX_VALUE : tableCopyMemory.byteCount();
+    }
 
- /** Selects what {@code include} matches, or everything if it is empty, less {@code exclude}. */
+    /** Selects what {@code include} matches, or everything if it is empty, less {@code exclude}. */
     public RelationFilter createFilter() {
       RelationFilter included =
           include.isEmpty() ? RelationFilter.ALL : RelationPatterns.compilePatterns(include);

@@ -108,7 +108,8 @@ public record ServerConfiguration(
       @Default("0s") Duration queueTimeout,
       @Default("10GB") ByteSize resultSize,
       @Default("100GB") ByteSize spillSize,
-      @Nullable ByteSize queryMemory, @Nullable ByteSize copyMemory) {
+      @Nullable ByteSize queryMemory,
+      @Nullable ByteSize copyMemory) {
     public Limits {
       if (Arrays.asList(resultSize, spillSize, queryMemory).contains(new ByteSize(0))) {
         throw new IllegalArgumentException(

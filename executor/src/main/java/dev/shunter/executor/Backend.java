@@ -1,7 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.segments.table.BackendCopies;
-
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -12,6 +10,7 @@ import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.scheduler.queue.SiteQueue;
 import dev.shunter.scheduler.queue.Slot;
 import dev.shunter.scheduler.queue.SlotRequest;
+import dev.shunter.segments.table.BackendCopies;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

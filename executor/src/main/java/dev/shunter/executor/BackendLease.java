@@ -1,14 +1,12 @@
 package dev.shunter.executor;
 
-import dev.shunter.core.connector.StateSession;
-import dev.shunter.segments.read.CopyReads;
-
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
+import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
@@ -23,6 +21,7 @@ import dev.shunter.executor.merge.StatementShape;
 import dev.shunter.scheduler.queue.SiteQueue;
 import dev.shunter.scheduler.queue.Slot;
 import dev.shunter.scheduler.queue.SlotRequest;
+import dev.shunter.segments.read.CopyReads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -49,7 +48,8 @@ final class BackendLease {
   private final List<RetainedResult> results = new ArrayList<>(0);
   private final ReentrantLock acquisitionLock = new ReentrantLock();
   private volatile @Nullable DeferredSlots deferredSlots;
-  private volatile @Nullable CopyReads copyReads; private volatile boolean isMultiStatement;
+  private volatile @Nullable CopyReads copyReads;
+  private volatile boolean isMultiStatement;
   private volatile boolean isCancelled;
   private volatile boolean isRunDiscarded;
   private boolean retainsResults;
@@ -81,11 +81,15 @@ final class BackendLease {
   }
 
   /** Returns the current run's reads of this backend's copies, if it may have any. */
- @Nullable CopyReads findCopyReads() { return copyReads; }
+  @Nullable CopyReads findCopyReads() {
+    return copyReads;
+  }
 
- void setCopyReads(@Nullable CopyReads reads) { copyReads = reads; }
+  void setCopyReads(@Nullable CopyReads reads) {
+    copyReads = reads;
+  }
 
- boolean isMultiStatement() {
+  boolean isMultiStatement() {
     return isMultiStatement;
   }
 
@@ -276,8 +280,11 @@ final class BackendLease {
               plannedFragments,
               request.repeatBudget());
       RetainedSnapshot retained = request.retainedSnapshots().get(backend.getName());
-      BackendSession opened = copyReads instanceof CopyReads reads ? reads.openSession(options) : retained == null ? null : retained.openSession(options);
- session = opened == null ? backend.getConnector().openSession(options) : opened;
+      BackendSession opened =
+          copyReads instanceof CopyReads reads
+              ? reads.openSession(options)
+              : retained == null ? null : retained.openSession(options);
+      session = opened == null ? backend.getConnector().openSession(options) : opened;
     }
     return session;
   }
@@ -320,7 +327,8 @@ final class BackendLease {
       currentSession = session;
     }
     if (currentSession != null && !isCancelled) {
-      verifySession(currentSession); } else if (isRunDiscarded) {
+      verifySession(currentSession);
+    } else if (isRunDiscarded) {
       return;
     }
     releaseSession();
@@ -368,9 +376,16 @@ final class BackendLease {
   }
 
   private void verifySession(BackendSession currentSession) {
- if (currentSession instanceof StateSession stateSession && copyReads instanceof CopyReads reads && reads.hasReads()) { reads.setSessionStates(stateSession.readStates()); } else { currentSession.verifySnapshot(); } }
+    if (currentSession instanceof StateSession stateSession
+        && copyReads instanceof CopyReads reads
+        && reads.hasReads()) {
+      reads.setSessionStates(stateSession.readStates());
+    } else {
+      currentSession.verifySnapshot();
+    }
+  }
 
- /** Takes over one acquired slot, and adds spare ones up to {@code desiredCount}. */
+  /** Takes over one acquired slot, and adds spare ones up to {@code desiredCount}. */
   private synchronized void adoptSlot(Slot granted, int desiredCount) {
     slot = granted;
     // A wait inside the connector would be measured as the statement's own time.

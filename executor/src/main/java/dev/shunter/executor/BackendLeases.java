@@ -58,7 +58,12 @@ final class BackendLeases {
   private final Map<String, String> snapshotIds = new HashMap<>();
   private boolean isAdmitted;
 
-  BackendLeases(ExecutionRequest request, CancellationToken failure, QueryResources resources, ExecutionCopies copies) { this.copies = copies;
+  BackendLeases(
+      ExecutionRequest request,
+      CancellationToken failure,
+      QueryResources resources,
+      ExecutionCopies copies) {
+    this.copies = copies;
     this.request = request;
     this.failure = failure;
     this.resources = resources;
@@ -168,7 +173,8 @@ final class BackendLeases {
           isRepeated |= fragment.getFragment().isRepeated();
         }
       }
-      lease.setCopyReads(null); if (executed.isEmpty()) {
+      lease.setCopyReads(null);
+      if (executed.isEmpty()) {
         lease.finishSession();
       } else {
         boolean isMultiStatement = isRepeated || executed.size() > 1;
@@ -185,8 +191,6 @@ final class BackendLeases {
     failure.throwIfCancelled();
     return demands;
   }
-
-  
 
   /** Returns the earlier lease if all rows would come from its snapshot, or else a new one. */
   private BackendLease chooseLease(String backendName, List<FragmentRun> fragments) {

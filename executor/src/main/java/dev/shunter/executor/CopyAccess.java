@@ -15,8 +15,12 @@ record CopyAccess(Backend backend) implements BackendAccess {
 
   @Override
   public <T> T runInSlot(long expectedNanos, long deadlineNanos, Supplier<T> action) {
-    SlotRequest request = new SlotRequest("", Long.highestOneBit(expectedNanos), expectedNanos, false);
-    return backend.runInSlot(request, deadlineNanos, new CancellationToken(),
+    SlotRequest request =
+        new SlotRequest("", Long.highestOneBit(expectedNanos), expectedNanos, false);
+    return backend.runInSlot(
+        request,
+        deadlineNanos,
+        new CancellationToken(),
         _ -> {
           backend.requireAvailable();
           T result = action.get();

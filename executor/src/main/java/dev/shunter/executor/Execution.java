@@ -1,7 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.segments.load.SegmentStore;
-
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.error.SqlException;
@@ -11,6 +9,7 @@ import dev.shunter.executor.memory.BatchBuffer;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
+import dev.shunter.segments.load.SegmentStore;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
@@ -28,19 +27,23 @@ public final class Execution implements AutoCloseable {
   private final QueryResources resources;
   private final CpuSite cpu;
 
-  private final ExecutionCopies copies; private volatile CancellationToken failure; private volatile BackendLeases leases;
+  private final ExecutionCopies copies;
+  private volatile CancellationToken failure;
+  private volatile BackendLeases leases;
   private volatile @Nullable PlanRun latestRun;
 
   Execution(ExecutionRequest request, QueryResources resources, CpuSite cpu, SegmentStore store) {
     this.request = request;
     this.resources = resources;
     this.cpu = cpu;
-    copies = new ExecutionCopies(store, request); resetLeases();
+    copies = new ExecutionCopies(store, request);
+    resetLeases();
   }
 
   /**
    * Runs a plan and returns its complete result, which the caller closes and which outlives this
-   * execution. When it returns or throws, no statement is running any more. A run that has read outdated copies is repeated.
+   * execution. When it returns or throws, no statement is running any more. A run that has read
+   * outdated copies is repeated.
    *
    * @param controls the control of each fragment, by fragment id
    * @throws CapExceededException if a fragment exceeded a cap; another plan may then be run
@@ -48,30 +51,44 @@ public final class Execution implements AutoCloseable {
    */
   public BatchSource run(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
     while (true) {
- copies.startRun();
- BatchSource result;
- try { result = runUntilDeadline(plan, controls); }
- catch (SqlException error) {
-   if (!error.getState().canDependOnRows() || copies.validateRun()) { throw error; }
-   resetLeases();
-   continue;
- }
- boolean isValid = false;
- try { isValid = copies.validateRun(); } finally { if (!isValid) { result.close(); } }
- if (isValid) { return result; }
- resetLeases();
- } }
+      copies.startRun();
+      BatchSource result;
+      try {
+        result = runUntilDeadline(plan, controls);
+      } catch (SqlException error) {
+        if (!error.getState().canDependOnRows() || copies.validateRun()) {
+          throw error;
+        }
+        resetLeases();
+        continue;
+      }
+      boolean isValid = false;
+      try {
+        isValid = copies.validateRun();
+      } finally {
+        if (!isValid) {
+          result.close();
+        }
+      }
+      if (isValid) {
+        return result;
+      }
+      resetLeases();
+    }
+  }
 
- /** Prepares a run that is independent of the sessions, results and error of an earlier one. */
- private void resetLeases() {
- CancellationToken newFailure = new CancellationToken();
- BackendLeases newLeases = new BackendLeases(request, newFailure, resources, copies);
- newFailure.addListener(_ -> newLeases.cancelAll());
- request.cancellation().addListener(newFailure::cancel);
- failure = newFailure; leases = newLeases; }
+  /** Prepares a run that is independent of the sessions, results and error of an earlier one. */
+  private void resetLeases() {
+    CancellationToken newFailure = new CancellationToken();
+    BackendLeases newLeases = new BackendLeases(request, newFailure, resources, copies);
+    newFailure.addListener(_ -> newLeases.cancelAll());
+    request.cancellation().addListener(newFailure::cancel);
+    failure = newFailure;
+    leases = newLeases;
+  }
 
- private BatchSource runUntilDeadline(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
- long remainingNanos = request.deadlineNanos() - System.nanoTime();
+  private BatchSource runUntilDeadline(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
+    long remainingNanos = request.deadlineNanos() - System.nanoTime();
     if (remainingNanos <= 0) {
       expireDeadline();
     }

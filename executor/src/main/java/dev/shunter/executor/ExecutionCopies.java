@@ -30,7 +30,8 @@ final class ExecutionCopies {
   }
 
   /** Returns null unless {@code fragments}, all that the run has in a backend, may read copies. */
-  @Nullable CopyReads createReads(Backend backend, List<FragmentRun> fragments, boolean isMultiStatement) {
+  @Nullable CopyReads createReads(
+      Backend backend, List<FragmentRun> fragments, boolean isMultiStatement) {
     if (request.tableSizes() == null
         || store.getByteLimit() == 0
         || backend.getCopies().findSource() == null
@@ -38,9 +39,14 @@ final class ExecutionCopies {
         || invalidRunCounts.getOrDefault(backend.getName(), 0) >= MAXIMUM_INVALID_RUN_COUNT) {
       return null;
     }
-    CopyReads reads = new CopyReads(store, backend.getCopies(),
-        Lists.transform(fragments, fragment -> fragment.getLocalFragment().getScans()),
-        isMultiStatement, request.tableSizes(), startNanos);
+    CopyReads reads =
+        new CopyReads(
+            store,
+            backend.getCopies(),
+            Lists.transform(fragments, fragment -> fragment.getLocalFragment().getScans()),
+            isMultiStatement,
+            request.tableSizes(),
+            startNanos);
     readsByBackend.put(backend.getName(), reads);
     return reads;
   }
@@ -53,7 +59,8 @@ final class ExecutionCopies {
       if (!reads.validateReads(request.cancellation(), request.deadlineNanos())) {
         isValid = false;
         // Another session would see yet another state.
-        invalidRunCounts.merge(entry.getKey(), reads.hasSession() ? MAXIMUM_INVALID_RUN_COUNT : 1, Integer::sum);
+        invalidRunCounts.merge(
+            entry.getKey(), reads.hasSession() ? MAXIMUM_INVALID_RUN_COUNT : 1, Integer::sum);
       }
     }
     return isValid;

@@ -1,8 +1,5 @@
 package dev.shunter.executor;
 
-import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
-
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.RepeatTimeBudget;
@@ -11,7 +8,8 @@ import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.scheduler.queue.QueryAdmission;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The inputs of one attempt of one query.
@@ -61,6 +59,19 @@ public record ExecutionRequest(
         new QueryAdmission(0));
   }
 
- /** Returns a request that may read copies. */
- public ExecutionRequest withCopies(ToDoubleFunction<Table> newTableSizes) { return new ExecutionRequest(context, backends, deadlineNanos, cancellation, resultByteLimit, isBackground, retainedSnapshots, user, newTableSizes, repeatBudget, admission); }
+  /** Returns a request that may read copies. */
+  public ExecutionRequest withCopies(ToDoubleFunction<Table> newTableSizes) {
+    return new ExecutionRequest(
+        context,
+        backends,
+        deadlineNanos,
+        cancellation,
+        resultByteLimit,
+        isBackground,
+        retainedSnapshots,
+        user,
+        newTableSizes,
+        repeatBudget,
+        admission);
+  }
 }

@@ -17,7 +17,8 @@ public record ExecutorOptions(
     long queryMemoryLimit,
     Path spillDirectory,
     long spillByteLimit,
-    int workerCount, long copyMemoryLimit) {
+    int workerCount,
+    long copyMemoryLimit) {
   private static final long DEFAULT_SPILL_BYTE_LIMIT = 100L << 30;
 
   public ExecutorOptions {
@@ -28,9 +29,18 @@ public record ExecutorOptions(
   }
 
   /** Creates the options of an executor without copies. */
- public ExecutorOptions(long nodeMemoryLimit, long queryMemoryLimit, Path spillDirectory, long spillByteLimit, int workerCount) { this(nodeMemoryLimit, queryMemoryLimit, spillDirectory, spillByteLimit, workerCount, 0); }
+  public ExecutorOptions(
+      long nodeMemoryLimit,
+      long queryMemoryLimit,
+      Path spillDirectory,
+      long spillByteLimit,
+      int workerCount) {
+    this(nodeMemoryLimit, queryMemoryLimit, spillDirectory, spillByteLimit, workerCount, 0);
+  }
 
- /** Gives half of the heap to queries and copies, a quarter to one query, and an eighth to copies. */
+  /**
+   * Gives half of the heap to queries and copies, a quarter to one query, and an eighth to copies.
+   */
   public static ExecutorOptions createDefault(Path spillDirectory) {
     Runtime runtime = Runtime.getRuntime();
     return new ExecutorOptions(
@@ -38,9 +48,11 @@ public record ExecutorOptions(
         runtime.maxMemory() / 4,
         spillDirectory,
         DEFAULT_SPILL_BYTE_LIMIT,
-        runtime.availableProcessors(), runtime.maxMemory() / 8); }
+        runtime.availableProcessors(),
+        runtime.maxMemory() / 8);
+  }
 
- private static void requirePositive(String name, long value) {
+  private static void requirePositive(String name, long value) {
     if (value <= 0) {
       throw new IllegalArgumentException(name + " must be positive, but is " + value);
     }

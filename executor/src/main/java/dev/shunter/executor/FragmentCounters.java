@@ -1,10 +1,9 @@
 package dev.shunter.executor;
 
 import dev.shunter.segments.read.CopyReads;
-import org.jspecify.annotations.Nullable;
-
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Accumulates the {@link FragmentStatistics} of one fragment in one run. Thread-safe. */
 final class FragmentCounters {
@@ -20,7 +19,9 @@ final class FragmentCounters {
   private long slotWaitNanos;
   private int executionCount;
   private int completionCount;
-  private boolean isReused; private int hitCount; private @Nullable CopyReads copyReads;
+  private boolean isReused;
+  private int hitCount;
+  private @Nullable CopyReads copyReads;
   private boolean isStatementRunning;
   private long statementStartNanos;
 
@@ -44,11 +45,16 @@ final class FragmentCounters {
   }
 
   /** Records an execution on segments, which {@code reads} will validate. */
- synchronized void recordHit(CopyReads reads) { hitCount++; copyReads = reads; }
+  synchronized void recordHit(CopyReads reads) {
+    hitCount++;
+    copyReads = reads;
+  }
 
- synchronized long getBackendNanos() { return backendNanos; }
+  synchronized long getBackendNanos() {
+    return backendNanos;
+  }
 
- synchronized void recordCompletion() {
+  synchronized void recordCompletion() {
     completionCount++;
   }
 
@@ -91,6 +97,8 @@ final class FragmentCounters {
         executionCount > 0 && completionCount == executionCount,
         isReused,
         completionCount < executionCount,
-        isStatementRunning ? System.nanoTime() - statementStartNanos : 0, hitCount, copyReads == null ? 0 : copyReads.getWaitNanos());
+        isStatementRunning ? System.nanoTime() - statementStartNanos : 0,
+        hitCount,
+        copyReads == null ? 0 : copyReads.getWaitNanos());
   }
 }

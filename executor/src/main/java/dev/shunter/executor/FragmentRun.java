@@ -1,8 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.segments.read.CopyReads;
-import dev.shunter.segments.read.FragmentRead;
-
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.vector.Batch;
@@ -13,10 +10,11 @@ import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
 import dev.shunter.executor.runtime.Scope;
 import dev.shunter.executor.runtime.StopSignal;
 import dev.shunter.scheduler.queue.SlotRequest;
+import dev.shunter.segments.read.CopyReads;
+import dev.shunter.segments.read.FragmentRead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +31,9 @@ final class FragmentRun {
   private final FragmentCounters counters;
   private final SlotRequest slotRequest;
   private @Nullable BackendLease lease;
-  
+
   private @Nullable List<Batch> reusedBatches;
- private volatile @Nullable FragmentRead missedRead;
+  private volatile @Nullable FragmentRead missedRead;
   private volatile @Nullable Statement runningStatement;
 
   /** {@code capListener} receives the fragment id when a cap is exceeded, and stops the run. */
@@ -94,22 +92,32 @@ final class FragmentRun {
     return localFragment;
   }
 
-  
-
   /** Returns false, without producing a row, if the fragment needs {@link #produceRows}. */
   boolean produceRowsFromCopies(FragmentInputs inputs, Scope scope, BatchSink sink) {
-    missedRead = null; CopyReads copyReads = Objects.requireNonNull(lease).findCopyReads(); if (copyReads == null || reusedBatches != null || hasEmptyPartitionableKeys(inputs)) {
+    missedRead = null;
+    CopyReads copyReads = Objects.requireNonNull(lease).findCopyReads();
+    if (copyReads == null || reusedBatches != null || hasEmptyPartitionableKeys(inputs)) {
       return false;
     }
     Scope boundScope = bindKeys(inputs, scope);
-    FragmentRead read = copyReads.readFragment(localFragment.getScans(), boundScope.context(), inputs.tables(), control.estimateNanos(), scope.run()::runIdle);
-    if (read == null || !read.isHit()) { missedRead = read; return false; }
+    FragmentRead read =
+        copyReads.readFragment(
+            localFragment.getScans(),
+            boundScope.context(),
+            inputs.tables(),
+            control.estimateNanos(),
+            scope.run()::runIdle);
+    if (read == null || !read.isHit()) {
+      missedRead = read;
+      return false;
+    }
     counters.recordHit(copyReads);
     enforceCap(
         counters.recordStart(inputs.keyLists(), inputs.tableRowCount(), true),
         control.inputCap(),
         scope);
-    localFragment.produceRows(read,
+    localFragment.produceRows(
+        read,
         inputs.tables(),
         boundScope,
         batch -> {
@@ -139,8 +147,11 @@ final class FragmentRun {
       runningStatement = statement;
       try {
         long earlierNanos = counters.getBackendNanos();
- statement.executeAll(createArguments(inputs, scope));
- if (missedRead instanceof FragmentRead read && currentLease.findCopyReads() instanceof CopyReads copyReads) { copyReads.recordStatement(read, counters.getBackendNanos() - earlierNanos); }
+        statement.executeAll(createArguments(inputs, scope));
+        if (missedRead instanceof FragmentRead read
+            && currentLease.findCopyReads() instanceof CopyReads copyReads) {
+          copyReads.recordStatement(read, counters.getBackendNanos() - earlierNanos);
+        }
       } catch (StopSignal signal) {
         finishFragment(currentLease, scope);
         throw signal;

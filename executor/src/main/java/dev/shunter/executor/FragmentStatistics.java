@@ -36,4 +36,6 @@ public record FragmentStatistics(
     boolean isComplete,
     boolean isReused,
     boolean isPending,
-    long runningNanos, int hitCount, long barrierNanos) {}
+    long runningNanos,
+    int hitCount,
+    long barrierNanos) {}

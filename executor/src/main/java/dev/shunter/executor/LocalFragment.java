@@ -40,20 +40,26 @@ final class LocalFragment {
     }
     LocalPlan plan = localPlan.get();
     PlanCompiler.Compilation compilation = plan.compilation;
-    compilation.root().runOver(
-        (fragmentIndex, leafScope, leafSink) -> {
-          int leafIndex = compilation.fragments().get(fragmentIndex).remote().fragmentId();
-          if (plan.leaves.get(leafIndex) instanceof PlanNode.SentTable table) {
-            sentTables.get(table.tableIndex()).forEach(leafSink::accept);
-          } else {
-            produceScanRows(read.getScanRead(leafIndex), leafScope, leafSink);
-          }
-        },
-        scope, compilation.nodeCount(), sink);
+    compilation
+        .root()
+        .runOver(
+            (fragmentIndex, leafScope, leafSink) -> {
+              int leafIndex = compilation.fragments().get(fragmentIndex).remote().fragmentId();
+              if (plan.leaves.get(leafIndex) instanceof PlanNode.SentTable table) {
+                sentTables.get(table.tableIndex()).forEach(leafSink::accept);
+              } else {
+                produceScanRows(read.getScanRead(leafIndex), leafScope, leafSink);
+              }
+            },
+            scope,
+            compilation.nodeCount(),
+            sink);
   }
 
   private static void produceScanRows(ScanRead scan, Scope scope, BatchSink sink) {
-    Dispatcher.dispatchTasks(scope, false,
+    Dispatcher.dispatchTasks(
+        scope,
+        false,
         dispatcher -> {
           for (int index = 0; index < scan.getChunkCount(); index++) {
             int chunkIndex = index;
@@ -67,7 +73,8 @@ final class LocalFragment {
 
   private LocalPlan compilePlan() {
     List<PlanNode> leaves = new ArrayList<>();
-    return new LocalPlan(PlanCompiler.compilePlan(replaceLeaves(remote.fragment(), leaves)), leaves);
+    return new LocalPlan(
+        PlanCompiler.compilePlan(replaceLeaves(remote.fragment(), leaves)), leaves);
   }
 
   private PlanNode replaceLeaves(PlanNode node, List<PlanNode> leaves) {
@@ -75,6 +82,7 @@ final class LocalFragment {
       return Plans.mapChildren(node, child -> replaceLeaves(child, leaves));
     }
     leaves.add(node);
-    return new PlanNode.Remote(leaves.size() - 1, remote.backend(), node, remote.prepared(), List.of(), List.of());
+    return new PlanNode.Remote(
+        leaves.size() - 1, remote.backend(), node, remote.prepared(), List.of(), List.of());
   }
 }

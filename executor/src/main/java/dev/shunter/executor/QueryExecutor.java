@@ -1,7 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.segments.load.SegmentStore;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.CancellationToken;
@@ -12,6 +10,7 @@ import dev.shunter.executor.merge.ShapeCache;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
 import dev.shunter.scheduler.queue.UserShares;
+import dev.shunter.segments.load.SegmentStore;
 import java.util.function.Supplier;
 
 /** Runs physical plans within one node's memory, disk and thread limits. Thread-safe. */
@@ -19,7 +18,8 @@ public final class QueryExecutor {
   private final long queryMemoryLimit;
   private final NodeResources resources;
   private final UserShares userShares = new UserShares();
-  private final CpuSite cpu; private final SegmentStore store;
+  private final CpuSite cpu;
+  private final SegmentStore store;
   private volatile boolean hasReceivedQuery;
   private final ShapeCache shapes = new ShapeCache();
   private final Cache<PlanNode, LocalFragment> localFragments =
@@ -31,7 +31,8 @@ public final class QueryExecutor {
         new NodeResources(
             options.nodeMemoryLimit(), options.spillDirectory(), options.spillByteLimit());
 
-    store = new SegmentStore(options.copyMemoryLimit(), resources::setCopyByteCount); cpu = new CpuSite(options.workerCount(), userShares);
+    store = new SegmentStore(options.copyMemoryLimit(), resources::setCopyByteCount);
+    cpu = new CpuSite(options.workerCount(), userShares);
   }
 
   /** Compiles a plan in which every scan lies inside a fragment. Does no I/O. */

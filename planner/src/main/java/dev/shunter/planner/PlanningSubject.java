@@ -1,10 +1,9 @@
 package dev.shunter.planner;
 
-import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.connector.CopySource;
-
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
@@ -71,7 +70,10 @@ public record PlanningSubject(
         .filter(table -> table.backend().equals(backend))
         .allMatch(
             table ->
-                connectors.apply(backend).findCopySource() instanceof CopySource source && source.findTracking(table) != null && estimation.findRowCount(table) <= BackendSession.MAXIMUM_VERSIONED_ROW_COUNT);
+                connectors.apply(backend).findCopySource() instanceof CopySource source
+                    && source.findTracking(table) != null
+                    && estimation.findRowCount(table)
+                        <= BackendSession.MAXIMUM_VERSIONED_ROW_COUNT);
   }
 
   public @Nullable PlanHistory findHistory() {

@@ -1,7 +1,5 @@
 package dev.shunter.sandbox;
 
-import org.jspecify.annotations.Nullable;
-
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -24,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A planner: {@code bin/shunter server} with a generated configuration. */
 final class PlannerServer extends ManagedServer {
@@ -70,7 +69,11 @@ final class PlannerServer extends ManagedServer {
         getDataDirectory().toString());
   }
 
-  void writeConfiguration(List<PlannerServer> members, Map<String, Map<String, Object>> backends, @Nullable String copyMemory) throws IOException {
+  void writeConfiguration(
+      List<PlannerServer> members,
+      Map<String, Map<String, Object>> backends,
+      @Nullable String copyMemory)
+      throws IOException {
     Path usersFile = LocalFiles.createDirectories(address.directory()).resolve("users.yaml");
     // A new cluster imports its users file only if all planners have the same one.
     byte[] salt = "shunter-sandbox!".getBytes(StandardCharsets.UTF_8);
@@ -104,7 +107,10 @@ final class PlannerServer extends ManagedServer {
         .put("key_file", secrets.getMemberKeyFile(address.name()).toString())
         .put("authority_file", secrets.getAuthorityFile().toString());
     root.putObject("security").put("users_file", usersFile.toString());
-    if (copyMemory != null) { root.putObject("limits").put("copy_memory", copyMemory); } backends.forEach(
+    if (copyMemory != null) {
+      root.putObject("limits").put("copy_memory", copyMemory);
+    }
+    backends.forEach(
         (name, configuration) -> {
           ObjectNode backend = root.withObjectProperty("backends").putObject(name);
           backend.setAll(YAML.<ObjectNode>valueToTree(configuration));

@@ -182,11 +182,13 @@ final class SandboxLauncher {
     if (network != null) {
       layout.selectLocal(layout.getProxies()).forEach(proxy -> proxy.setConditions(network));
     }
-    String copyMemory = layout.findCopyMemory(); Tasks.runConcurrently(
+    String copyMemory = layout.findCopyMemory();
+    Tasks.runConcurrently(
         "configure a planner",
         layout.selectLocal(layout.getPlanners()),
         planner ->
-            planner.writeConfiguration(layout.getPlanners(), layout.createBackendConfigurations(), copyMemory));
+            planner.writeConfiguration(
+                layout.getPlanners(), layout.createBackendConfigurations(), copyMemory));
   }
 
   private void startPlanners(SandboxLayout layout) {

@@ -1,9 +1,5 @@
 package dev.shunter.sandbox;
 
-import org.jspecify.annotations.Nullable;
-
-import java.util.Objects;
-
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
@@ -25,7 +21,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files, hosts and ports of a sandbox, derived from its specification.
@@ -178,14 +176,22 @@ final class SandboxLayout {
     return configurations;
   }
 
-  /** Returns each planner's memory for copies, or null on a machine without data. An uncompressed value counts as eight bytes. */
- @Nullable String findCopyMemory() { Dataset dataset = getDataset();
+  /**
+   * Returns each planner's memory for copies, or null on a machine without data. An uncompressed
+   * value counts as eight bytes.
+   */
+  @Nullable String findCopyMemory() {
+    Dataset dataset = getDataset();
     long valueCount =
         dataset.getTables().stream()
             .filter(table -> Files.exists(dataset.getFile(table)))
             .mapToLong(table -> dataset.countRows(table) * table.columns().size())
             .sum();
-    double share = Objects.requireNonNullElse(specification.copyShare(), DEFAULT_COPY_SHARE); return valueCount == 0 && share > 0 ? null : (long) (share * valueCount * Long.BYTES) / 1024 + "KB"; }
+    double share = Objects.requireNonNullElse(specification.copyShare(), DEFAULT_COPY_SHARE);
+    return valueCount == 0 && share > 0
+        ? null
+        : (long) (share * valueCount * Long.BYTES) / 1024 + "KB";
+  }
 
   private ServerAddress createAddress(String name, String host, int port) {
     return new ServerAddress(name, directory.resolve(name), host, port);

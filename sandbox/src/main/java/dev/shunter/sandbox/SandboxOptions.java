@@ -36,7 +36,8 @@ public record SandboxOptions(
     private final Map<String, Object> plannerSettings = new LinkedHashMap<>();
     private int plannerCount = 3;
     private Engines engines = Engines.STANDIN;
-    private boolean areChangeFeedsDisabled; private @Nullable Double copyShare;
+    private boolean areChangeFeedsDisabled;
+    private @Nullable Double copyShare;
     private DatasetSchema schema = DatasetSchema.loadFreight();
     private List<String> backendNames = List.of();
     private double scale = 0.1;
@@ -119,9 +120,15 @@ public record SandboxOptions(
     }
 
     /** Limits each planner's copies to a share of the data's values; null for the default. */
- public Builder copyShare(@Nullable Double value) { if (value != null && !(value >= 0 && value <= 1)) { throw new SandboxException("the copy share must be between 0 and 1, but is " + value); } copyShare = value; return this; }
+    public Builder copyShare(@Nullable Double value) {
+      if (value != null && !(value >= 0 && value <= 1)) {
+        throw new SandboxException("the copy share must be between 0 and 1, but is " + value);
+      }
+      copyShare = value;
+      return this;
+    }
 
- /** Sets a value, by its dotted path, in the configuration of every planner. */
+    /** Sets a value, by its dotted path, in the configuration of every planner. */
     public Builder plannerSetting(String path, Object value) {
       plannerSettings.put(path, value);
       return this;
@@ -177,7 +184,8 @@ public record SandboxOptions(
           new SandboxSpecification(
               plannerCount,
               engines,
-              areChangeFeedsDisabled, copyShare,
+              areChangeFeedsDisabled,
+              copyShare,
               backendNames.isEmpty() ? schema : schema.selectBackends(backendNames),
               scale,
               seed,

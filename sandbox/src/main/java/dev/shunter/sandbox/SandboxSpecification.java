@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 public record SandboxSpecification(
     int plannerCount,
     Engines engines,
-    boolean areChangeFeedsDisabled, @Nullable Double copyShare,
+    boolean areChangeFeedsDisabled,
+    @Nullable Double copyShare,
     DatasetSchema schema,
     double scale,
     long seed,

@@ -1,7 +1,5 @@
 package dev.shunter.server;
 
-import dev.shunter.core.connector.CopySource;
-
 import com.google.common.collect.Iterables;
 import dev.shunter.access.LdapSettings;
 import dev.shunter.access.TlsContexts;
@@ -22,6 +20,7 @@ import dev.shunter.configuration.ServerConfiguration;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.pgcatalog.SystemConnector;
@@ -62,7 +61,8 @@ final class CheckConfigCommand implements Callable<Integer> {
 
   @Spec private CommandSpec specification;
   private final Set<String> warnings = new ConcurrentSkipListSet<>();
-  private final Map<String, String> feedsByBackend = new ConcurrentHashMap<>(); private int failureCount;
+  private final Map<String, String> feedsByBackend = new ConcurrentHashMap<>();
+  private int failureCount;
 
   @Override
   public Integer call() {
@@ -125,7 +125,10 @@ final class CheckConfigCommand implements Callable<Integer> {
           if (check.isCompletedExceptionally()) {
             undiscovered.put(name, () -> "its check failed");
           } else {
-            discoveries.add(check.join()); if (feedsByBackend.get(name) instanceof String feed) { specification.commandLine().getOut().println("feed    backend " + name + ": " + feed); }
+            discoveries.add(check.join());
+            if (feedsByBackend.get(name) instanceof String feed) {
+              specification.commandLine().getOut().println("feed    backend " + name + ": " + feed);
+            }
           }
         });
     return new CatalogSnapshot(0, List.of(), discoveries, views, undiscovered);
@@ -155,7 +158,10 @@ final class CheckConfigCommand implements Callable<Integer> {
         throw new IllegalStateException(failure);
       }
       discovery.warnings().forEach(warning -> warnings.add("backend " + name + ": " + warning));
-      if (connector.findCopySource() instanceof CopySource source) { feedsByBackend.put(name, source.describeFeed()); } return discovery;
+      if (connector.findCopySource() instanceof CopySource source) {
+        feedsByBackend.put(name, source.describeFeed());
+      }
+      return discovery;
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.shunter.server;
 
-import org.yaml.snakeyaml.nodes.Node;
-
 import dev.shunter.access.GrantCheck;
 import dev.shunter.access.TlsContexts;
 import dev.shunter.access.account.AccountService;
@@ -279,7 +277,10 @@ public final class PlannerNode implements AutoCloseable {
             : Math.min(limits.queryMemory().byteCount(), defaults.nodeMemoryLimit()),
         defaults.spillDirectory(),
         limits.spillSize().byteCount(),
-        defaults.workerCount(), limits.copyMemory() == null ? defaults.copyMemoryLimit() : Math.min(limits.copyMemory().byteCount(), defaults.nodeMemoryLimit() / 2));
+        defaults.workerCount(),
+        limits.copyMemory() == null
+            ? defaults.copyMemoryLimit()
+            : Math.min(limits.copyMemory().byteCount(), defaults.nodeMemoryLimit() / 2));
   }
 
   private static PgServerOptions createSqlOptions(

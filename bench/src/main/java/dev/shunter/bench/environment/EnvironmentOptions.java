@@ -40,15 +40,15 @@ public final class EnvironmentOptions extends CommonSandboxOptions {
       description = "Serve each schema from the kind of store that is this many positions further.")
   public int rotation;
 
-  @Option(
-      names = "--no-copies",
-      description = "The same as --copy-share 0.")
+  @Option(names = "--no-copies", description = "The same as --copy-share 0.")
   public boolean omitsCopies;
 
   SandboxOptions.Builder createBuilder(Path sandboxDirectory, DatasetSchema schema) {
     DatasetSchema rotated = rotateKinds(schema);
     SandboxOptions.Builder builder = createBuilder(sandboxDirectory);
-    if (omitsCopies) { builder.copyShare(0.0); }
+    if (omitsCopies) {
+      builder.copyShare(0.0);
+    }
     return builder.schema(rotated).scale(scale).port(port);
   }
 

@@ -1,7 +1,6 @@
 package dev.shunter.catalog.backend;
 
 import dev.shunter.segments.table.BackendCopies;
-
 import org.jspecify.annotations.Nullable;
 
 /**

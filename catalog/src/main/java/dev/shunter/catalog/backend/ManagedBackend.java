@@ -156,6 +156,7 @@ final class ManagedBackend implements AutoCloseable {
   public void close() {
     health.close();
     discovery.close();
-    backend.getCopies().setByteLimit(0); backend.getConnector().close();
+    backend.getCopies().setByteLimit(0);
+    backend.getConnector().close();
   }
 }

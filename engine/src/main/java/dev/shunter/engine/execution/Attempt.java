@@ -1,10 +1,8 @@
 package dev.shunter.engine.execution;
 
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.PushdownRejectedException;
-
 import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -259,7 +257,11 @@ public final class Attempt {
     Map<String, RetainedSnapshot> snapshots = new HashMap<>(pinnedSnapshots);
     snapshots.putAll(retainedSnapshots);
     try (Execution execution =
-        runner.createExecution(extended, limits, Map.copyOf(snapshots), policy.kind().readsCopies() ? subject.estimation()::findRowCount : null)) {
+        runner.createExecution(
+            extended,
+            limits,
+            Map.copyOf(snapshots),
+            policy.kind().readsCopies() ? subject.estimation()::findRowCount : null)) {
       while (true) {
         BatchSource rows = runPlan(execution);
         if (rows == null) {
@@ -335,8 +337,6 @@ public final class Attempt {
       }
     }
   }
-
-  
 
   private FragmentControl getControl(PlanRunner.CompiledPlan compiled, int fragmentId) {
     FragmentControl control = compiled.controls().getOrDefault(fragmentId, FragmentControl.DEFAULT);

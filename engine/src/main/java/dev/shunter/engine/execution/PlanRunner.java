@@ -1,8 +1,5 @@
 package dev.shunter.engine.execution;
 
-import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.catalog.backend.BackendDirectory;
@@ -21,7 +18,8 @@ import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.staging.TableSamples;
 import dev.shunter.sql.algebra.PlanSizes;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Connects physical plans to the executor, and compiles each plan once. Thread-safe. */
 public final class PlanRunner {

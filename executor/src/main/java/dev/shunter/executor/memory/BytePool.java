@@ -34,15 +34,18 @@ final class BytePool {
 
   private final long byteLimit;
   private final AtomicLong totalByteCount = new AtomicLong();
-  private final Map<String, Share> shares = new ConcurrentHashMap<>(); private volatile long withheldByteCount;
+  private final Map<String, Share> shares = new ConcurrentHashMap<>();
+  private volatile long withheldByteCount;
 
   BytePool(long byteLimit) {
     this.byteLimit = byteLimit;
   }
 
-  void setWithheldByteCount(long byteCount) { withheldByteCount = byteCount; }
+  void setWithheldByteCount(long byteCount) {
+    withheldByteCount = byteCount;
+  }
 
- long getByteLimit() {
+  long getByteLimit() {
     return byteLimit;
   }
 

@@ -27,9 +27,11 @@ public final class NodeResources {
   }
 
   /** Withholds the memory that copies occupy from queries. */
- public void setCopyByteCount(long byteCount) { memory.setWithheldByteCount(byteCount); }
+  public void setCopyByteCount(long byteCount) {
+    memory.setWithheldByteCount(byteCount);
+  }
 
- public long getSpillByteCount() {
+  public long getSpillByteCount() {
     return spillSpace.getByteCount();
   }
 

@@ -7,7 +7,6 @@ import dev.shunter.core.vector.BatchSink;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.IntFunction;
 
 /**
  * An operator in its position in a plan. Running it counts its rows, drops empty batches, and
@@ -47,11 +46,8 @@ public record CompiledNode(
     return output;
   }
 
-  /**
-   * Runs a separately compiled plan whose fragments come from {@code leaves}.
-   */
-  public void runOver(
-      LeafSource leaves, Scope scope, int nodeCount, BatchSink sink) {
+  /** Runs a separately compiled plan whose fragments come from {@code leaves}. */
+  public void runOver(LeafSource leaves, Scope scope, int nodeCount, BatchSink sink) {
     RunContext nestedRun = scope.run().createNestedRun(leaves, nodeCount);
     run(new Scope(nestedRun, scope.context(), scope.stopFlag(), null), sink);
   }

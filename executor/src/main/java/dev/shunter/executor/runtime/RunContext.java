@@ -4,13 +4,10 @@ import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.runtime.FragmentRunner.FragmentInputs;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 
 /** The state that all operators of one run share. Thread-safe. */
@@ -113,13 +110,15 @@ public final class RunContext {
           @Override
           public void runFragment(
               int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
-            throw new IllegalStateException("fragment " + fragmentIndex + " of a nested run has no backend");
+            throw new IllegalStateException(
+                "fragment " + fragmentIndex + " of a nested run has no backend");
           }
 
           @Override
           public boolean runOnCopies(
               int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
-            leaves.produceRows(fragmentIndex, scope, sink); return true;
+            leaves.produceRows(fragmentIndex, scope, sink);
+            return true;
           }
 
           @Override

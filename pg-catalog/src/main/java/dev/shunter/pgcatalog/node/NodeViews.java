@@ -33,7 +33,10 @@ public final class NodeViews {
       double price,
       long savedStatementCount,
       long copyReadCount,
-      long copyBytes, long copyMissCount, long copyRepeatCount, long barrierCount) {}
+      long copyBytes,
+      long copyMissCount,
+      long copyRepeatCount,
+      long barrierCount) {}
 
   /** A row of {@code shunter.nodes}; the model columns are null for a node that did not answer. */
   public record NodeRow(
@@ -135,6 +138,10 @@ public final class NodeViews {
         usage.loadFactor(),
         usage.price(),
         status.savedStatementCount(),
-        status.copies().hitCount(), status.copies().byteCount(), status.copies().missCount(), status.copies().repeatCount(), status.copies().barrierCount());
+        status.copies().hitCount(),
+        status.copies().byteCount(),
+        status.copies().missCount(),
+        status.copies().repeatCount(),
+        status.copies().barrierCount());
   }
 }

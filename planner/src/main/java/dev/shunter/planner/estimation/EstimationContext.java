@@ -1,7 +1,6 @@
 package dev.shunter.planner.estimation;
 
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
@@ -64,7 +63,11 @@ public record EstimationContext(
   }
 
   /** Returns the measured rows of {@code table}, or NaN. */
- public double findRowCount(Table table) { return findStatistics(table) instanceof TableStatistics statistics ? statistics.rowCount() : Double.NaN; }
+  public double findRowCount(Table table) {
+    return findStatistics(table) instanceof TableStatistics statistics
+        ? statistics.rowCount()
+        : Double.NaN;
+  }
 
   public SiteTraffic getTraffic(String site) {
     return SiteTraffic.find(model, site);

@@ -49,8 +49,12 @@ public class CommonSandboxOptions {
       description = "The share of queries that may be experiments.")
   public double explorationShare = 0.05;
 
- @Option(names = "--copy-share", paramLabel = "SHARE", description = "Each planner's memory for copies, as a share of the data's uncompressed values. Default: 0.1")
- public @Nullable Double copyShare;
+  @Option(
+      names = "--copy-share",
+      paramLabel = "SHARE",
+      description =
+          "Each planner's memory for copies, as a share of the data's uncompressed values. Default: 0.1")
+  public @Nullable Double copyShare;
 
   @Option(
       names = "--profile-seed",
@@ -79,7 +83,8 @@ public class CommonSandboxOptions {
             .disableChangeFeeds(areChangeFeedsDisabled)
             .seed(seed)
             .dataDirectory(dataDirectory)
-            .explorationShare(explorationShare).copyShare(copyShare)
+            .explorationShare(explorationShare)
+            .copyShare(copyShare)
             .profileSeed(profileSeed)
             .progress(System.out::println);
     if (roundTripMillis != null || megabitsPerSecond != null) {

@@ -1,7 +1,5 @@
 package dev.shunter.sandbox.standin;
 
-import java.util.Locale;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.sandbox.data.BackendKind;
@@ -20,6 +18,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,7 +69,11 @@ public final class StandinDatabase {
         """
             .formatted(DISABLED_OPTIMIZERS, Sql.quoteLiteral(directory)));
     countRows(root);
- Sql.executeStatement(root, "CREATE OR REPLACE TABLE standin.versions AS SELECT table_name, uuid()::TEXT AS version" + " FROM duckdb_tables() WHERE schema_name = " + Sql.quoteLiteral(getBackend()));
+    Sql.executeStatement(
+        root,
+        "CREATE OR REPLACE TABLE standin.versions AS SELECT table_name, uuid()::TEXT AS version"
+            + " FROM duckdb_tables() WHERE schema_name = "
+            + Sql.quoteLiteral(getBackend()));
   }
 
   /** Writes the database of a backend's dataset into {@code directory}. */
@@ -146,7 +149,8 @@ public final class StandinDatabase {
       Sql.executeStatement(connection, "BEGIN");
       for (TableDefinition table : schema.tables()) {
         if (Files.exists(rows.getFile(table))) {
-          insertRows(connection, rows, table); renewVersion(connection, table);
+          insertRows(connection, rows, table);
+          renewVersion(connection, table);
         }
       }
       Sql.executeStatement(connection, "COMMIT");
@@ -160,8 +164,12 @@ public final class StandinDatabase {
     Sql.executeStatement(root, "BEGIN");
     try {
       Sql.executeStatement(root, statements);
- String lowerCaseText = statements.toLowerCase(Locale.ROOT).replace("\"\"", "\"");
- for (TableDefinition table : schema.tables()) { if (lowerCaseText.contains(table.name().toLowerCase(Locale.ROOT))) { renewVersion(root, table); } }
+      String lowerCaseText = statements.toLowerCase(Locale.ROOT).replace("\"\"", "\"");
+      for (TableDefinition table : schema.tables()) {
+        if (lowerCaseText.contains(table.name().toLowerCase(Locale.ROOT))) {
+          renewVersion(root, table);
+        }
+      }
     } catch (SQLException exception) {
       Sql.executeStatement(root, "ROLLBACK");
       throw exception;
@@ -169,10 +177,15 @@ public final class StandinDatabase {
     Sql.executeStatement(root, "COMMIT");
   }
 
-  private static void renewVersion(Connection connection, TableDefinition table) throws SQLException {
- Sql.executeStatement(connection, "UPDATE standin.versions SET version = uuid() WHERE table_name = " + Sql.quoteLiteral(table.name())); }
+  private static void renewVersion(Connection connection, TableDefinition table)
+      throws SQLException {
+    Sql.executeStatement(
+        connection,
+        "UPDATE standin.versions SET version = uuid() WHERE table_name = "
+            + Sql.quoteLiteral(table.name()));
+  }
 
- private void countRows(Connection connection) throws SQLException {
+  private void countRows(Connection connection) throws SQLException {
     for (TableDefinition table : schema.tables()) {
       Set<String> indexedColumns =
           listAccessPaths(schema, table).stream().map(List::getFirst).collect(Collectors.toSet());

@@ -35,7 +35,6 @@ public final class SegmentStore {
 
   private final AtomicBoolean isRunning = new AtomicBoolean();
   private final AtomicLong freeByteCount;
-  
 
   /** {@code memoryAccount} periodically receives the bytes that are held or being loaded. */
   public SegmentStore(long byteLimit, LongConsumer memoryAccount) {

@@ -1,8 +1,5 @@
 package dev.shunter.segments.read;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
@@ -10,7 +7,6 @@ import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableState;
-import dev.shunter.core.connector.UnloadedDuration;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
@@ -31,7 +27,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +57,8 @@ public final class CopyReads {
   private final boolean isMultiStatement;
   private final ToDoubleFunction<Table> tableSizes;
   private final long queryStartNanos;
-  private final AtomicLong waitNanos = new AtomicLong(); private final ReadSet reads = new ReadSet();
+  private final AtomicLong waitNanos = new AtomicLong();
+  private final ReadSet reads = new ReadSet();
   private final Set<CopySource.Scope> scopes = new HashSet<>(4);
   private @Nullable CompletableFuture<Map<CopySource.Scope, TableState>> barrier;
   private @Nullable List<Table> sessionTables;
@@ -99,7 +98,8 @@ public final class CopyReads {
       FragmentScans fragment,
       EvaluationContext context,
       List<List<Batch>> sentTables,
-      long estimateNanos, Executor blockingRunner) {
+      long estimateNanos,
+      Executor blockingRunner) {
     FragmentRead read = findSegments(fragment, context, sentTables, estimateNanos);
     if (read != null && read.isHit() && fragment.takeBarrierWait()) {
       List<ScanRead> scans = read.listReads();
@@ -135,11 +135,13 @@ public final class CopyReads {
     if (!isMultiStatement || !(backend.findSource() instanceof CopySource source)) {
       return null;
     }
-    sessionTables = Stream.concat(scopes.stream(), listPlannedScopes().stream()).map(CopySource.Scope::table).distinct().toList();
+    sessionTables =
+        Stream.concat(scopes.stream(), listPlannedScopes().stream())
+            .map(CopySource.Scope::table)
+            .distinct()
+            .toList();
     return sessionTables.isEmpty() ? null : source.openSession(options, sessionTables);
   }
-
-  
 
   public synchronized void setSessionStates(Map<Table, TableState> states) {
     sessionStates = states;
@@ -150,9 +152,11 @@ public final class CopyReads {
   }
 
   /** Returns for how long the run has waited for barriers and changes. */
- public long getWaitNanos() { return waitNanos.get(); }
+  public long getWaitNanos() {
+    return waitNanos.get();
+  }
 
- /** Tests whether the run has also sent statements. */
+  /** Tests whether the run has also sent statements. */
   public synchronized boolean hasSession() {
     return sessionTables != null;
   }
@@ -165,14 +169,18 @@ public final class CopyReads {
     if (!hasReads()) {
       return true;
     }
-    long startNanos = System.nanoTime(); boolean isValid;
+    long startNanos = System.nanoTime();
+    boolean isValid;
     if (findSessionStates() instanceof Map<Table, TableState> states) {
       isValid = reads.validateAll(scope -> states.get(scope.table()), true);
     } else {
-      var states = waitForBarrier(List.of(), Math.min(BARRIER_TIMEOUT_NANOS, deadlineNanos - startNanos), cancellation);
+      var states =
+          waitForBarrier(
+              List.of(), Math.min(BARRIER_TIMEOUT_NANOS, deadlineNanos - startNanos), cancellation);
       isValid = states != null && reads.validateAll(states::get, false);
     }
-    waitNanos.addAndGet(System.nanoTime() - startNanos); if (!isValid) {
+    waitNanos.addAndGet(System.nanoTime() - startNanos);
+    if (!isValid) {
       backend.recordRepeat();
     }
     return isValid;
@@ -183,11 +191,18 @@ public final class CopyReads {
   }
 
   private @Nullable FragmentRead findSegments(
-      FragmentScans fragment, EvaluationContext context, List<List<Batch>> sentTables, long estimateNanos) { List<@Nullable TableCopy> copies = findCopies(fragment, 2 * Math.max(estimateNanos, fragment.getStatementDuration().getNanos()));
+      FragmentScans fragment,
+      EvaluationContext context,
+      List<List<Batch>> sentTables,
+      long estimateNanos) {
+    List<@Nullable TableCopy> copies =
+        findCopies(
+            fragment, 2 * Math.max(estimateNanos, fragment.getStatementDuration().getNanos()));
     try {
       return copies == null
           ? null
-          : new FragmentRead(fragment, copies, context, sentTables, estimateNanos, store::reserveIndex);
+          : new FragmentRead(
+              fragment, copies, context, sentTables, estimateNanos, store::reserveIndex);
     } catch (SqlException error) {
       // The statement decides whether the query has this error.
       LOGGER.debug("Could not evaluate a filter on segments", error);
@@ -195,13 +210,21 @@ public final class CopyReads {
     }
   }
 
-  /** Returns the copy for each leaf, or null if one of them cannot be proven in {@code barrierNanos}. */
-  private @Nullable List<@Nullable TableCopy> findCopies(FragmentScans fragment, long barrierNanos) {
+  /**
+   * Returns the copy for each leaf, or null if one of them cannot be proven in {@code
+   * barrierNanos}.
+   */
+  private @Nullable List<@Nullable TableCopy> findCopies(
+      FragmentScans fragment, long barrierNanos) {
     List<@Nullable TableCopy> copies = new ArrayList<>(fragment.getScans().size());
     boolean hasScan = false;
     for (FilteredScan scan : fragment.getScans()) {
       TableCopy copy = scan == null ? null : backend.findCopy(scan.getTable());
-      if (scan != null && (copy == null || scan.discoversFields() || copy.isLate() || copy.getBarrierNanos() > Math.max(NEGLIGIBLE_BARRIER_NANOS, barrierNanos))) {
+      if (scan != null
+          && (copy == null
+              || scan.discoversFields()
+              || copy.isLate()
+              || copy.getBarrierNanos() > Math.max(NEGLIGIBLE_BARRIER_NANOS, barrierNanos))) {
         return null;
       }
       hasScan |= scan != null;
@@ -210,9 +233,6 @@ public final class CopyReads {
     return hasScan && !backend.getBarriers().isSuspended() ? copies : null;
   }
 
-  
-
-  
   private List<CopySource.Scope> createScopes(List<ScanRead> scans, EvaluationContext context) {
     List<CopySource.Scope> created = new ArrayList<>(scans.size());
     for (ScanRead read : scans) {
@@ -249,28 +269,40 @@ public final class CopyReads {
     }
     if (scopes.addAll(addedScopes)) {
       // Where barriers are narrowed, a second one costs less than one for whole tables.
- if (addedScopes.getFirst().partitions() == null) { scopes.addAll(listPlannedScopes()); } barrier = backend.getBarriers().requestBarrier(scopes, queryStartNanos);
+      if (addedScopes.getFirst().partitions() == null) {
+        scopes.addAll(listPlannedScopes());
+      }
+      barrier = backend.getBarriers().requestBarrier(scopes, queryStartNanos);
     }
     return barrier;
   }
 
   /** Lists the tables that other fragments may read, so that one state serves all. */
- private List<CopySource.Scope> listPlannedScopes() { List<CopySource.Scope> planned = new ArrayList<>();
+  private List<CopySource.Scope> listPlannedScopes() {
+    List<CopySource.Scope> planned = new ArrayList<>();
     for (FragmentScans fragment : isMultiStatement ? plannedFragments : List.<FragmentScans>of()) {
-      if (findCopies(fragment, fragment.wasHit() ? Long.MAX_VALUE : 0) instanceof List<@Nullable TableCopy> copies) {
+      if (findCopies(fragment, fragment.wasHit() ? Long.MAX_VALUE : 0)
+          instanceof List<@Nullable TableCopy> copies) {
         for (TableCopy copy : copies) {
           if (copy != null && !copy.isEmpty()) {
-            planned.add(new CopySource.Scope(copy.getTable(), null)); } } } } return planned;
+            planned.add(new CopySource.Scope(copy.getTable(), null));
+          }
+        }
+      }
+    }
+    return planned;
   }
 
   private void advanceCopies(
       List<ScanRead> scans, List<CopySource.Scope> readScopes, CancellationToken cancellation) {
-    long startNanos = System.nanoTime(); var states = waitForBarrier(readScopes, EARLY_TIMEOUT_NANOS, cancellation);
+    long startNanos = System.nanoTime();
+    var states = waitForBarrier(readScopes, EARLY_TIMEOUT_NANOS, cancellation);
     for (int index = 0; states != null && index < scans.size(); index++) {
       if (states.get(readScopes.get(index)) instanceof TableState state) {
         scans.get(index).getTableRead().copy().advanceTo(state);
       }
-    } waitNanos.addAndGet(System.nanoTime() - startNanos);
+    }
+    waitNanos.addAndGet(System.nanoTime() - startNanos);
   }
 
   /** Returns null if there is a session, or if the barrier fails or is late. */

@@ -1,8 +1,7 @@
 package dev.shunter.segments.read;
 
-import dev.shunter.core.connector.InferredSchema;
-
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
@@ -33,14 +32,16 @@ final class FilteredScan {
   private final List<KeyCondition> correlatedConditions = new ArrayList<>();
   private final List<Integer> residualColumnIndexes;
   private final @Nullable CompiledExpression residual;
-  private final boolean isCorrelated; private final boolean discoversFields;
+  private final boolean isCorrelated;
+  private final boolean discoversFields;
   private final boolean isResidualRepeatable;
 
   /** {@code correlatedIndexes} are the parameters that lateral joins within the fragment set. */
   FilteredScan(
       PlanNode.Scan scan, PlanNode.@Nullable Filter filter, Set<Integer> correlatedIndexes) {
     this.scan = scan;
-    this.filter = filter; discoversFields = InferredSchema.readsAllFields(scan);
+    this.filter = filter;
+    discoversFields = InferredSchema.readsAllFields(scan);
     scan.columnIndexes().forEach(columns::set);
     Predicate<Expression> isCorrelation =
         node ->
@@ -66,9 +67,11 @@ final class FilteredScan {
   }
 
   /** Tests whether the scan must see fields that are no columns yet, which no segment has. */
- boolean discoversFields() { return discoversFields; }
+  boolean discoversFields() {
+    return discoversFields;
+  }
 
- Table getTable() {
+  Table getTable() {
     return scan.table();
   }
 

@@ -1,11 +1,8 @@
 package dev.shunter.segments.read;
 
-import java.time.Duration;
-
 import com.google.common.collect.Lists;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.WorkMeter;
-import dev.shunter.core.connector.UnloadedDuration;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
@@ -18,6 +15,7 @@ import dev.shunter.segments.load.Miss;
 import dev.shunter.segments.table.TableCopy;
 import dev.shunter.segments.table.TableRead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -67,8 +65,9 @@ public final class FragmentRead {
       List<@Nullable TableCopy> copies,
       EvaluationContext context,
       List<List<Batch>> sentTables,
-      long estimateNanos, LongPredicate indexBudget) {
-this.estimateNanos = estimateNanos;
+      long estimateNanos,
+      LongPredicate indexBudget) {
+    this.estimateNanos = estimateNanos;
     this.fragment = fragment;
     this.copies = copies;
     this.context = context;
@@ -82,7 +81,10 @@ this.estimateNanos = estimateNanos;
           read.getEstimatedRowCount()
               * (NANOS_PER_ROW + NANOS_PER_VALUE * read.getScan().getColumns().cardinality());
     }
-    isHit = unresolvedLeaves.isEmpty() && (nanos < NEGLIGIBLE_LOCAL_NANOS || nanos / STATEMENT_COST_RATIO < getStatementNanos());
+    isHit =
+        unresolvedLeaves.isEmpty()
+            && (nanos < NEGLIGIBLE_LOCAL_NANOS
+                || nanos / STATEMENT_COST_RATIO < getStatementNanos());
   }
 
   /** Tests whether the fragment should be evaluated on segments. */
@@ -100,7 +102,9 @@ this.estimateNanos = estimateNanos;
   }
 
   /** Returns the backend time that a hit saves. A plan's estimate can predate all measurements. */
-  long getStatementNanos() { return Math.max(estimateNanos, fragment.getStatementDuration().getNanos()); }
+  long getStatementNanos() {
+    return Math.max(estimateNanos, fragment.getStatementDuration().getNanos());
+  }
 
   List<ScanRead> listReads() {
     List<ScanRead> found = new ArrayList<>(reads.length);
@@ -113,7 +117,7 @@ this.estimateNanos = estimateNanos;
   }
 
   /** Lists the scans that no segments cover, among which the statement's time is divided. */
-  List<Miss> listMisses( ToDoubleFunction<Table> tableSizes) {
+  List<Miss> listMisses(ToDoubleFunction<Table> tableSizes) {
     return unresolvedLeaves.stream()
         .mapToObj(
             index ->

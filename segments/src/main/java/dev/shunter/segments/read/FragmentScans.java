@@ -3,12 +3,9 @@ package dev.shunter.segments.read;
 import dev.shunter.core.connector.UnloadedDuration;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +14,12 @@ public final class FragmentScans {
   private static final int WAIT_COUNT_PER_CONFLICT = 32;
   private static final int MAXIMUM_WAIT_COUNT = 256;
 
-  
-
   private final FragmentLeaves leaves;
   private final List<@Nullable FilteredScan> scans = new ArrayList<>();
   private final UnloadedDuration statementDuration = new UnloadedDuration();
 
-  
-
   private final AtomicInteger remainingWaitCount = new AtomicInteger();
-  
+
   private volatile boolean wasHit;
 
   public FragmentScans(PlanNode fragment) {
@@ -41,7 +34,6 @@ public final class FragmentScans {
             default -> null;
           });
     }
-    
   }
 
   /**
@@ -72,7 +64,9 @@ public final class FragmentScans {
     return scans;
   }
 
-  UnloadedDuration getStatementDuration() { return statementDuration; }
+  UnloadedDuration getStatementDuration() {
+    return statementDuration;
+  }
 
   /** Records that rows changed between a read and its barrier, so that the query ran again. */
   void recordConflict() {
@@ -84,6 +78,4 @@ public final class FragmentScans {
   boolean takeBarrierWait() {
     return remainingWaitCount.get() > 0 && remainingWaitCount.getAndDecrement() > 0;
   }
-
-  
 }

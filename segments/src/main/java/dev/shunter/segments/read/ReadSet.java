@@ -31,8 +31,10 @@ final class ReadSet {
     long statementNanos = fragment.getStatementNanos();
     for (int index = 0; index < scans.size(); index++) {
       TableRead read = scans.get(index).getTableRead();
-      
-      entries.add(new Entry(read, scopes.get(index), fragment.getFragment(), statementNanos / scans.size()));
+
+      entries.add(
+          new Entry(
+              read, scopes.get(index), fragment.getFragment(), statementNanos / scans.size()));
     }
   }
 

@@ -27,8 +27,8 @@ public final class Barriers {
     final CompletableFuture<Map<CopySource.Scope, TableState>> states = new CompletableFuture<>();
     long startNanos;
 
- /** The scopes of the requests that need one instant for several. */
- final Set<CopySource.Scope> jointScopes = new HashSet<>();
+    /** The scopes of the requests that need one instant for several. */
+    final Set<CopySource.Scope> jointScopes = new HashSet<>();
   }
 
   private final BackendAccess backend;
@@ -48,13 +48,17 @@ public final class Barriers {
       Collection<CopySource.Scope> scopes, long earliestNanos) {
     if (startedRound != null
         && startedRound.startNanos - earliestNanos > 0
-        && (scopes.size() > 1 ? startedRound.jointScopes : startedRound.scopes).containsAll(scopes)) {
+        && (scopes.size() > 1 ? startedRound.jointScopes : startedRound.scopes)
+            .containsAll(scopes)) {
       return startedRound.states;
     }
     if (nextRound == null) {
       nextRound = new Round();
     }
-    nextRound.scopes.addAll(scopes); if (scopes.size() > 1) { nextRound.jointScopes.addAll(scopes); }
+    nextRound.scopes.addAll(scopes);
+    if (scopes.size() > 1) {
+      nextRound.jointScopes.addAll(scopes);
+    }
     if (!isReading) {
       Thread.ofVirtual().name("barrier").start(this::readRounds);
       isReading = true;
@@ -91,7 +95,10 @@ public final class Barriers {
             backend.runInSlot(
                 0,
                 deadlineNanos,
-                () -> backend.getCopySource().readBarrier(startRound(round), round.jointScopes, deadlineNanos)));
+                () ->
+                    backend
+                        .getCopySource()
+                        .readBarrier(startRound(round), round.jointScopes, deadlineNanos)));
         long nanos = System.nanoTime() - round.startNanos;
         duration.addSample(nanos);
         if (hasNextRound()) {

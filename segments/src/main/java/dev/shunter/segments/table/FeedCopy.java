@@ -111,9 +111,14 @@ final class FeedCopy extends TableCopy {
   }
 
   /** A table's tracking can change during a load. */
- private TableState.Position requirePosition(TableState state) { if (state instanceof TableState.Position position) { return position; } throw createChangeError(); }
+  private TableState.Position requirePosition(TableState state) {
+    if (state instanceof TableState.Position position) {
+      return position;
+    }
+    throw createChangeError();
+  }
 
- /** Applies changes to segments that no query can read yet, and returns those that remain. */
+  /** Applies changes to segments that no query can read yet, and returns those that remain. */
   private List<Segment> updateNewSegments(
       List<Segment> segments, TableState.Position from, TableState.Position to) {
     if (!(readChanges(from, to, BACKGROUND_TIMEOUT_NANOS)
@@ -143,16 +148,25 @@ final class FeedCopy extends TableCopy {
   }
 
   private boolean applyChanges(TableState.Position target, long timeoutNanos, int changeLimit) {
- long deadlineNanos = System.nanoTime() + timeoutNanos;
- if (!Uninterruptibles.tryLockUninterruptibly(updateLock, timeoutNanos, TimeUnit.NANOSECONDS)) { return false; }
- try {
-  if (findEarlierPosition(target) instanceof TableState.Position current) {
-   TableChanges changes = readChanges(current, target, Math.max(0, deadlineNanos - System.nanoTime()));
-   if (changes == TableChanges.Gap.LATE || (changes instanceof TableChanges.Rows(var rows) && rows.size() > changeLimit)) { return false; }
-   commitChanges(current, target, changes);
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    if (!Uninterruptibles.tryLockUninterruptibly(updateLock, timeoutNanos, TimeUnit.NANOSECONDS)) {
+      return false;
+    }
+    try {
+      if (findEarlierPosition(target) instanceof TableState.Position current) {
+        TableChanges changes =
+            readChanges(current, target, Math.max(0, deadlineNanos - System.nanoTime()));
+        if (changes == TableChanges.Gap.LATE
+            || (changes instanceof TableChanges.Rows(var rows) && rows.size() > changeLimit)) {
+          return false;
+        }
+        commitChanges(current, target, changes);
+      }
+      return true;
+    } finally {
+      updateLock.unlock();
+    }
   }
-  return true;
- } finally { updateLock.unlock(); } }
 
   private void commitChanges(
       TableState.Position from, TableState.Position to, TableChanges changes) {

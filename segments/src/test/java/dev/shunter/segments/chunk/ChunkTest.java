@@ -1,5 +1,7 @@
 package dev.shunter.segments.chunk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Iterables;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -20,14 +22,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 /** Compares packed chunks with the rows that they were built from. */
 final class ChunkTest {
   private static final List<Type> TYPES =
-      List.of(Type.BIGINT, Type.BIGINT, Type.TEXT, Type.DOUBLE, Type.NUMERIC, Type.BOOLEAN, Type.BYTEA);
+      List.of(
+          Type.BIGINT, Type.BIGINT, Type.TEXT, Type.DOUBLE, Type.NUMERIC, Type.BOOLEAN, Type.BYTEA);
   private static final Table TABLE =
-      new Table("b", "s", "t", TYPES.stream().map(type -> new TableColumn("c", type, true)).toList(), List.of(), List.of(), null);
+      new Table(
+          "b",
+          "s",
+          "t",
+          TYPES.stream().map(type -> new TableColumn("c", type, true)).toList(),
+          List.of(),
+          List.of(),
+          null);
 
   static IntStream listSeeds() {
     return IntStream.range(0, 200);
@@ -47,14 +55,22 @@ final class ChunkTest {
           .isEqualTo(rows.stream().map(row -> row[columnIndex]).toArray());
     }
     for (int count = 0; count < 40; count++) {
-      List<Constraint> drawn = Stream.generate(() -> drawConstraint(random, rows)).limit(random.nextInt(4)).toList();
+      List<Constraint> drawn =
+          Stream.generate(() -> drawConstraint(random, rows)).limit(random.nextInt(4)).toList();
       List<Constraint> combined = new ArrayList<>();
       drawn.forEach(constraint -> constraint.addTo(combined));
       int[] expected =
           Arrays.stream(allRows)
-              .filter(row -> drawn.stream().allMatch(each -> rows.get(row)[each.columnIndex()] instanceof Object value && each.keys().containsKey(SearchKeys.computeKey(value))))
+              .filter(
+                  row ->
+                      drawn.stream()
+                          .allMatch(
+                              each ->
+                                  rows.get(row)[each.columnIndex()] instanceof Object value
+                                      && each.keys().containsKey(SearchKeys.computeKey(value))))
               .toArray();
-      assertThat(chunk.findRows(combined, _ -> random.nextBoolean()).intStream().sorted().toArray()).isEqualTo(expected);
+      assertThat(chunk.findRows(combined, _ -> random.nextBoolean()).intStream().sorted().toArray())
+          .isEqualTo(expected);
       assertThat(chunk.mayMatch(combined) || expected.length == 0).isTrue();
     }
   }
@@ -63,7 +79,17 @@ final class ChunkTest {
   void packsOrdinaryValuesIntoAFewBytes() {
     List<Object[]> rows =
         LongStream.range(0, 8192)
-            .mapToObj(row -> new Object[] {1_000_000 + row, row * 1000, "status " + row % 4, row / 10.0, BigDecimal.valueOf(row, 2), row % 2 == 0, null})
+            .mapToObj(
+                row ->
+                    new Object[] {
+                      1_000_000 + row,
+                      row * 1000,
+                      "status " + row % 4,
+                      row / 10.0,
+                      BigDecimal.valueOf(row, 2),
+                      row % 2 == 0,
+                      null
+                    })
             .toList();
     assertThat(packRows(rows).getByteCount()).isLessThan(8L * rows.size());
   }
@@ -83,7 +109,8 @@ final class ChunkTest {
     long step = random.nextBoolean() ? 1 : 1000;
     double nullShare = List.of(0.0, 0.0, 0.1, 1.0).get(random.nextInt(4));
     boolean hasOutliers = random.nextBoolean();
-    List<Double> specialDoubles = List.of(-0.0, Double.NaN, Double.NEGATIVE_INFINITY, 1e300, Math.PI);
+    List<Double> specialDoubles =
+        List.of(-0.0, Double.NaN, Double.NEGATIVE_INFINITY, 1e300, Math.PI);
     List<Object[]> rows = new ArrayList<>();
     for (int count = 1 + random.nextInt(1 << random.nextInt(13)); count > 0; count--) {
       boolean isOutlier = hasOutliers && random.nextInt(20) == 0;
@@ -93,7 +120,9 @@ final class ChunkTest {
         isOutlier ? (random.nextBoolean() ? Long.MIN_VALUE : Long.MAX_VALUE) : number * step,
         // These two prefixes have equal hash codes.
         (random.nextBoolean() ? "Aa" : "BB") + "é😀" + number % 500,
-        isOutlier ? specialDoubles.get(random.nextInt(specialDoubles.size())) : (number % 100_000) / 100.0,
+        isOutlier
+            ? specialDoubles.get(random.nextInt(specialDoubles.size()))
+            : (number % 100_000) / 100.0,
         BigDecimal.valueOf(number, isOutlier ? 5 : 2),
         random.nextBoolean(),
         new byte[] {(byte) number}
@@ -107,8 +136,14 @@ final class ChunkTest {
   private static Constraint drawConstraint(RandomGenerator random, List<Object[]> rows) {
     int column = random.nextInt(3);
     long[] keys = new long[2 + random.nextInt(20)];
-    Arrays.setAll(keys, _ -> SearchKeys.computeKey(Objects.requireNonNullElse(rows.get(random.nextInt(rows.size()))[column], 0L)) + random.nextInt(-1, 2));
-    return new Constraint(column,
+    Arrays.setAll(
+        keys,
+        _ ->
+            SearchKeys.computeKey(
+                    Objects.requireNonNullElse(rows.get(random.nextInt(rows.size()))[column], 0L))
+                + random.nextInt(-1, 2));
+    return new Constraint(
+        column,
         switch (random.nextInt(4)) {
           case 0 -> KeyRanges.createRange(keys[0], keys[1]);
           case 1 -> KeyRanges.createRange(Long.MIN_VALUE, keys[0]);

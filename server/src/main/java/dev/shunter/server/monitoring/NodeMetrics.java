@@ -83,11 +83,17 @@ public final class NodeMetrics implements AutoCloseable {
     addBackendGauge("active.connections", "Connections in use", BackendStatus::activeConnections);
     addBackendGauge("connection.limit", "This node's share", BackendStatus::connectionLimit);
     addBackendGauge("queued.requests", "Waits for a connection", BackendStatus::queuedRequests);
- addBackendGauge("copy.hits", "Fragments that copies served", status -> status.copies().hitCount());
- addBackendGauge("copy.misses", "Fragments that copies could not serve", status -> status.copies().missCount());
- addBackendGauge("copy.repeats", "Runs whose copies were outdated", status -> status.copies().repeatCount());
- addBackendGauge("copy.bytes", "Memory of the copies", status -> status.copies().byteCount());
- addBackendGauge("barriers", "Readings of the backend's state", status -> status.copies().barrierCount());
+    addBackendGauge(
+        "copy.hits", "Fragments that copies served", status -> status.copies().hitCount());
+    addBackendGauge(
+        "copy.misses",
+        "Fragments that copies could not serve",
+        status -> status.copies().missCount());
+    addBackendGauge(
+        "copy.repeats", "Runs whose copies were outdated", status -> status.copies().repeatCount());
+    addBackendGauge("copy.bytes", "Memory of the copies", status -> status.copies().byteCount());
+    addBackendGauge(
+        "barriers", "Readings of the backend's state", status -> status.copies().barrierCount());
     sampler.start(Duration.ofSeconds(1), traffic::finishInterval);
     sampler.start(
         Duration.ofSeconds(1),

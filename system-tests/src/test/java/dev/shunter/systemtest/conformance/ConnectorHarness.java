@@ -1,9 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.connector.SnapshotChangedException;
-import dev.shunter.executor.ExecutionStatistics;
-import dev.shunter.segments.table.BackendCopies;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.shunter.configuration.RecordBinder;
@@ -17,6 +13,7 @@ import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Column;
@@ -31,10 +28,12 @@ import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.Backend;
 import dev.shunter.executor.Execution;
 import dev.shunter.executor.ExecutionRequest;
+import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.ExecutorOptions;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.sandbox.support.Json;
+import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;
@@ -53,7 +52,8 @@ import java.util.StringJoiner;
 
 /** Runs SQL on one connector, without the planner: with all that it accepts pushed, or nothing. */
 public final class ConnectorHarness implements AutoCloseable {
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(60); private static final ThreadLocal<ExecutionStatistics> LAST_STATISTICS = new ThreadLocal<>();
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(60);
+  private static final ThreadLocal<ExecutionStatistics> LAST_STATISTICS = new ThreadLocal<>();
 
   /**
    * The outcome of a query with the largest subtrees pushed.
@@ -124,9 +124,11 @@ public final class ConnectorHarness implements AutoCloseable {
     backend = new Backend(backendName, createConnector(factory, backendName, file));
   }
 
-  ConnectorHarness(String backendName, Connector connector) { backend = new Backend(backendName, connector); }
+  ConnectorHarness(String backendName, Connector connector) {
+    backend = new Backend(backendName, connector);
+  }
 
- public Connector getConnector() {
+  public Connector getConnector() {
     return backend.getConnector();
   }
 
@@ -166,22 +168,40 @@ public final class ConnectorHarness implements AutoCloseable {
   }
 
   /** Returns the copies of the backend's tables, which are off until they get a byte limit. */
- public BackendCopies getCopies() { return backend.getCopies(); }
+  public BackendCopies getCopies() {
+    return backend.getCopies();
+  }
 
- /** As {@link #readRows}, but repeats a query that has lost its snapshot. */
- public List<String> readRowsWithRetries(String query) {
-   long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
-   while (true) { try { return readRows(query); } catch (SnapshotChangedException change) { if (System.nanoTime() > deadlineNanos) { throw change; } } } }
+  /** As {@link #readRows}, but repeats a query that has lost its snapshot. */
+  public List<String> readRowsWithRetries(String query) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+    while (true) {
+      try {
+        return readRows(query);
+      } catch (SnapshotChangedException change) {
+        if (System.nanoTime() > deadlineNanos) {
+          throw change;
+        }
+      }
+    }
+  }
 
- /** Enables copies, and repeats {@code query} until a run has sent no statement. */
- public List<String> readRowsFromCopies(String query) {
-   if (getCopies().getByteLimit() == 0) { getCopies().setByteLimit(16 << 20); }
-   long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
-   while (System.nanoTime() < deadlineNanos) {
-     List<String> rows = readRowsWithRetries(query);
-     if (LAST_STATISTICS.get().fragments().stream().allMatch(fragment -> fragment.statementCount() == 0)) { return rows; }
-   }
-   throw new AssertionError("no run has read a copy: " + query + "; " + getCopies().getStatistics()); }
+  /** Enables copies, and repeats {@code query} until a run has sent no statement. */
+  public List<String> readRowsFromCopies(String query) {
+    if (getCopies().getByteLimit() == 0) {
+      getCopies().setByteLimit(16 << 20);
+    }
+    long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+    while (System.nanoTime() < deadlineNanos) {
+      List<String> rows = readRowsWithRetries(query);
+      if (LAST_STATISTICS.get().fragments().stream()
+          .allMatch(fragment -> fragment.statementCount() == 0)) {
+        return rows;
+      }
+    }
+    throw new AssertionError(
+        "no run has read a copy: " + query + "; " + getCopies().getStatistics());
+  }
 
   /** Pushes the largest subtrees, and after a rejection only scans, as the server finally does. */
   public PushedRun runPushed(String query, ZoneId timeZone) {
@@ -213,7 +233,8 @@ public final class ConnectorHarness implements AutoCloseable {
 
   @Override
   public void close() {
-    getCopies().setByteLimit(0); getConnector().close();
+    getCopies().setByteLimit(0);
+    getConnector().close();
   }
 
   /** Appends each row of {@code batch} to {@code rows}, in the form of {@link Outcome}. */
@@ -270,14 +291,17 @@ public final class ConnectorHarness implements AutoCloseable {
   private List<String> executePlan(PlanNode plan, EvaluationContext context) {
     ExecutionRequest request =
         new ExecutionRequest(
-            context,
-            _ -> backend,
-            System.nanoTime() + TIMEOUT_NANOS,
-            new CancellationToken(),
-            Long.MAX_VALUE, false).withCopies(_ -> Double.NaN);
+                context,
+                _ -> backend,
+                System.nanoTime() + TIMEOUT_NANOS,
+                new CancellationToken(),
+                Long.MAX_VALUE,
+                false)
+            .withCopies(_ -> Double.NaN);
     List<String> rows = new ArrayList<>();
     try (Execution execution = executor.createExecution(request);
-        BatchSource result = execution.run(executor.compile(plan), _ -> FragmentControl.DEFAULT)) { LAST_STATISTICS.set(execution.getStatistics());
+        BatchSource result = execution.run(executor.compile(plan), _ -> FragmentControl.DEFAULT)) {
+      LAST_STATISTICS.set(execution.getStatistics());
       result
           .readBatches()
           .forEachRemaining(batch -> formatRows(batch, plan.columns(), context.timeZone(), rows));

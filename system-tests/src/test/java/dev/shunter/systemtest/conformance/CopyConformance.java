@@ -1,5 +1,8 @@
 package dev.shunter.systemtest.conformance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.collect.Maps;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -28,9 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 /** What every connector's {@link CopySource} must achieve on its engine, with the real store. */
 abstract class CopyConformance {
   private static final int ROW_COUNT = 40_000;
@@ -39,7 +39,8 @@ abstract class CopyConformance {
   private static final int COMMIT_COUNT = 60;
   private static final long WHOLE_TABLE_BYTE_LIMIT = 16 << 20;
   private static final long RANGE_BYTE_LIMIT = 150_000;
-  private static final String SUMMARY = "SELECT count(*), sum(amount), max(note) FROM item WHERE amount >= 0";
+  private static final String SUMMARY =
+      "SELECT count(*), sum(amount), max(note) FROM item WHERE amount >= 0";
 
   /** A row of the table {@code item}, whose columns have these names and are bigint or text. */
   record Item(long id, Long owner, long amount, String note) {}
@@ -53,9 +54,13 @@ abstract class CopyConformance {
     }
 
     List<String> evaluateOn(SortedMap<Long, Item> items) {
-      return items.values().stream().filter(filter)
-          .map(item -> Stream.of(item.id, item.owner, item.amount, item.note)
-              .map(value -> Objects.toString(value, Outcome.NULL)).collect(Collectors.joining(Outcome.SEPARATOR)))
+      return items.values().stream()
+          .filter(filter)
+          .map(
+              item ->
+                  Stream.of(item.id, item.owner, item.amount, item.note)
+                      .map(value -> Objects.toString(value, Outcome.NULL))
+                      .collect(Collectors.joining(Outcome.SEPARATOR)))
           .toList();
     }
   }
@@ -74,7 +79,9 @@ abstract class CopyConformance {
    */
   abstract ConnectorHarness createTable(List<Item> items) throws Exception;
 
-  /** Commits {@code writes} in order and atomically. An update sets only the columns that differ. */
+  /**
+   * Commits {@code writes} in order and atomically. An update sets only the columns that differ.
+   */
   abstract void commitWrites(List<Write> writes) throws Exception;
 
   /** If false, each commit has one write, which keeps the row's {@code id}. */
@@ -96,7 +103,11 @@ abstract class CopyConformance {
   final void createHarness() throws Exception {
     List<Item> items =
         LongStream.range(0, ROW_COUNT)
-            .mapToObj(id -> id < HOT_ID_COUNT ? drawItem(id) : new Item(id, HOT_OWNER_COUNT + id / 10, id * id, "note " + id % 7))
+            .mapToObj(
+                id ->
+                    id < HOT_ID_COUNT
+                        ? drawItem(id)
+                        : new Item(id, HOT_OWNER_COUNT + id / 10, id * id, "note " + id % 7))
             .toList();
     history.add(new TreeMap<>(Maps.uniqueIndex(items.subList(0, HOT_ID_COUNT), Item::id)));
     harness = createTable(items);
@@ -115,19 +126,29 @@ abstract class CopyConformance {
     List<Query> queries =
         List.of(
             new Query("id BETWEEN 0 AND " + (HOT_ID_COUNT - 1), _ -> true),
-            new Query("id IN (1, 2, 3, 5, 8)", item -> Set.of(1L, 2L, 3L, 5L, 8L).contains(item.id)),
-            new Query("owner BETWEEN 1 AND 3", item -> item.owner != null && item.owner >= 1 && item.owner <= 3));
+            new Query(
+                "id IN (1, 2, 3, 5, 8)", item -> Set.of(1L, 2L, 3L, 5L, 8L).contains(item.id)),
+            new Query(
+                "owner BETWEEN 1 AND 3",
+                item -> item.owner != null && item.owner >= 1 && item.owner <= 3));
     AtomicBoolean isWriting = new AtomicBoolean(true);
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<?>> readers = new ArrayList<>();
       try {
         for (Query query : queries) {
-          readers.add(threads.submit(() -> { while (isWriting.get()) { checkQuery(query); } }));
+          readers.add(
+              threads.submit(
+                  () -> {
+                    while (isWriting.get()) {
+                      checkQuery(query);
+                    }
+                  }));
         }
         for (int count = 0; count <= COMMIT_COUNT; count++) {
           if (count % 20 == 0) {
             for (Query query : queries) {
-              assertThat(harness.readRowsFromCopies(query.getText())).isEqualTo(query.evaluateOn(history.getLast()));
+              assertThat(harness.readRowsFromCopies(query.getText()))
+                  .isEqualTo(query.evaluateOn(history.getLast()));
             }
           }
           commitRandomWrites();
@@ -144,7 +165,8 @@ abstract class CopyConformance {
 
   @Test
   final void showsATruncatedTable() throws Exception {
-    assertThat(harness.readRowsFromCopies(SUMMARY).getFirst()).startsWith(ROW_COUNT + Outcome.SEPARATOR);
+    assertThat(harness.readRowsFromCopies(SUMMARY).getFirst())
+        .startsWith(ROW_COUNT + Outcome.SEPARATOR);
     truncateTable();
     assertThat(readAfterChange(SUMMARY).rows().getFirst()).startsWith("0" + Outcome.SEPARATOR);
   }
@@ -175,7 +197,8 @@ abstract class CopyConformance {
       commitRandomWrites();
       checkQuery(query);
     }
-    assertThat(harness.readRowsFromCopies(query.getText())).isEqualTo(query.evaluateOn(history.getLast()));
+    assertThat(harness.readRowsFromCopies(query.getText()))
+        .isEqualTo(query.evaluateOn(history.getLast()));
   }
 
   /** Repeats a query that lost its snapshot, after a discovery, as the server does. */
@@ -194,7 +217,9 @@ abstract class CopyConformance {
   private void checkQuery(Query query) {
     int firstIndex = acknowledgedCount;
     List<String> rows = harness.readRowsWithRetries(query.getText());
-    assertThat(history.stream().skip(firstIndex).map(query::evaluateOn)).as(query.condition).contains(rows);
+    assertThat(history.stream().skip(firstIndex).map(query::evaluateOn))
+        .as(query.condition)
+        .contains(rows);
   }
 
   private void commitRandomWrites() throws Exception {
@@ -225,7 +250,8 @@ abstract class CopyConformance {
     if (hasTransactions() && !items.containsKey(otherId)) {
       return new Write(old, new Item(otherId, old.owner, old.amount, old.note));
     }
-    return new Write(old,
+    return new Write(
+        old,
         switch (random.nextInt(4)) {
           case 0 -> null;
           case 1 -> new Item(old.id, old.owner, old.amount + 1, drawn.note);
@@ -236,6 +262,10 @@ abstract class CopyConformance {
   /** Some rows get an owner outside the held ranges, or none. */
   private Item drawItem(long id) {
     int owner = random.nextInt(-2, HOT_OWNER_COUNT);
-    return new Item(id, owner == -2 ? null : Long.valueOf(owner == -1 ? 1_000_000 : owner), random.nextInt(1000), random.nextInt(5) == 0 ? null : "é " + random.nextInt(100));
+    return new Item(
+        id,
+        owner == -2 ? null : Long.valueOf(owner == -1 ? 1_000_000 : owner),
+        random.nextInt(1000),
+        random.nextInt(5) == 0 ? null : "é " + random.nextInt(100));
   }
 }

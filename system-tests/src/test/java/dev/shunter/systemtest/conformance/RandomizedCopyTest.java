@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Maps;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.RowChange;
@@ -29,8 +31,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Runs queries with random placements beside a writer. Each answer or error must be that of a state
@@ -64,12 +64,24 @@ final class RandomizedCopyTest {
   private final RandomGenerator random = new SplittableRandom(1);
 
   @ParameterizedTest
-  @CsvSource({"ROWS, 16000000", "ROWS, 120000", "PARTS, 16000000", "PARTS, 120000", "VERSION, 16000000"})
+  @CsvSource({
+    "ROWS, 16000000",
+    "ROWS, 120000",
+    "PARTS, 16000000",
+    "PARTS, 120000",
+    "VERSION, 16000000"
+  })
   @Timeout(300)
   void showsOneCurrentState(VersionedConnector.Tracking tracking, long byteLimit) throws Exception {
-    states.add(new VersionedConnector.State(Maps.toMap(VersionedConnector.TABLES, _ -> drawTable()), Map.of()));
+    states.add(
+        new VersionedConnector.State(
+            Maps.toMap(VersionedConnector.TABLES, _ -> drawTable()), Map.of()));
     AtomicBoolean isWriting = new AtomicBoolean(true);
-    try (ConnectorHarness harness = createHarness(tracking, () -> states.size() - 1, _ -> ThreadLocalRandom.current().nextInt(3) == 0);
+    try (ConnectorHarness harness =
+            createHarness(
+                tracking,
+                () -> states.size() - 1,
+                _ -> ThreadLocalRandom.current().nextInt(3) == 0);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       harness.getCopies().setByteLimit(byteLimit);
       List<Future<?>> readers = new ArrayList<>();
@@ -80,7 +92,8 @@ final class RandomizedCopyTest {
         // Each commit drops the copies of a table that has only a version.
         int commitCount = tracking == VersionedConnector.Tracking.VERSION ? 5 : COMMIT_COUNT;
         while (states.size() <= commitCount && readers.stream().noneMatch(Future::isDone)) {
-          if (harness.getCopies().getStatistics().hitCount() * commitCount > (long) states.size() * HITS_PER_COMMIT * COMMIT_COUNT) {
+          if (harness.getCopies().getStatistics().hitCount() * commitCount
+              > (long) states.size() * HITS_PER_COMMIT * COMMIT_COUNT) {
             commitRandomChanges();
           }
           Thread.sleep(1);
@@ -98,9 +111,13 @@ final class RandomizedCopyTest {
   private void checkQueries(ConnectorHarness harness, AtomicBoolean isWriting) {
     RandomGenerator draws = ThreadLocalRandom.current();
     AtomicInteger referenceIndex = new AtomicInteger();
-    try (ConnectorHarness reference = createHarness(VersionedConnector.Tracking.ROWS, referenceIndex::get, _ -> false)) {
+    try (ConnectorHarness reference =
+        createHarness(VersionedConnector.Tracking.ROWS, referenceIndex::get, _ -> false)) {
       while (isWriting.get()) {
-        String query = QUERIES.get(draws.nextInt(QUERIES.size())).formatted(draws.nextInt(draws.nextInt(8) == 0 ? ROW_COUNT : HOT_ID_COUNT));
+        String query =
+            QUERIES
+                .get(draws.nextInt(QUERIES.size()))
+                .formatted(draws.nextInt(draws.nextInt(8) == 0 ? ROW_COUNT : HOT_ID_COUNT));
         referenceIndex.set(states.size() - 1);
         Outcome outcome = sortRows(harness.runPushed(query, ZoneOffset.UTC).outcome());
         int stateCount = states.size();
@@ -118,8 +135,14 @@ final class RandomizedCopyTest {
     return new Outcome(outcome.rows().stream().sorted().toList(), outcome.errorCode());
   }
 
-  private ConnectorHarness createHarness(VersionedConnector.Tracking tracking, IntSupplier stateChooser, Predicate<PlanNode> isPushed) {
-    return new ConnectorHarness(VersionedConnector.NAME, new VersionedConnector(states, tracking, stateChooser, isPushed)).discoverTables();
+  private ConnectorHarness createHarness(
+      VersionedConnector.Tracking tracking,
+      IntSupplier stateChooser,
+      Predicate<PlanNode> isPushed) {
+    return new ConnectorHarness(
+            VersionedConnector.NAME,
+            new VersionedConnector(states, tracking, stateChooser, isPushed))
+        .discoverTables();
   }
 
   private void commitRandomChanges() {
@@ -128,7 +151,8 @@ final class RandomizedCopyTest {
     for (Table table : VersionedConnector.TABLES) {
       SortedMap<Long, List<Object>> rows = new TreeMap<>(states.getLast().rows().get(table));
       tables.put(table, rows);
-      changes.put(table, Stream.generate(() -> changeRandomRow(rows)).limit(random.nextInt(8)).toList());
+      changes.put(
+          table, Stream.generate(() -> changeRandomRow(rows)).limit(random.nextInt(8)).toList());
     }
     states.add(new VersionedConnector.State(tables, changes));
   }
@@ -136,7 +160,8 @@ final class RandomizedCopyTest {
   /** Reports some updates without their unchanged columns, and rarely without the new value. */
   private RowChange changeRandomRow(Map<Long, List<Object>> rows) {
     long id = random.nextInt(random.nextInt(50) == 0 ? ROW_COUNT : HOT_ID_COUNT);
-    List<Object> drawn = drawRow(id, random.nextInt(10) == 0 ? ROW_COUNT - 1 : random.nextInt(HOT_ID_COUNT));
+    List<Object> drawn =
+        drawRow(id, random.nextInt(10) == 0 ? ROW_COUNT - 1 : random.nextInt(HOT_ID_COUNT));
     List<Object> old = rows.putIfAbsent(id, drawn);
     if (old == null) {
       return new RowChange(null, drawn);
@@ -149,9 +174,11 @@ final class RandomizedCopyTest {
     List<Object> updated = new ArrayList<>(old);
     updated.set(columnIndex, drawn.get(columnIndex));
     rows.put(id, updated);
-    List<Object> partial = new ArrayList<>(Collections.nCopies(old.size(), RowChange.Marker.UNCHANGED));
+    List<Object> partial =
+        new ArrayList<>(Collections.nCopies(old.size(), RowChange.Marker.UNCHANGED));
     partial.set(0, id);
-    partial.set(columnIndex, random.nextInt(100) == 0 ? RowChange.Marker.UNKNOWN : drawn.get(columnIndex));
+    partial.set(
+        columnIndex, random.nextInt(100) == 0 ? RowChange.Marker.UNKNOWN : drawn.get(columnIndex));
     return new RowChange(List.of(id), random.nextBoolean() ? updated : partial);
   }
 
@@ -164,7 +191,9 @@ final class RandomizedCopyTest {
   }
 
   private List<Object> drawRow(long id, long link) {
-    List<Object> row = Arrays.asList(id, link, LocalDate.of(2020, 1, 1).toEpochDay() + link / 8, "v" + random.nextInt(3));
+    List<Object> row =
+        Arrays.asList(
+            id, link, LocalDate.of(2020, 1, 1).toEpochDay() + link / 8, "v" + random.nextInt(3));
     if (random.nextInt(5) == 0) {
       row.set(random.nextInt(1, row.size()), null);
     }

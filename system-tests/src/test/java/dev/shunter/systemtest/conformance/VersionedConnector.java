@@ -3,7 +3,6 @@ package dev.shunter.systemtest.conformance;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import dev.shunter.executor.Execution;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.concurrent.CancellationToken;
@@ -30,6 +29,7 @@ import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.core.vector.BatchWriter;
 import dev.shunter.executor.Backend;
+import dev.shunter.executor.Execution;
 import dev.shunter.executor.ExecutionRequest;
 import dev.shunter.executor.ExecutorOptions;
 import dev.shunter.executor.FragmentControl;
@@ -58,10 +58,15 @@ final class VersionedConnector implements Connector, CopySource {
   static final List<Table> TABLES = List.of(createTable("a"), createTable("b"));
   private static final int PART_WIDTH = 4000;
 
-  enum Tracking { ROWS, PARTS, VERSION }
+  enum Tracking {
+    ROWS,
+    PARTS,
+    VERSION
+  }
 
   /** The rows of each table by {@code id}, and the changes since the previous state. */
-  record State(Map<Table, SortedMap<Long, List<Object>>> rows, Map<Table, List<RowChange>> changes) {}
+  record State(
+      Map<Table, SortedMap<Long, List<Object>>> rows, Map<Table, List<RowChange>> changes) {}
 
   private record Index(int index) implements TableState.Position {
     @Override
@@ -84,10 +89,15 @@ final class VersionedConnector implements Connector, CopySource {
   private final Tracking tracking;
   private final IntSupplier stateChooser;
   private final Predicate<PlanNode> isPushed;
-  private static final QueryExecutor EXECUTOR = new QueryExecutor(ExecutorOptions.createDefault(SharedFixtures.createDirectory("spill")));
+  private static final QueryExecutor EXECUTOR =
+      new QueryExecutor(ExecutorOptions.createDefault(SharedFixtures.createDirectory("spill")));
 
   /** {@code stateChooser} returns the index in {@code states} that a new session reads. */
-  VersionedConnector(List<State> states, Tracking tracking, IntSupplier stateChooser, Predicate<PlanNode> isPushed) {
+  VersionedConnector(
+      List<State> states,
+      Tracking tracking,
+      IntSupplier stateChooser,
+      Predicate<PlanNode> isPushed) {
     this.states = states;
     this.tracking = tracking;
     this.stateChooser = stateChooser;
@@ -101,7 +111,9 @@ final class VersionedConnector implements Connector, CopySource {
 
   @Override
   public PreparedFragment prepareFragment(PlanNode fragment) {
-    return FragmentScans.isLeaf(fragment) || (!hasReference(fragment) && isPushed.test(fragment)) ? new Fragment(fragment) : null;
+    return FragmentScans.isLeaf(fragment) || (!hasReference(fragment) && isPushed.test(fragment))
+        ? new Fragment(fragment)
+        : null;
   }
 
   @Override
@@ -111,31 +123,45 @@ final class VersionedConnector implements Connector, CopySource {
 
   @Override
   public ChangeTracking findTracking(Table table) {
-    return tracking == Tracking.ROWS ? new ChangeTracking.Rows(table, List.of(0)) : ChangeTracking.Coarse.valueOf(tracking.name());
+    return tracking == Tracking.ROWS
+        ? new ChangeTracking.Rows(table, List.of(0))
+        : ChangeTracking.Coarse.valueOf(tracking.name());
   }
 
   @Override
-  public Map<CopySource.Scope, TableState> readBarrier(Set<CopySource.Scope> scopes, long deadlineNanos) {
+  public Map<CopySource.Scope, TableState> readBarrier(
+      Set<CopySource.Scope> scopes, long deadlineNanos) {
     int stateIndex = stateChooser.getAsInt();
     LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(2_000_000));
     return Maps.toMap(scopes, scope -> getTableState(scope.table(), stateIndex));
   }
 
   @Override
-  public TableChanges readChanges(Table table, TableState.Position from, TableState.Position to, long timeoutNanos) {
+  public TableChanges readChanges(
+      Table table, TableState.Position from, TableState.Position to, long timeoutNanos) {
     if (timeoutNanos < 1e9 && ThreadLocalRandom.current().nextInt(20) == 0) {
       return TableChanges.Gap.LATE;
     }
     return new TableChanges.Rows(
-        IntStream.rangeClosed(((Index) from).index + 1, ((Index) to).index).boxed()
-            .flatMap(index -> states.get(index).changes.get(table).stream()).toList());
+        IntStream.rangeClosed(((Index) from).index + 1, ((Index) to).index)
+            .boxed()
+            .flatMap(index -> states.get(index).changes.get(table).stream())
+            .toList());
   }
 
   @Override
-  public void loadParts(PlanNode fragment, Set<?> parts, long deadlineNanos, BiConsumer<Object, Batch> sink) {
+  public void loadParts(
+      PlanNode fragment, Set<?> parts, long deadlineNanos, BiConsumer<Object, Batch> sink) {
     for (Part part : Iterables.filter(parts, Part.class)) {
-      evaluatePlan(fragment, FragmentArguments.NONE.context(),
-          table -> states.get(part.stateIndex).rows.get(table).subMap(part.firstId, part.firstId + PART_WIDTH),
+      evaluatePlan(
+          fragment,
+          FragmentArguments.NONE.context(),
+          table ->
+              states
+                  .get(part.stateIndex)
+                  .rows
+                  .get(table)
+                  .subMap(part.firstId, part.firstId + PART_WIDTH),
           batch -> sink.accept(part, batch));
     }
   }
@@ -148,7 +174,9 @@ final class VersionedConnector implements Connector, CopySource {
   @Override
   public StateSession openSession(SessionOptions options, List<Table> tables) {
     int stateIndex = stateChooser.getAsInt();
-    return new MemorySession(states.get(stateIndex).rows::get, Maps.toMap(tables, table -> getTableState(table, stateIndex)));
+    return new MemorySession(
+        states.get(stateIndex).rows::get,
+        Maps.toMap(tables, table -> getTableState(table, stateIndex)));
   }
 
   @Override
@@ -166,13 +194,15 @@ final class VersionedConnector implements Connector, CopySource {
     private final Function<Table, SortedMap<Long, List<Object>>> rows;
     private final Map<Table, TableState> tableStates;
 
-    MemorySession(Function<Table, SortedMap<Long, List<Object>>> rows, Map<Table, TableState> tableStates) {
+    MemorySession(
+        Function<Table, SortedMap<Long, List<Object>>> rows, Map<Table, TableState> tableStates) {
       this.rows = rows;
       this.tableStates = tableStates;
     }
 
     @Override
-    public void executeFragment(PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
+    public void executeFragment(
+        PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
       evaluatePlan(((Fragment) fragment).plan, arguments.context(), rows, sink);
     }
 
@@ -202,11 +232,17 @@ final class VersionedConnector implements Connector, CopySource {
         parts.put(id - id % PART_WIDTH, new Part(id - id % PART_WIDTH, index));
       }
     }
-    return tracking == Tracking.PARTS ? new TableState.Parts(Set.copyOf(parts.values())) : new TableState.Version(parts);
+    return tracking == Tracking.PARTS
+        ? new TableState.Parts(Set.copyOf(parts.values()))
+        : new TableState.Version(parts);
   }
 
   /** Evaluates all but the scans with an executor that has no copies. */
-  private void evaluatePlan(PlanNode plan, EvaluationContext context, Function<Table, SortedMap<Long, List<Object>>> rows, BatchSink sink) {
+  private void evaluatePlan(
+      PlanNode plan,
+      EvaluationContext context,
+      Function<Table, SortedMap<Long, List<Object>>> rows,
+      BatchSink sink) {
     if (plan instanceof PlanNode.Scan scan) {
       BatchWriter writer = new BatchWriter(Lists.transform(scan.columns(), Column::type), sink);
       for (List<Object> row : rows.apply(scan.table()).values()) {
@@ -219,25 +255,49 @@ final class VersionedConnector implements Connector, CopySource {
       return;
     }
     State state = new State(Maps.toMap(TABLES, rows::apply), Map.of());
-    Backend backend = new Backend(NAME, new VersionedConnector(List.of(state), tracking, () -> 0, _ -> false));
-    ExecutionRequest request = new ExecutionRequest(context, _ -> backend, System.nanoTime() + Duration.ofMinutes(1).toNanos(), new CancellationToken(), Long.MAX_VALUE, false);
+    Backend backend =
+        new Backend(NAME, new VersionedConnector(List.of(state), tracking, () -> 0, _ -> false));
+    ExecutionRequest request =
+        new ExecutionRequest(
+            context,
+            _ -> backend,
+            System.nanoTime() + Duration.ofMinutes(1).toNanos(),
+            new CancellationToken(),
+            Long.MAX_VALUE,
+            false);
     try (Execution execution = EXECUTOR.createExecution(request);
-        BatchSource result = execution.run(EXECUTOR.compile(placeScans(plan, new AtomicInteger())), _ -> FragmentControl.DEFAULT)) {
+        BatchSource result =
+            execution.run(
+                EXECUTOR.compile(placeScans(plan, new AtomicInteger())),
+                _ -> FragmentControl.DEFAULT)) {
       result.readBatches().forEachRemaining(sink::accept);
     }
   }
 
-  private static boolean hasReference(PlanNode node) { return node instanceof PlanNode.Reference || Plans.getChildren(node).stream().anyMatch(VersionedConnector::hasReference); }
+  private static boolean hasReference(PlanNode node) {
+    return node instanceof PlanNode.Reference
+        || Plans.getChildren(node).stream().anyMatch(VersionedConnector::hasReference);
+  }
 
- private static PlanNode placeScans(PlanNode node, AtomicInteger nextId) {
+  private static PlanNode placeScans(PlanNode node, AtomicInteger nextId) {
     return node instanceof PlanNode.Scan
-        ? new PlanNode.Remote(nextId.getAndIncrement(), NAME, node, new Fragment(node), List.of(), List.of())
+        ? new PlanNode.Remote(
+            nextId.getAndIncrement(), NAME, node, new Fragment(node), List.of(), List.of())
         : Plans.mapChildren(node, child -> placeScans(child, nextId));
   }
 
   private static Table createTable(String name) {
-    return new Table(NAME, NAME, name,
-        List.of(new TableColumn("id", Type.BIGINT, false), new TableColumn("link", Type.INTEGER, true), new TableColumn("day", Type.DATE, true), new TableColumn("label", Type.TEXT, true)),
-        List.of(0), List.of(List.of(0), List.of(1), List.of(2)), null);
+    return new Table(
+        NAME,
+        NAME,
+        name,
+        List.of(
+            new TableColumn("id", Type.BIGINT, false),
+            new TableColumn("link", Type.INTEGER, true),
+            new TableColumn("day", Type.DATE, true),
+            new TableColumn("label", Type.TEXT, true)),
+        List.of(0),
+        List.of(List.of(0), List.of(1), List.of(2)),
+        null);
   }
 }

@@ -1,7 +1,5 @@
 package dev.shunter.connector.standin;
 
-import dev.shunter.core.connector.CopySource;
-
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
@@ -12,6 +10,7 @@ import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;
 import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.RelationFilter;
@@ -65,9 +64,12 @@ final class StandinConnector extends WireConnector {
     return statement == null ? null : new Fragment(backend.getName(), fragment, statement.text());
   }
 
-  @Override public CopySource findCopySource() { return new StandinCopySource(backend); }
+  @Override
+  public CopySource findCopySource() {
+    return new StandinCopySource(backend);
+  }
 
- /** DuckDB cannot share a snapshot between connections. */
+  /** DuckDB cannot share a snapshot between connections. */
   @Override
   public boolean allowsConcurrentStatements() {
     return false;

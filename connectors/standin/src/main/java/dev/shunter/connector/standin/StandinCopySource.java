@@ -24,11 +24,13 @@ import java.util.concurrent.Future;
 /** Reads the version that a stand-in gives a table in each transaction that changes it. */
 record StandinCopySource(WireBackend backend) implements CopySource {
   private static final WireStatement READ_VERSIONS =
-      WireStatement.createPrepared("SELECT table_name, version FROM standin.versions", Type.TEXT, Type.TEXT);
+      WireStatement.createPrepared(
+          "SELECT table_name, version FROM standin.versions", Type.TEXT, Type.TEXT);
 
   private record Session(WireSession session, List<Table> tables) implements StateSession {
     @Override
-    public void executeFragment(PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
+    public void executeFragment(
+        PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
       session.requireTransaction();
       session.executeFragment(fragment, arguments, sink);
     }
@@ -38,7 +40,14 @@ record StandinCopySource(WireBackend backend) implements CopySource {
       RowCollector rows = new RowCollector();
       session.runStatement(READ_VERSIONS, new WireSession.RunOptions(false, null, null), rows);
       Map<Table, TableState> states = new HashMap<>();
-      for (RowCollector.Row row : rows.getRows()) { for (Table table : tables) { if (table.name().equals(row.getString(0))) { states.put(table, new TableState.Version(row.getString(1))); } } } return states;
+      for (RowCollector.Row row : rows.getRows()) {
+        for (Table table : tables) {
+          if (table.name().equals(row.getString(0))) {
+            states.put(table, new TableState.Version(row.getString(1)));
+          }
+        }
+      }
+      return states;
     }
 
     @Override
@@ -58,13 +67,17 @@ record StandinCopySource(WireBackend backend) implements CopySource {
   }
 
   @Override
-  public Map<CopySource.Scope, TableState> readBarrier(Set<CopySource.Scope> scopes, long deadlineNanos) {
+  public Map<CopySource.Scope, TableState> readBarrier(
+      Set<CopySource.Scope> scopes, long deadlineNanos) {
     List<Table> tables = scopes.stream().map(CopySource.Scope::table).toList();
     try (StateSession session = openSession(new SessionOptions(false, 1, deadlineNanos), tables)) {
-      Future<?> timeout = Timeouts.scheduleAction(session::cancel, deadlineNanos - System.nanoTime());
+      Future<?> timeout =
+          Timeouts.scheduleAction(session::cancel, deadlineNanos - System.nanoTime());
       try {
         Map<CopySource.Scope, TableState> states = new HashMap<>();
-        session.readStates().forEach((table, state) -> states.put(new CopySource.Scope(table, null), state));
+        session
+            .readStates()
+            .forEach((table, state) -> states.put(new CopySource.Scope(table, null), state));
         return states;
       } finally {
         timeout.cancel(false);

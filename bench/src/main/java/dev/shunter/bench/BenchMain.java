@@ -1,5 +1,6 @@
 package dev.shunter.bench;
 
+import dev.shunter.bench.operators.OperatorsCommand;
 import dev.shunter.bench.connectors.ConnectorsCommand;
 import dev.shunter.bench.demo.DemoCommand;
 import dev.shunter.bench.faults.FaultsCommand;
@@ -37,6 +38,7 @@ public final class BenchMain {
         PlacementCommand.class,
         ConvergenceCommand.class,
         AnalyticsCommand.class,
+        OperatorsCommand.class,
         ScaleCommand.class,
         FaultsCommand.class,
         ExplorationCommand.class,

@@ -57,3 +57,9 @@ select date_bin('7 hours', occurred_at, '2024-06-01 01:02:03'), count(*) from ev
 select carrier_id % 2, sum(ascii(reverse(event_type))), avg(ascii(md5(event_type)) * 1.50) filter (where hub_id > 900), count(substring(event_type from 'e.')) from events.carrier_events group by 1;
 select sum(ascii(md5(event_type))), count(md5(event_type)), count(*) from events.carrier_events where event_id < 0;
 select count(*), sum(length(md5(x::text) || x)) from (select case when hub_id % 2 = 0 then 1.0 else 1.00 end x from routes.hubs union all select 2.0 from routes.lanes) s group by x;
+-- Inputs that several threads aggregate, select from, index and sort
+select n % 3, percentile_disc(array[0.9, 0, null, 0.5, 1, 0.5, 0.25]) within group (order by nullif(n * 7919 % 1009, 5)), percentile_cont(array[0.333, 0.001, 0.9999]) within group (order by (n * 7919 % 100003 - 50000)::float8) from generate_series(1, 200000) n group by 1;
+select percentile_disc(array[0, 0.2, 0.4, 0.6, 0.8, 1]) within group (order by x), percentile_disc(0.2) within group (order by x desc) from unnest('{1,NaN,-2,Infinity,-Infinity,-0.5,NULL}'::float8[]) x;
+select count(*), sum(total), max(lowest) from (select sum(n) as total, min(n::text) as lowest from generate_series(1, 300000) n group by n % 2 * n % 120001) g;
+select count(*), count(b.n), sum(a.n - b.n) from generate_series(1, 150000) a(n) left join generate_series(1, 140000) b(n) on nullif(a.n % 70001, 3) = b.n % 70001 and a.n % 2 = b.n % 2;
+select sum(step * n) from (select n::bigint, n - lag(n) over (order by n % 7 desc, n * 31 % 150001) as step from generate_series(1, 150000) n) w;

@@ -39,7 +39,7 @@ public final class OperatorsCommand implements Callable<Integer> {
   /** Lines of a name and a query whose result is one integer. */
   private static final String QUERIES =
       """
-      scan: SELECT max(id) + max(account) + max(quantity) FROM files.t1
+      scan: SELECT sum(id) + sum(account) + sum(quantity) FROM files.t1
       few groups: SELECT max(total) FROM (SELECT kind, sum(quantity) + count(*) AS total FROM files.t1 GROUP BY 1) g
       8 rows per group: SELECT max(total) FROM (SELECT account, sum(quantity) AS total FROM files.t1 GROUP BY 1) g
       distinct groups: SELECT max(total) FROM (SELECT token, sum(quantity) AS total FROM files.t1 GROUP BY 1) g
@@ -47,8 +47,6 @@ public final class OperatorsCommand implements Callable<Integer> {
       join, two keys: SELECT max(a.quantity + b.quantity) FROM files.t1 a JOIN files.t2 b USING (token, account)
       lag: SELECT max(step) FROM (SELECT quantity - lag(quantity) OVER (PARTITION BY account ORDER BY id) AS step FROM files.t1) w
       median: SELECT max(m) FROM (SELECT kind, percentile_disc(0.5) WITHIN GROUP (ORDER BY quantity) AS m FROM files.t1 GROUP BY 1) g
-      date as text: SELECT count(*) FROM files.t1 WHERE reverse(due_date::text) LIKE '1%'
-      division: SELECT floor(avg(quantity / amount)) FROM files.t1
       """;
 
   /** One execution, with the CPU time of its whole process. */

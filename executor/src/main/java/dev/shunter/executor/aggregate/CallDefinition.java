@@ -1,5 +1,9 @@
 package dev.shunter.executor.aggregate;
 
+import dev.shunter.core.function.AggregateFunction.Accumulator;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.function.aggregate.PercentileAccumulator;
+import java.util.function.Function;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.function.AggregateFunction;
 import dev.shunter.core.plan.AggregateCall;
@@ -23,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param ordering sorts those rows
  */
 record CallDefinition(
-    AggregateFunction function,
+    Function<EvaluationContext, Accumulator> accumulatorFactory,
     Type outputType,
     int argumentCount,
     int[] inputIndexes,
@@ -34,7 +38,12 @@ record CallDefinition(
   static final int NO_FILTER = -1;
 
   static CallDefinition compile(AggregateCall call, List<Column> layout) {
-    List<SortKey> sortKeys = new ArrayList<>(call.ordering());
+    boolean usesSelection =
+        call.ordering().size() == 1
+            && !call.ordering().getFirst().isDescending()
+            && call.arguments().indexOf(call.ordering().getFirst().column()) == 1
+            && PercentileAccumulator.supportsCall(call.function(), call.arguments().getLast().type());
+    List<SortKey> sortKeys = new ArrayList<>(usesSelection ? List.of() : call.ordering());
     if (call.isDistinct() && AggregateOperator.isOrderSensitive(call.function())) {
       // PostgreSQL deduplicates by sorting, and its users rely on that order.
       sortKeys.addAll(RowOrdering.createAscendingKeys(call.arguments()));
@@ -50,7 +59,7 @@ record CallDefinition(
     int[] allIndexes = IntStream.range(0, deferredTypes.size()).toArray();
     Column filter = call.filter();
     return new CallDefinition(
-        call.function(),
+usesSelection ? _ -> new PercentileAccumulator(call.function(), call.arguments().getLast().type()) : call.function()::createAccumulator,
         call.output().type(),
         call.arguments().size(),
         Columns.findIndexes(inputs, layout),

@@ -73,6 +73,7 @@ final class GroupTable {
 
   /** Emits the keys and results of all groups, in order of first occurrence. */
   void emitGroups(BatchSink sink) {
+    calls.forEach(CallState::mergeSpares);
     int batchIndex = 0;
     int start = 0;
     while (batchIndex < keyBatches.size()) {

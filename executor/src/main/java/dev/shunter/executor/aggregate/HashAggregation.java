@@ -34,6 +34,8 @@ final class HashAggregation implements AutoCloseable {
 
   private static final int FIRST_TABLE_ROW_LIMIT = 8 * Batch.TARGET_ROW_COUNT;
 
+  private static final long MAXIMUM_CHUNK_BYTE_COUNT = 2 << 20;
+
   /** Differs from the seeds of spill partitions, which are their depths. */
   private static final int SHARD_SEED = -7;
 
@@ -44,6 +46,8 @@ final class HashAggregation implements AutoCloseable {
   private final List<GroupTable> tables = new ArrayList<>(1);
   private final @Nullable DeferredRows[] deferredRows;
   private final GroupTable firstTable;
+  private final List<Batch> chunk = new ArrayList<>();
+  private final Reservation chunkReservation;
   private volatile @Nullable PartitionedBuffer overflow;
 
   HashAggregation(AggregationDefinition definition, Scope scope, int depth) {
@@ -52,6 +56,7 @@ final class HashAggregation implements AutoCloseable {
     this.depth = depth;
     reservation =
         scope.getResources().createReservation(scope.getResources().getMemoryLimit() / 4 * 3);
+    chunkReservation = scope.getResources().createReservation(Math.min(MAXIMUM_CHUNK_BYTE_COUNT, scope.getResources().getMemoryLimit() / 256));
     firstTable = new GroupTable(definition, scope.context(), reservation, FIRST_TABLE_ROW_LIMIT);
     tables.add(firstTable);
     deferredRows = new DeferredRows[definition.calls().size()];
@@ -70,6 +75,27 @@ final class HashAggregation implements AutoCloseable {
     if (missedRows == null) {
       return;
     }
+    addToShards(collectChunk(missedRows));
+  }
+
+  /** Returns the collected batches once each shard's share of them is large, and otherwise none. */
+  private synchronized List<Batch> collectChunk(Batch batch) {
+    chunk.add(batch);
+    return chunkReservation.tryGrow(batch.estimateByteCount()) ? List.of() : takeChunk();
+  }
+
+  private synchronized List<Batch> takeChunk() {
+    List<Batch> batches = List.copyOf(chunk);
+    chunk.clear();
+    chunkReservation.close();
+    return batches;
+  }
+
+  private void addToShards(List<Batch> batches) {
+    if (batches.isEmpty()) {
+      return;
+    }
+    Batch missedRows = Batches.concatenate(batches);
     PartitionedBuffer spilledRows = openShards();
     RowGroups shards =
         KeyHasher.partitionRows(
@@ -91,13 +117,14 @@ final class HashAggregation implements AutoCloseable {
 
   /** Emits all groups after the last batch; from one thread if {@code isSequential}. */
   void emitGroups(BatchSink sink, boolean isSequential) {
+    addToShards(takeChunk());
     for (int index = 0; index < deferredRows.length; index++) {
       int callIndex = index;
       DeferredRows rows = deferredRows[index];
       if (rows != null) {
         rows.emitRows(
             (tableIndex, groupIds, inputs) ->
-                tables.get(tableIndex).getCall(callIndex).addRows(groupIds, inputs));
+                tables.get(tableIndex).getCall(callIndex).addRows(groupIds, inputs, false));
       }
     }
     PartitionedBuffer spilledRows = overflow;
@@ -124,6 +151,7 @@ final class HashAggregation implements AutoCloseable {
 
   @Override
   public void close() {
+    chunkReservation.close();
     tables.clear();
     reservation.close();
     for (DeferredRows rows : deferredRows) {
@@ -218,7 +246,7 @@ final class HashAggregation implements AutoCloseable {
     WorkMeter.chargeLoop(inputs.rowCount());
     DeferredRows deferred = deferredRows[callIndex];
     if (deferred == null) {
-      table.getCall(callIndex).addRows(groupIds, inputs);
+      table.getCall(callIndex).addRows(groupIds, inputs, tableIndex == 0);
     } else {
       deferred.addRows(tableIndex, groupIds, inputs);
     }

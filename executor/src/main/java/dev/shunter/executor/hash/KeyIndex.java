@@ -1,5 +1,10 @@
 package dev.shunter.executor.hash;
 
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -30,6 +35,8 @@ public final class KeyIndex implements KeyNumbering {
   /** A table of up to 2 MiB stays in the processor's caches. */
   private static final int CACHED_WORD_COUNT = 1 << 18;
 
+  private static final int TASK_ROW_COUNT = 256 * PREFETCHED_ROW_COUNT;
+  private static final VarHandle ENTRY_WORD = MethodHandles.arrayElementVarHandle(long[].class);
   private static final long NULL_FLAGS_MASK = -1L << Integer.SIZE;
 
   /** The longs of each key column, and each row's NULL flags in a header's layout. */
@@ -100,10 +107,67 @@ public final class KeyIndex implements KeyNumbering {
     return ids;
   }
 
+  /**
+   * Fills an empty index that was created for that many keys. The id of a key is one of its rows,
+   * so ids are dense only if all keys differ.
+   */
+  public int[] addAllKeys(Batch keys, TaskRunner runner) {
+    EncodedKeys encoded = encodeKeys(keys, true);
+    int[] ids = new int[keys.rowCount()];
+    AtomicInteger keyCount = new AtomicInteger();
+    int taskCount = Math.ceilDiv(ids.length, TASK_ROW_COUNT);
+    (taskCount > 1 ? runner : TaskRunner.SEQUENTIAL).runTasks(
+        taskCount,
+        task -> {
+          int start = task * TASK_ROW_COUNT;
+          int end = start + Math.min(TASK_ROW_COUNT, ids.length - start);
+          int addedCount = 0;
+          for (int row = start; row < end; row++) {
+            prefetchEntries(encoded, row, ids);
+            ids[row] = claimEntry(encoded, row);
+            addedCount += ids[row] == row ? 1 : 0;
+          }
+          keyCount.addAndGet(addedCount);
+        });
+    size = keyCount.get();
+    return ids;
+  }
+
+  /** Compares with the row of another thread's entry, whose words may be unwritten as yet. */
+  private int claimEntry(EncodedKeys keys, int row) {
+    long nullFlags = getNullFlags(keys, row);
+    for (int slot = computeFirstSlot(keys, row); ; slot = (slot + 1) & (capacity - 1)) {
+      int offset = slot * stride;
+      long header = (long) ENTRY_WORD.getOpaque(entries, offset);
+      if (header == 0) {
+        header = (long) ENTRY_WORD.compareAndExchange(entries, offset, 0L, nullFlags | (row + 1));
+      }
+      if (header == 0) {
+        for (int column = 1; column < stride; column++) {
+          ENTRY_WORD.setOpaque(entries, offset + column, keys.words[column - 1][row]);
+        }
+        return row;
+      }
+      int otherRow = (int) header - 1;
+      boolean isEqual = (header & NULL_FLAGS_MASK) == nullFlags;
+      for (int column = 1; isEqual && column < stride; column++) {
+        long[] words = keys.words[column - 1];
+        long word = (long) ENTRY_WORD.getOpaque(entries, offset + column);
+        isEqual = (word == 0 ? words[otherRow] : word) == words[row];
+      }
+      if (isEqual) {
+        return otherRow;
+      }
+    }
+  }
+
   @Override
   public int[] findKeys(Batch keys) {
     EncodedKeys encoded = encodeKeys(keys, false);
     int[] ids = new int[keys.rowCount()];
+    if (stride == 1) {
+ Arrays.fill(ids, size - 1);
+ return ids; }
     for (int row = 0; row < ids.length; row++) {
       prefetchEntries(encoded, row, ids);
       ids[row] = (int) entries[findEntry(encoded, row)] - 1;

@@ -1,5 +1,7 @@
 package dev.shunter.executor.join;
 
+import dev.shunter.core.concurrent.WorkMeter;
+import java.util.concurrent.locks.ReentrantLock;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.hash.PartitionedBuffer;
@@ -23,8 +25,8 @@ final class HashJoin implements AutoCloseable {
   private static final class Input {
     private final PartitionedBuffer buffer;
     private final StopFlag stopFlag;
-    private boolean isComplete;
-    private boolean isTooLarge;
+    private volatile boolean isComplete;
+    private volatile boolean isTooLarge;
 
     Input(PartitionedBuffer buffer, StopFlag stopFlag) {
       this.buffer = buffer;
@@ -39,6 +41,7 @@ final class HashJoin implements AutoCloseable {
   private final Input left;
   private final Input right;
   private final Reservation tableReservation;
+  private final ReentrantLock buildLock = new ReentrantLock();
   private volatile @Nullable JoinTable table;
 
   HashJoin(JoinDefinition definition, Scope scope, BatchSink sink) {
@@ -64,9 +67,7 @@ final class HashJoin implements AutoCloseable {
       scope.run().stopSubtree(getInput(side.getOpposite()).stopFlag);
       return;
     }
-    synchronized (this) {
-      input.isComplete = true;
-    }
+input.isComplete = true;
   }
 
   /** Emits the remaining output, after both inputs have ended. */
@@ -109,21 +110,33 @@ final class HashJoin implements AutoCloseable {
     }
   }
 
-  private synchronized @Nullable JoinTable findOrBuildTable(Side side, long probeRowCount) {
+  private @Nullable JoinTable findOrBuildTable(Side side, long probeRowCount) {
     Input build = getInput(side);
-    if (table != null || !build.isComplete || build.isTooLarge || !definition.canBuildFrom(side)) {
+    if (!build.isComplete
+        || build.isTooLarge
+        || !definition.canBuildFrom(side)
+        || build.buffer.getRowCount() > Math.max(probeRowCount, SMALL_TABLE_ROW_COUNT)) {
       return table;
     }
-    PartitionedBuffer rows = build.buffer;
-    if (rows.getRowCount() > Math.max(probeRowCount, SMALL_TABLE_ROW_COUNT)) {
-      return null;
+    if (!buildLock.tryLock()) {
+      WorkMeter.getCurrent().runBlocking(buildLock::lock);
     }
+    try {
+      return table != null || build.isTooLarge ? table : buildTable(side);
+    } finally {
+      buildLock.unlock();
+    }
+  }
+
+  private @Nullable JoinTable buildTable(Side side) {
+    Input build = getInput(side);
+    PartitionedBuffer rows = build.buffer;
     build.isTooLarge =
         rows.isSpilled()
             || !tableReservation.tryGrow(
                 definition.estimateTableByteCount(rows.getRowCount(), rows.getByteCount()));
     if (!build.isTooLarge) {
-      table = new JoinTable(definition, side, rows.getMemoryBatches(), scope.context());
+      table = new JoinTable(definition, side, rows.getMemoryBatches(), scope.context(), (taskCount, task) -> Dispatcher.runOnWorkers(scope, taskCount, task));
       rows.close();
     }
     return table;

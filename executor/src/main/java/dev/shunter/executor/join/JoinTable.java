@@ -1,5 +1,6 @@
 package dev.shunter.executor.join;
 
+import dev.shunter.executor.hash.TaskRunner;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
@@ -33,6 +34,9 @@ final class JoinTable {
   private @Nullable RowIndex conditionIndex;
 
   JoinTable(JoinDefinition definition, Side side, List<Batch> batches, EvaluationContext context) {
+ this(definition, side, batches, context, TaskRunner.SEQUENTIAL); }
+
+ JoinTable(JoinDefinition definition, Side side, List<Batch> batches, EvaluationContext context, TaskRunner runner) {
     this.definition = definition;
     this.context = context;
     this.side = side;
@@ -40,7 +44,7 @@ final class JoinTable {
         batches.isEmpty() ? definition.output().getEmptyBatch(side) : Batches.concatenate(batches);
     states = definition.output().createStates(side, rows.rowCount());
     for (JoinBranch branch : definition.branches()) {
-      RowIndex index = new RowIndex(branch.keys(), evaluateKeys(branch.keys()), null);
+      RowIndex index = new RowIndex(branch.keys(), evaluateKeys(branch.keys()), null, runner);
       boolean needsRanges =
           !branch.bounds().isEmpty() && index.computeMeanGroupSize() >= MINIMUM_RANGE_GROUP_SIZE;
       indexes.add(
@@ -55,7 +59,7 @@ final class JoinTable {
     boolean[] nullRows = definition.testKeys().findNullRows(evaluateKeys(definition.testKeys()));
     JoinKeys keys = definition.conditionKeys();
     nullTestIndex =
-        nullRows == null ? null : new RowIndex(keys, evaluateKeys(keys), row -> !nullRows[row]);
+        nullRows == null ? null : new RowIndex(keys, evaluateKeys(keys), row -> !nullRows[row], runner);
   }
 
   Side getSide() {
@@ -143,7 +147,7 @@ final class JoinTable {
   private synchronized RowIndex getConditionIndex() {
     if (conditionIndex == null) {
       JoinKeys keys = definition.conditionKeys();
-      conditionIndex = new RowIndex(keys, evaluateKeys(keys), null);
+      conditionIndex = new RowIndex(keys, evaluateKeys(keys), null, TaskRunner.SEQUENTIAL);
     }
     return conditionIndex;
   }

@@ -1,5 +1,6 @@
 package dev.shunter.executor.join;
 
+import dev.shunter.executor.hash.TaskRunner;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.batch.RowGroups;
 import dev.shunter.executor.hash.DenseKeyIndex;
@@ -15,16 +16,20 @@ import org.jspecify.annotations.Nullable;
 final class RowIndex {
   private final KeyNumbering keyIndex;
 
+  /** Exceeds every key id. An id without a key has no rows. */
+  private final int idCount;
+
   /** Null if every row has its own key, so that key id, position and row are the same number. */
   private final @Nullable RowGroups groups;
 
   /** Indexes the rows that can equal something and are not {@code excludedRows}. */
-  RowIndex(JoinKeys keys, Batch keyValues, @Nullable IntPredicate excludedRows) {
+  RowIndex(JoinKeys keys, Batch keyValues, @Nullable IntPredicate excludedRows, TaskRunner runner) {
     int rowCount = keyValues.rowCount();
     KeyNumbering denseIndex =
         DenseKeyIndex.tryCreate(keyValues, KeyIndex.estimateByteCount(keys.types(), rowCount));
     keyIndex = denseIndex != null ? denseIndex : new KeyIndex(keys.types(), rowCount);
-    int[] keyIds = keyIndex.addKeys(keyValues);
+    int[] keyIds = keyIndex instanceof KeyIndex hashed ? hashed.addAllKeys(keyValues, runner) : keyIndex.addKeys(keyValues);
+ idCount = denseIndex == null ? rowCount : denseIndex.getSize();
     boolean[] nullRows = keys.findNullRows(keyValues);
     if (nullRows == null && excludedRows == null && keyIndex.getSize() == keyIds.length) {
       groups = null;
@@ -35,7 +40,7 @@ final class RowIndex {
         keyIds[row] = KeyIndex.ABSENT;
       }
     }
-    groups = RowGroups.create(keyIds, keyIndex.getSize());
+    groups = RowGroups.create(keyIds, idCount);
   }
 
   boolean isUnique() {
@@ -61,7 +66,7 @@ final class RowIndex {
       return 1;
     }
     double pairCount = 0;
-    for (int keyId = 0; keyId < keyIndex.getSize(); keyId++) {
+    for (int keyId = 0; keyId < idCount; keyId++) {
       double size = getStart(keyId + 1) - getStart(keyId);
       pairCount += size * size;
     }
@@ -74,7 +79,7 @@ final class RowIndex {
   int[] arrangeByKey(int[] orderedRows) {
     int[] keyIds = new int[orderedRows.length];
     Arrays.fill(keyIds, KeyIndex.ABSENT);
-    int[] nextPositions = new int[keyIndex.getSize()];
+    int[] nextPositions = new int[idCount];
     for (int keyId = 0; keyId < nextPositions.length; keyId++) {
       nextPositions[keyId] = getStart(keyId);
       for (int position = getStart(keyId); position < getStart(keyId + 1); position++) {

@@ -1,5 +1,8 @@
 package dev.shunter.executor.runtime;
 
+import dev.shunter.core.concurrent.WorkMeter;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.memory.BatchBuffer;
@@ -39,7 +42,21 @@ public final class Dispatcher {
 
   /** Calls {@code producer} and waits for its tasks, with at most {@code taskLimit} on workers. */
   public static void dispatchTasks(Scope scope, int taskLimit, Consumer<Dispatcher> producer) {
-    Dispatcher dispatcher = new Dispatcher(scope, IS_WORKER.isBound() ? 0 : taskLimit);
+    runProducer(scope, IS_WORKER.isBound() ? 0 : taskLimit, producer);
+  }
+
+  /**
+   * Runs tasks on workers, also for a caller that is one. The caller releases its CPU slot
+   * meanwhile, as must every thread that waits for the caller.
+   */
+  public static void runOnWorkers(Scope scope, int taskCount, IntConsumer task) {
+    Consumer<Dispatcher> producer =
+        dispatcher -> IntStream.range(0, taskCount).forEach(index -> dispatcher.submitTask(INLINE_ROW_LIMIT + 1, () -> { scope.checkRunning(); task.accept(index); }));
+    WorkMeter.getCurrent().runBlocking(() -> runProducer(scope, 2 * scope.run().getWorkerCount(), producer));
+  }
+
+  private static void runProducer(Scope scope, int taskLimit, Consumer<Dispatcher> producer) {
+    Dispatcher dispatcher = new Dispatcher(scope, taskLimit);
     try {
       producer.accept(dispatcher);
     } catch (RuntimeException | Error error) {

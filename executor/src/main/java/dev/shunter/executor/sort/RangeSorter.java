@@ -1,5 +1,6 @@
 package dev.shunter.executor.sort;
 
+import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
@@ -169,9 +170,20 @@ public final class RangeSorter implements RowSorter {
 
   private int[] findRanges(Batch rows, Batch splitters) {
     int[] ranges = new int[rows.rowCount()];
+    long[] values = findLeadingLongs(rows);
+    long[] bounds = findLeadingLongs(splitters);
+    long inversion = ordering.columns().getFirst().isDescending() ? -1 : 0;
     for (int row = 0; row < ranges.length; row++) {
       int low = 0;
       int high = splitters.rowCount();
+      if (values != null && bounds != null) {
+        // This search has no unpredictable branch. Only a tie needs the other columns.
+        long value = values[row] ^ inversion;
+        for (int length = high + 1; length > 1; length -= length / 2) {
+          low += (bounds[low + length / 2 - 1] ^ inversion) < value ? length / 2 : 0;
+        }
+        high = low < high && bounds[low] == values[row] ? high : low;
+      }
       while (low < high) {
         int middle = (low + high) >>> 1;
         if (ordering.compareRows(rows, row, splitters, middle) < 0) {
@@ -183,6 +195,10 @@ public final class RangeSorter implements RowSorter {
       ranges[row] = low;
     }
     return ranges;
+  }
+
+  private long @Nullable [] findLeadingLongs(Batch rows) {
+    return rows.getColumn(ordering.columns().getFirst().index()) instanceof LongVector longs && longs.nulls() == null ? longs.values() : null;
   }
 
   private void runTasks(int taskCount, IntConsumer task) {

@@ -83,21 +83,9 @@ public final class CollectingAggregates {
         1,
         (columns, types, _) ->
             findMode(columns.getFirst(), ValueOrdering.getComparator(types.getFirst())));
-    definePercentile(
-        definitions,
-        "percentile_disc",
-        "anyelement",
-        "anyarray",
-        (sorted, fraction) ->
-            sorted.get(Math.max(0, (int) Math.ceil(fraction * sorted.size()) - 1)));
-    definePercentile(
-        definitions, "percentile_cont", "float8", "float8[]", CollectingAggregates::interpolate);
-    definePercentile(
-        definitions,
-        "percentile_cont",
-        "interval",
-        "interval[]",
-        CollectingAggregates::interpolate);
+    definePercentile(definitions, "percentile_disc", "anyelement", "anyarray");
+    definePercentile(definitions, "percentile_cont", "float8", "float8[]");
+    definePercentile(definitions, "percentile_cont", "interval", "interval[]");
   }
 
   private static void define(
@@ -156,32 +144,29 @@ public final class CollectingAggregates {
       FunctionDefinitions definitions,
       String name,
       String type,
-      String arrayType,
-      BiFunction<List<Object>, Double, Object> selector) {
+String arrayType) {
     Finisher finisher =
-        (columns, _, _) -> {
-          List<Object> sorted = columns.get(1).stream().filter(Objects::nonNull).toList();
-          FunctionDefinitions.Unary<@Nullable Object> select =
-              argument -> {
-                if (!(argument instanceof Double fraction)) {
-                  return null;
-                }
-                if (!(fraction >= 0 && fraction <= 1)) {
-                  throw new SqlException(
-                      NUMERIC_VALUE_OUT_OF_RANGE,
-                      "percentile value "
-                          + Floats.format(fraction, false)
-                          + " is not between 0 and 1");
-                }
-                return sorted.isEmpty() ? null : selector.apply(sorted, fraction);
-              };
-          if (columns.getFirst().getFirst() instanceof List<?> fractions) {
-            return sorted.isEmpty() ? null : fractions.stream().map(select::apply).toList();
-          }
-          return select.apply(columns.getFirst().getFirst());
-        };
+        (columns, _, _) ->
+            selectPercentiles(columns.get(1).stream().filter(Objects::nonNull).toList(), columns.getFirst().getFirst(), name.equals("percentile_cont"));
     define(definitions, "%s(float8, %s) %s".formatted(name, type, type), 1, finisher);
     define(definitions, "%s(float8[], %s) %s".formatted(name, type, arrayType), 1, finisher);
+  }
+
+  /** {@code fractions} is NULL, a fraction, or an array of those. */
+  static @Nullable Object selectPercentiles(List<Object> sorted, @Nullable Object fractions, boolean isContinuous) {
+    if (fractions instanceof List<?> elements) {
+      return sorted.isEmpty() ? null : elements.stream().map(each -> selectPercentiles(sorted, each, isContinuous)).toList();
+    }
+    if (!(fractions instanceof Double fraction)) {
+      return null;
+    }
+    if (!(fraction >= 0 && fraction <= 1)) {
+      throw new SqlException(NUMERIC_VALUE_OUT_OF_RANGE, "percentile value " + Floats.format(fraction, false) + " is not between 0 and 1");
+    }
+    if (sorted.isEmpty()) {
+      return null;
+    }
+    return isContinuous ? interpolate(sorted, fraction) : sorted.get(Math.max(0, (int) Math.ceil(fraction * sorted.size()) - 1));
   }
 
   private static Object interpolate(List<Object> sorted, double fraction) {

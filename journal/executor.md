@@ -121,3 +121,19 @@ java -Xmx2g -XX:MaxGCPauseMillis=25 -XX:+UseCompactObjectHeaders \
   -cp executor/target/classes:executor/target/test-classes:$(cat executor/target/test-classpath.txt) \
   dev.shunter.executor.ExecutorBenchmark join 100000000
 ```
+
+## Beside DuckDB
+
+`bench operators` on 8 cores of a busy machine, 8 million rows, one run each; the machine's load differed between the runs. Times are in ms.
+
+| Operation | Before | DuckDB then | After | DuckDB then | Change |
+|---|---|---|---|---|---|
+| 4 groups | 211 | 45 | 138 | 20 | A thread that finds a call's accumulator locked takes a spare one, and the spares are merged at the end |
+| 8 rows per group | 992 | 291 | 476 | 137 | Rows for the shards are collected up to 2 MB. Before, each shard got 128 rows per lock |
+| Distinct groups | 1,292 | 261 | 438 | 158 | The same |
+| Join on two keys | 1,901 | 507 | 759 | 333 | Workers insert into one table by compare-and-swap, with a row number as the key's id |
+| Median | 1,595 | 112 | 208 | 122 | Quickselect on each group's primitive values, in place of one sort of all rows |
+
+A partitioned join table was rejected on paper, because every probe batch would have to be partitioned too.
+The first draft let waiting threads poll for the builder's tasks. Releasing their CPU slots, so that ordinary workers can run, needs no polling.
+What remains in the profile: G1 copying buffered batches (12%), zeroing new arrays (7%), and Snappy (5%).

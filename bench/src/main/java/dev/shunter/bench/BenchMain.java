@@ -1,6 +1,5 @@
 package dev.shunter.bench;
 
-import dev.shunter.bench.operators.OperatorsCommand;
 import dev.shunter.bench.connectors.ConnectorsCommand;
 import dev.shunter.bench.demo.DemoCommand;
 import dev.shunter.bench.faults.FaultsCommand;
@@ -8,6 +7,7 @@ import dev.shunter.bench.interfaces.InterfacesCommand;
 import dev.shunter.bench.learning.DriftCommand;
 import dev.shunter.bench.learning.ExplorationCommand;
 import dev.shunter.bench.learning.OverloadCommand;
+import dev.shunter.bench.operators.OperatorsCommand;
 import dev.shunter.bench.peak.PeakCommand;
 import dev.shunter.bench.placement.AnalyticsCommand;
 import dev.shunter.bench.placement.ConvergenceCommand;

@@ -1,8 +1,11 @@
 package dev.shunter.bench.operators;
 
+import dev.shunter.bench.load.LatencySummary;
+import dev.shunter.bench.report.TextTable;
 import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.SandboxOptions;
+import dev.shunter.sandbox.data.DuckDb;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.support.LocalFiles;
 import java.io.IOException;
@@ -15,18 +18,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.DoubleStream;
-import dev.shunter.bench.load.LatencySummary;
-import dev.shunter.bench.report.TextTable;
-import dev.shunter.sandbox.data.DuckDb;
 import org.duckdb.DuckDBConnection;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Times Shunter's own operators and DuckDB alternately, on the same local Parquet files. */
-@Command(name = "operators", description = "Compares Shunter's executor with DuckDB on local Parquet files.")
+@Command(
+    name = "operators",
+    description = "Compares Shunter's executor with DuckDB on local Parquet files.")
 public final class OperatorsCommand implements Callable<Integer> {
   private static final String ROWS =
       """
@@ -55,7 +56,9 @@ public final class OperatorsCommand implements Callable<Integer> {
   @Option(names = "--rows", description = "The rows of each of the two tables.")
   private long rowCount = 8_000_000;
 
-  @Option(names = "--repetitions", description = "The runs of each query, after as many for warming up.")
+  @Option(
+      names = "--repetitions",
+      description = "The runs of each query, after as many for warming up.")
   private int repetitionCount = 3;
 
   @Override
@@ -65,15 +68,21 @@ public final class OperatorsCommand implements Callable<Integer> {
       Path lake = LocalFiles.createDirectories(directory.resolve("files"));
       Sql.executeStatement(duckDb, "RESET threads; RESET memory_limit; CREATE SCHEMA files");
       for (int number : List.of(1, 2)) {
-        Path file = LocalFiles.createDirectories(lake.resolve("t" + number)).resolve("data.parquet");
-        Sql.executeStatement(duckDb, "COPY (%s) TO %s".formatted(ROWS.formatted(number, rowCount), Sql.quoteLiteral(file)));
-        Sql.executeStatement(duckDb, "CREATE VIEW files.t%d AS FROM %s".formatted(number, Sql.quoteLiteral(file)));
+        Path file =
+            LocalFiles.createDirectories(lake.resolve("t" + number)).resolve("data.parquet");
+        Sql.executeStatement(
+            duckDb,
+            "COPY (%s) TO %s".formatted(ROWS.formatted(number, rowCount), Sql.quoteLiteral(file)));
+        Sql.executeStatement(
+            duckDb, "CREATE VIEW files.t%d AS FROM %s".formatted(number, Sql.quoteLiteral(file)));
       }
       SandboxOptions options =
           SandboxOptions.createBuilder(directory.resolve("sandbox"))
               .scale(0.01)
               .plannerCount(1)
-              .backends("sales").plannerSetting("backends.files.type", "lake").plannerSetting("backends.files.location", lake.toString())
+              .backends("sales")
+              .plannerSetting("backends.files.type", "lake")
+              .plannerSetting("backends.files.location", lake.toString())
               .build();
       try (Sandbox sandbox = Sandbox.up(options)) {
         return compareQueries(sandbox.getCluster().planners().getFirst(), duckDb) ? 0 : 1;
@@ -83,7 +92,8 @@ public final class OperatorsCommand implements Callable<Integer> {
     }
   }
 
-  private boolean compareQueries(PlannerDescription planner, Connection duckDb) throws SQLException {
+  private boolean compareQueries(PlannerDescription planner, Connection duckDb)
+      throws SQLException {
     TextTable table = new TextTable(20, "median ms", "Shunter", "CPU", "DuckDB", "CPU", "ratio");
     table.printHeadings();
     DoubleStream.Builder ratios = DoubleStream.builder();
@@ -103,21 +113,42 @@ public final class OperatorsCommand implements Callable<Integer> {
         Run run = selectWarmMedian(runs);
         Run peerRun = selectWarmMedian(peerRuns);
         ratios.add(run.millis() / peerRun.millis());
-        table.printRow(parts[0], run.millis(), run.cpuMillis(), peerRun.millis(), peerRun.cpuMillis(), run.millis() / peerRun.millis());
+        table.printRow(
+            parts[0],
+            run.millis(),
+            run.cpuMillis(),
+            peerRun.millis(),
+            peerRun.cpuMillis(),
+            run.millis() / peerRun.millis());
       }
     }
-    System.out.println(TextTable.formatResultLine("rows", rowCount, "wrong_answers", wrongCount, "time_ratio", LatencySummary.computeGeometricMean(ratios.build())));
+    System.out.println(
+        TextTable.formatResultLine(
+            "rows",
+            rowCount,
+            "wrong_answers",
+            wrongCount,
+            "time_ratio",
+            LatencySummary.computeGeometricMean(ratios.build())));
     return wrongCount == 0;
   }
 
   private Run selectWarmMedian(List<Run> runs) {
-    return runs.stream().skip(repetitionCount).sorted(Comparator.comparingDouble(Run::millis)).toList().get(repetitionCount / 2);
+    return runs.stream()
+        .skip(repetitionCount)
+        .sorted(Comparator.comparingDouble(Run::millis))
+        .toList()
+        .get(repetitionCount / 2);
   }
 
-  private static Run timeQuery(Connection connection, String query, ProcessHandle process) throws SQLException {
+  private static Run timeQuery(Connection connection, String query, ProcessHandle process)
+      throws SQLException {
     Duration startCpu = process.info().totalCpuDuration().orElseThrow();
     long startNanos = System.nanoTime();
     long answer = Sql.queryLong(connection, query);
-    return new Run(answer, (System.nanoTime() - startNanos) / 1e6, process.info().totalCpuDuration().orElseThrow().minus(startCpu).toNanos() / 1e6);
+    return new Run(
+        answer,
+        (System.nanoTime() - startNanos) / 1e6,
+        process.info().totalCpuDuration().orElseThrow().minus(startCpu).toNanos() / 1e6);
   }
 }

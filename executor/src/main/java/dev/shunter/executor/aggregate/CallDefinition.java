@@ -1,11 +1,9 @@
 package dev.shunter.executor.aggregate;
 
+import dev.shunter.core.expression.Column;
 import dev.shunter.core.function.AggregateFunction.Accumulator;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.aggregate.PercentileAccumulator;
-import java.util.function.Function;
-import dev.shunter.core.expression.Column;
-import dev.shunter.core.function.AggregateFunction;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.SortKey;
 import dev.shunter.core.type.Type;
@@ -13,6 +11,7 @@ import dev.shunter.executor.batch.Columns;
 import dev.shunter.executor.sort.RowOrdering;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,8 @@ record CallDefinition(
         call.ordering().size() == 1
             && !call.ordering().getFirst().isDescending()
             && call.arguments().indexOf(call.ordering().getFirst().column()) == 1
-            && PercentileAccumulator.supportsCall(call.function(), call.arguments().getLast().type());
+            && PercentileAccumulator.supportsCall(
+                call.function(), call.arguments().getLast().type());
     List<SortKey> sortKeys = new ArrayList<>(usesSelection ? List.of() : call.ordering());
     if (call.isDistinct() && AggregateOperator.isOrderSensitive(call.function())) {
       // PostgreSQL deduplicates by sorting, and its users rely on that order.
@@ -59,7 +59,9 @@ record CallDefinition(
     int[] allIndexes = IntStream.range(0, deferredTypes.size()).toArray();
     Column filter = call.filter();
     return new CallDefinition(
-usesSelection ? _ -> new PercentileAccumulator(call.function(), call.arguments().getLast().type()) : call.function()::createAccumulator,
+        usesSelection
+            ? _ -> new PercentileAccumulator(call.function(), call.arguments().getLast().type())
+            : call.function()::createAccumulator,
         call.output().type(),
         call.arguments().size(),
         Columns.findIndexes(inputs, layout),

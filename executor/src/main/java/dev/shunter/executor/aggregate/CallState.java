@@ -1,16 +1,16 @@
 package dev.shunter.executor.aggregate;
 
 import dev.shunter.core.concurrent.WorkMeter;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import dev.shunter.core.function.AggregateFunction.Accumulator;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.VectorBuilder;
 import dev.shunter.executor.memory.Reservation;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The accumulator of one call in one table. While it is locked, other threads add their rows to
@@ -49,7 +49,9 @@ final class CallState {
    */
   void addRows(int[] groupIds, Batch inputs, boolean isContended) {
     Consumer<Accumulator> update =
-        target -> target.addRows(groupIds, inputs.columns().subList(0, call.argumentCount()), inputs.rowCount());
+        target ->
+            target.addRows(
+                groupIds, inputs.columns().subList(0, call.argumentCount()), inputs.rowCount());
     if (isContended && lock.isLocked() && takeSpare() instanceof Accumulator spare) {
       updateAccumulator(spare, update);
       spares.add(spare);

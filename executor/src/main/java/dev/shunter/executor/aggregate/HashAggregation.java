@@ -56,7 +56,11 @@ final class HashAggregation implements AutoCloseable {
     this.depth = depth;
     reservation =
         scope.getResources().createReservation(scope.getResources().getMemoryLimit() / 4 * 3);
-    chunkReservation = scope.getResources().createReservation(Math.min(MAXIMUM_CHUNK_BYTE_COUNT, scope.getResources().getMemoryLimit() / 256));
+    chunkReservation =
+        scope
+            .getResources()
+            .createReservation(
+                Math.min(MAXIMUM_CHUNK_BYTE_COUNT, scope.getResources().getMemoryLimit() / 256));
     firstTable = new GroupTable(definition, scope.context(), reservation, FIRST_TABLE_ROW_LIMIT);
     tables.add(firstTable);
     deferredRows = new DeferredRows[definition.calls().size()];

@@ -1,10 +1,5 @@
 package dev.shunter.executor.hash;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
-
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -16,7 +11,11 @@ import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.executor.batch.Vectors;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,19 +115,20 @@ public final class KeyIndex implements KeyNumbering {
     int[] ids = new int[keys.rowCount()];
     AtomicInteger keyCount = new AtomicInteger();
     int taskCount = Math.ceilDiv(ids.length, TASK_ROW_COUNT);
-    (taskCount > 1 ? runner : TaskRunner.SEQUENTIAL).runTasks(
-        taskCount,
-        task -> {
-          int start = task * TASK_ROW_COUNT;
-          int end = start + Math.min(TASK_ROW_COUNT, ids.length - start);
-          int addedCount = 0;
-          for (int row = start; row < end; row++) {
-            prefetchEntries(encoded, row, ids);
-            ids[row] = claimEntry(encoded, row);
-            addedCount += ids[row] == row ? 1 : 0;
-          }
-          keyCount.addAndGet(addedCount);
-        });
+    (taskCount > 1 ? runner : TaskRunner.SEQUENTIAL)
+        .runTasks(
+            taskCount,
+            task -> {
+              int start = task * TASK_ROW_COUNT;
+              int end = start + Math.min(TASK_ROW_COUNT, ids.length - start);
+              int addedCount = 0;
+              for (int row = start; row < end; row++) {
+                prefetchEntries(encoded, row, ids);
+                ids[row] = claimEntry(encoded, row);
+                addedCount += ids[row] == row ? 1 : 0;
+              }
+              keyCount.addAndGet(addedCount);
+            });
     size = keyCount.get();
     return ids;
   }
@@ -166,8 +166,9 @@ public final class KeyIndex implements KeyNumbering {
     EncodedKeys encoded = encodeKeys(keys, false);
     int[] ids = new int[keys.rowCount()];
     if (stride == 1) {
- Arrays.fill(ids, size - 1);
- return ids; }
+      Arrays.fill(ids, size - 1);
+      return ids;
+    }
     for (int row = 0; row < ids.length; row++) {
       prefetchEntries(encoded, row, ids);
       ids[row] = (int) entries[findEntry(encoded, row)] - 1;

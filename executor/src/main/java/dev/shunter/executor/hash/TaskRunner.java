@@ -2,6 +2,7 @@ package dev.shunter.executor.hash;
 
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+
 /** Runs tasks that are independent of one another. */
 @FunctionalInterface
 public interface TaskRunner {

@@ -1,7 +1,6 @@
 package dev.shunter.executor.join;
 
 import dev.shunter.core.concurrent.WorkMeter;
-import java.util.concurrent.locks.ReentrantLock;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.hash.PartitionedBuffer;
@@ -11,6 +10,7 @@ import dev.shunter.executor.runtime.CompiledNode;
 import dev.shunter.executor.runtime.Dispatcher;
 import dev.shunter.executor.runtime.Scope;
 import dev.shunter.executor.runtime.StopFlag;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +67,7 @@ final class HashJoin implements AutoCloseable {
       scope.run().stopSubtree(getInput(side.getOpposite()).stopFlag);
       return;
     }
-input.isComplete = true;
+    input.isComplete = true;
   }
 
   /** Emits the remaining output, after both inputs have ended. */
@@ -136,7 +136,13 @@ input.isComplete = true;
             || !tableReservation.tryGrow(
                 definition.estimateTableByteCount(rows.getRowCount(), rows.getByteCount()));
     if (!build.isTooLarge) {
-      table = new JoinTable(definition, side, rows.getMemoryBatches(), scope.context(), (taskCount, task) -> Dispatcher.runOnWorkers(scope, taskCount, task));
+      table =
+          new JoinTable(
+              definition,
+              side,
+              rows.getMemoryBatches(),
+              scope.context(),
+              (taskCount, task) -> Dispatcher.runOnWorkers(scope, taskCount, task));
       rows.close();
     }
     return table;

@@ -1,12 +1,12 @@
 package dev.shunter.executor.join;
 
-import dev.shunter.executor.hash.TaskRunner;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.batch.Batches;
 import dev.shunter.executor.hash.KeyIndex;
+import dev.shunter.executor.hash.TaskRunner;
 import dev.shunter.executor.runtime.Scope;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,9 +34,15 @@ final class JoinTable {
   private @Nullable RowIndex conditionIndex;
 
   JoinTable(JoinDefinition definition, Side side, List<Batch> batches, EvaluationContext context) {
- this(definition, side, batches, context, TaskRunner.SEQUENTIAL); }
+    this(definition, side, batches, context, TaskRunner.SEQUENTIAL);
+  }
 
- JoinTable(JoinDefinition definition, Side side, List<Batch> batches, EvaluationContext context, TaskRunner runner) {
+  JoinTable(
+      JoinDefinition definition,
+      Side side,
+      List<Batch> batches,
+      EvaluationContext context,
+      TaskRunner runner) {
     this.definition = definition;
     this.context = context;
     this.side = side;
@@ -59,7 +65,9 @@ final class JoinTable {
     boolean[] nullRows = definition.testKeys().findNullRows(evaluateKeys(definition.testKeys()));
     JoinKeys keys = definition.conditionKeys();
     nullTestIndex =
-        nullRows == null ? null : new RowIndex(keys, evaluateKeys(keys), row -> !nullRows[row], runner);
+        nullRows == null
+            ? null
+            : new RowIndex(keys, evaluateKeys(keys), row -> !nullRows[row], runner);
   }
 
   Side getSide() {

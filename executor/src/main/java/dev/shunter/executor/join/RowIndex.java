@@ -1,11 +1,11 @@
 package dev.shunter.executor.join;
 
-import dev.shunter.executor.hash.TaskRunner;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.executor.batch.RowGroups;
 import dev.shunter.executor.hash.DenseKeyIndex;
 import dev.shunter.executor.hash.KeyIndex;
 import dev.shunter.executor.hash.KeyNumbering;
+import dev.shunter.executor.hash.TaskRunner;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +28,11 @@ final class RowIndex {
     KeyNumbering denseIndex =
         DenseKeyIndex.tryCreate(keyValues, KeyIndex.estimateByteCount(keys.types(), rowCount));
     keyIndex = denseIndex != null ? denseIndex : new KeyIndex(keys.types(), rowCount);
-    int[] keyIds = keyIndex instanceof KeyIndex hashed ? hashed.addAllKeys(keyValues, runner) : keyIndex.addKeys(keyValues);
- idCount = denseIndex == null ? rowCount : denseIndex.getSize();
+    int[] keyIds =
+        keyIndex instanceof KeyIndex hashed
+            ? hashed.addAllKeys(keyValues, runner)
+            : keyIndex.addKeys(keyValues);
+    idCount = denseIndex == null ? rowCount : denseIndex.getSize();
     boolean[] nullRows = keys.findNullRows(keyValues);
     if (nullRows == null && excludedRows == null && keyIndex.getSize() == keyIds.length) {
       groups = null;

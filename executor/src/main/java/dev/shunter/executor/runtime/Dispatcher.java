@@ -1,14 +1,14 @@
 package dev.shunter.executor.runtime;
 
 import dev.shunter.core.concurrent.WorkMeter;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.memory.BatchBuffer;
 import dev.shunter.executor.memory.Reservation;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +51,18 @@ public final class Dispatcher {
    */
   public static void runOnWorkers(Scope scope, int taskCount, IntConsumer task) {
     Consumer<Dispatcher> producer =
-        dispatcher -> IntStream.range(0, taskCount).forEach(index -> dispatcher.submitTask(INLINE_ROW_LIMIT + 1, () -> { scope.checkRunning(); task.accept(index); }));
-    WorkMeter.getCurrent().runBlocking(() -> runProducer(scope, 2 * scope.run().getWorkerCount(), producer));
+        dispatcher ->
+            IntStream.range(0, taskCount)
+                .forEach(
+                    index ->
+                        dispatcher.submitTask(
+                            INLINE_ROW_LIMIT + 1,
+                            () -> {
+                              scope.checkRunning();
+                              task.accept(index);
+                            }));
+    WorkMeter.getCurrent()
+        .runBlocking(() -> runProducer(scope, 2 * scope.run().getWorkerCount(), producer));
   }
 
   private static void runProducer(Scope scope, int taskLimit, Consumer<Dispatcher> producer) {

@@ -1,9 +1,9 @@
 package dev.shunter.executor.sort;
 
-import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
+import dev.shunter.core.vector.LongVector;
 import dev.shunter.executor.batch.Batches;
 import dev.shunter.executor.batch.RowGroups;
 import dev.shunter.executor.memory.Reservation;
@@ -198,7 +198,10 @@ public final class RangeSorter implements RowSorter {
   }
 
   private long @Nullable [] findLeadingLongs(Batch rows) {
-    return rows.getColumn(ordering.columns().getFirst().index()) instanceof LongVector longs && longs.nulls() == null ? longs.values() : null;
+    return rows.getColumn(ordering.columns().getFirst().index()) instanceof LongVector longs
+            && longs.nulls() == null
+        ? longs.values()
+        : null;
   }
 
   private void runTasks(int taskCount, IntConsumer task) {

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -141,32 +140,39 @@ public final class CollectingAggregates {
   }
 
   private static void definePercentile(
-      FunctionDefinitions definitions,
-      String name,
-      String type,
-String arrayType) {
+      FunctionDefinitions definitions, String name, String type, String arrayType) {
     Finisher finisher =
         (columns, _, _) ->
-            selectPercentiles(columns.get(1).stream().filter(Objects::nonNull).toList(), columns.getFirst().getFirst(), name.equals("percentile_cont"));
+            selectPercentiles(
+                columns.get(1).stream().filter(Objects::nonNull).toList(),
+                columns.getFirst().getFirst(),
+                name.equals("percentile_cont"));
     define(definitions, "%s(float8, %s) %s".formatted(name, type, type), 1, finisher);
     define(definitions, "%s(float8[], %s) %s".formatted(name, type, arrayType), 1, finisher);
   }
 
   /** {@code fractions} is NULL, a fraction, or an array of those. */
-  static @Nullable Object selectPercentiles(List<Object> sorted, @Nullable Object fractions, boolean isContinuous) {
+  static @Nullable Object selectPercentiles(
+      List<Object> sorted, @Nullable Object fractions, boolean isContinuous) {
     if (fractions instanceof List<?> elements) {
-      return sorted.isEmpty() ? null : elements.stream().map(each -> selectPercentiles(sorted, each, isContinuous)).toList();
+      return sorted.isEmpty()
+          ? null
+          : elements.stream().map(each -> selectPercentiles(sorted, each, isContinuous)).toList();
     }
     if (!(fractions instanceof Double fraction)) {
       return null;
     }
     if (!(fraction >= 0 && fraction <= 1)) {
-      throw new SqlException(NUMERIC_VALUE_OUT_OF_RANGE, "percentile value " + Floats.format(fraction, false) + " is not between 0 and 1");
+      throw new SqlException(
+          NUMERIC_VALUE_OUT_OF_RANGE,
+          "percentile value " + Floats.format(fraction, false) + " is not between 0 and 1");
     }
     if (sorted.isEmpty()) {
       return null;
     }
-    return isContinuous ? interpolate(sorted, fraction) : sorted.get(Math.max(0, (int) Math.ceil(fraction * sorted.size()) - 1));
+    return isContinuous
+        ? interpolate(sorted, fraction)
+        : sorted.get(Math.max(0, (int) Math.ceil(fraction * sorted.size()) - 1));
   }
 
   private static Object interpolate(List<Object> sorted, double fraction) {

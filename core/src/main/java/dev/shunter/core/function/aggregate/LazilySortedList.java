@@ -1,11 +1,11 @@
 package dev.shunter.core.function.aggregate;
 
 import dev.shunter.core.concurrent.WorkMeter;
-import java.util.BitSet;
-import java.util.concurrent.ThreadLocalRandom;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.AbstractList;
+import java.util.BitSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 
 /** A sorted view of codes, which it reorders by quickselect only as far as each read needs. */

@@ -1,17 +1,17 @@
 package dev.shunter.core.function.aggregate;
 
 import dev.shunter.core.function.AggregateFunction;
+import dev.shunter.core.function.AggregateFunction.Accumulator;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.vector.DoubleVector;
 import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.shunter.core.function.AggregateFunction.Accumulator;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Computes percentiles of unsorted integers, times or floats in ascending order, by selection. */
 public final class PercentileAccumulator implements Accumulator {
@@ -35,7 +35,8 @@ public final class PercentileAccumulator implements Accumulator {
     TypeKind kind = valueType.kind();
     return function.getName().startsWith("percentile_")
         && kind != TypeKind.BOOLEAN
-        && (kind.getStorage() == TypeKind.Storage.LONG || kind.getStorage() == TypeKind.Storage.DOUBLE);
+        && (kind.getStorage() == TypeKind.Storage.LONG
+            || kind.getStorage() == TypeKind.Storage.DOUBLE);
   }
 
   @Override
@@ -71,7 +72,8 @@ public final class PercentileAccumulator implements Accumulator {
         new LazilySortedList(
             codes.get(groupId),
             isFloat ? code -> Double.longBitsToDouble(invertNegative(code)) : code -> code);
-    output.appendValue(CollectingAggregates.selectPercentiles(sorted, fractions.get(groupId), isContinuous));
+    output.appendValue(
+        CollectingAggregates.selectPercentiles(sorted, fractions.get(groupId), isContinuous));
   }
 
   @Override

@@ -159,19 +159,19 @@ class Neo4jPluginTest extends Neo4jFixture {
   void changesAgreeWithLoadsBesideRandomWriters() {
     List<String> statements =
         List.of(
-            "MATCH (t:Town {id: $a}) SET t.size = $b, t.name = 'n' + $b",
-            "MATCH (t:Town {id: $a}) WITH t LIMIT 1 SET t.id = $b",
-            "MATCH (t:Town {id: $a}) WITH t LIMIT 1 DETACH DELETE t CREATE (:Town {id: $b})",
-            "MATCH (t:Town {id: $a}) REMOVE t:Town, t:Ghost SET t:Village",
-            "MATCH (t:Village) REMOVE t:Village SET t:Town",
-            "MATCH (t:Town {id: $a}) SET t:Ghost",
-            "MATCH (a:Town {id: $a}), (b:Town) WITH * LIMIT 25 CREATE (a)-[:ROAD {length: $b}]->(b)",
-            "MATCH (:Town {id: $a})-[r:ROAD]->() SET r.length = $b",
-            "MATCH (:Town {id: $a})-[r:ROAD]->() DELETE r");
+            "SET t.size = $b, t.name = reduce(name = '', n IN range(1, $b) | name + 'long')",
+            "SET t.id = $b",
+            "DETACH DELETE t CREATE (:Town {id: $b})",
+            "REMOVE t:Town, t:Ghost SET t:Village",
+            "MATCH (v:Village) REMOVE v:Village SET v:Town",
+            "SET t:Ghost",
+            "MATCH (b:Town) WITH * LIMIT 25 CREATE (t)-[:ROAD {length: $b}]->(b)",
+            "MATCH (t)-[r:ROAD]->() SET r.length = $b",
+            "MATCH (t)-[r:ROAD]->() DELETE r");
     List<Copy> copies = List.of(new Copy("towns"), new Copy("roads"));
     runBesideWriters(
         45,
-        () -> statements.get(ThreadLocalRandom.current().nextInt(statements.size())),
+        () -> "MATCH (t:Town) WITH t ORDER BY rand() LIMIT 1 " + statements.get(ThreadLocalRandom.current().nextInt(statements.size())),
         () -> copies.forEach(Copy::assertChangesYieldANewLoad));
   }
 

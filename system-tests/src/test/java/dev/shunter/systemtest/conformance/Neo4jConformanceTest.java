@@ -372,6 +372,28 @@ class Neo4jConformanceTest extends ConnectorConformance {
     return new ConnectorHarness("store", configuration).discoverTables();
   }
 
+  @Test
+  void pushesTheExpressionsOfReportingTools() {
+    runCypher(
+        """
+        CREATE (:visit {city: 'Łódź-😀--Київ', hours: 2.5, day: date('0999-02-03'),
+          arrival: localdatetime('1969-12-31T23:59:58.5'), departure: localdatetime('2024-03-01T01:02:03')})
+        """);
+    harness.discoverTables();
+
+    for (String expression :
+        List.of(
+            "lower(left(city, 4)), upper(right(city, 4)), replace(city, '-', '$1')",
+            "strpos(city, '--'), position('x' IN city), strpos(city, 'Ł'), strpos(city, 'в')",
+            "split_part(city, '-', 2), split_part(city, '-', 3), split_part(city, '-', 5)",
+            "round(hours), round(hours + 1), round(-hours / 10), hours::integer, day::text",
+            "to_char(departure, 'YYYY-MM'), extract(epoch FROM arrival), extract(epoch FROM day)",
+            "extract(epoch FROM departure - arrival), extract(epoch FROM arrival - departure)")) {
+      String query = "SELECT " + expression + " FROM visit";
+      assertPushed(query, harness.runUnpushed(query, ZoneOffset.UTC).rows().getFirst());
+    }
+  }
+
   private void assertPushed(String query, String expectedRow) {
     PushedRun run = harness.runPushed(query, ZoneOffset.UTC);
     assertThat(run.shortfall()).as(query).isNull();

@@ -171,7 +171,9 @@ class Neo4jPluginTest extends Neo4jFixture {
     List<Copy> copies = List.of(new Copy("towns"), new Copy("roads"));
     runBesideWriters(
         45,
-        () -> "MATCH (t:Town) WITH t ORDER BY rand() LIMIT 1 " + statements.get(ThreadLocalRandom.current().nextInt(statements.size())),
+        () ->
+            "MATCH (t:Town) WITH t ORDER BY rand() LIMIT 1 "
+                + statements.get(ThreadLocalRandom.current().nextInt(statements.size())),
         () -> copies.forEach(Copy::assertChangesYieldANewLoad));
   }
 

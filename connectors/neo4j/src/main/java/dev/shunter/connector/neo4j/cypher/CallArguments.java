@@ -1,19 +1,9 @@
 package dev.shunter.connector.neo4j.cypher;
 
-import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
-
-import dev.shunter.connector.neo4j.bolt.Structure;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
-import dev.shunter.core.connector.LikeRegexes;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.Types;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** The parts of one call, for its translator. */
 abstract class CallArguments {

@@ -2,17 +2,11 @@ package dev.shunter.connector.neo4j.cypher;
 
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
-import dev.shunter.connector.neo4j.bolt.Structure;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
-import dev.shunter.core.connector.LikeRegexes;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
-import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Translates one call of an operator or a function. */
@@ -35,7 +29,8 @@ final class CallTranslator extends CallArguments {
       case NUMERIC -> translateNumericOperation();
       case DOUBLE -> new Term(type, translateFloatOperation());
       case TEXT -> new Term(type, new TextCallTranslator(translator, call).translateOperation());
-      case DATE, TIMESTAMP -> new Term(type, new TemporalCallTranslator(translator, call).translateOperation());
+      case DATE, TIMESTAMP ->
+          new Term(type, new TemporalCallTranslator(translator, call).translateOperation());
       default -> throw new UnsupportedPushdownException(name);
     };
   }
@@ -99,9 +94,9 @@ final class CallTranslator extends CallArguments {
       case "abs/1" -> new Term(type, formatAbsoluteValue(first.getText()), first.scale());
       case "round/1" -> new Term(type, Rounding.roundNumeric(first, 0));
       case "round/2" -> {
-int scale = getConstant(1, 0L).intValue();
-yield new Term(type, Rounding.roundNumeric(first, scale), scale);
-}
+        int scale = getConstant(1, 0L).intValue();
+        yield new Term(type, Rounding.roundNumeric(first, scale), scale);
+      }
       default -> throw new UnsupportedPushdownException(name);
     };
   }

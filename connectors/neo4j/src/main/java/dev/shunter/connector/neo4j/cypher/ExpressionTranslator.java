@@ -251,9 +251,13 @@ final class ExpressionTranslator {
         switch (source + " to " + type) {
           case "numeric to smallint", "numeric to integer", "numeric to bigint" ->
               Guards.checkRange(Rounding.roundNumeric(operand, 0), type);
-          case "double precision to smallint", "double precision to integer", "double precision to bigint" ->
+          case "double precision to smallint",
+              "double precision to integer",
+              "double precision to bigint" ->
               Guards.checkRange(
-                  Guards.checkExpression(Rounding.roundFloat(text), "abs(%1$s) < 9E18", "toInteger(%1$s)"), type);
+                  Guards.checkExpression(
+                      Rounding.roundFloat(text), "abs(%1$s) < 9E18", "toInteger(%1$s)"),
+                  type);
           case "date to text" -> TemporalCallTranslator.formatDateText(text);
           case "boolean to text" -> "toString(" + text + ")";
           case "boolean to integer" -> "toInteger(" + text + ")";

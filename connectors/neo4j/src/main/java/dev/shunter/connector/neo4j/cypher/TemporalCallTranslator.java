@@ -4,16 +4,12 @@ import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupp
 
 import dev.shunter.connector.neo4j.bolt.Structure;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
-import dev.shunter.core.connector.LikeRegexes;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.type.Interval;
-import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.core.type.Types;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Translates a call on a date or a timestamp. */
 final class TemporalCallTranslator extends CallArguments {
@@ -122,13 +118,16 @@ final class TemporalCallTranslator extends CallArguments {
             Guards.checkExpression(
                 text,
                 "%1$s.year <= 9999",
-                "(" + seconds + " + %1$s.hour * 3600 + %1$s.minute * 60 + %1$s.second) * 1000000 + %1$s.microsecond"),
+                "("
+                    + seconds
+                    + " + %1$s.hour * 3600 + %1$s.minute * 60 + %1$s.second) * 1000000 + %1$s.microsecond"),
             6);
   }
 
   /** Intervals are not operable, so this is the only supported use of a difference. */
   private Term translateEpochOfDifference(List<Expression> timestamps) {
-    requireSupport(name.equals("extract") && getConstant(0, "epoch").equalsIgnoreCase("epoch"), "this unit");
+    requireSupport(
+        name.equals("extract") && getConstant(0, "epoch").equalsIgnoreCase("epoch"), "this unit");
     Term later = translateEpoch(timestamps.getFirst());
     Term earlier = translateEpoch(timestamps.getLast());
     return new Term(type, "(" + later.getText() + " - " + earlier.getText() + ")", later.scale());

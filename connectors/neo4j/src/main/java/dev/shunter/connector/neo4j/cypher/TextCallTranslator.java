@@ -2,18 +2,11 @@ package dev.shunter.connector.neo4j.cypher;
 
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
 
-import dev.shunter.connector.neo4j.bolt.Structure;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.connector.LikeRegexes;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.type.Interval;
-import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
-import java.util.List;
-import java.util.Locale;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Translates a call whose first argument is text. */
 final class TextCallTranslator extends CallArguments {
@@ -49,7 +42,8 @@ final class TextCallTranslator extends CallArguments {
       case "rtrim/1" -> "substring(rtrim('x' + " + getText(0) + ", ' '), 1)";
       case "lower/1" -> formatCaseMapping("toLower", "\u0130");
       case "upper/1" -> formatCaseMapping("toUpper", "\u00df\u0149");
-      case "replace/3" -> "replace(" + getText(0) + ", " + addSearchedText() + ", " + getText(2) + ")";
+      case "replace/3" ->
+          "replace(" + getText(0) + ", " + addSearchedText() + ", " + getText(2) + ")";
       case "strpos/2", "position/2" ->
           Guards.bindValue(
               "split(" + getText(0) + ", " + addSearchedText() + ")",

@@ -1,5 +1,7 @@
 package dev.shunter.pgcatalog;
 
+import dev.shunter.pgcatalog.node.CopyRow;
+
 import dev.shunter.access.User;
 import dev.shunter.engine.activity.ClusterQueries;
 import dev.shunter.engine.activity.FinishedQuery;
@@ -80,7 +82,7 @@ final class ShunterTables {
         createTable(
             "drift_events", 14_005, DriftEvent.class, node -> node.engine().listDriftEvents()),
         createTable("backends", 14_006, BackendRow.class, NodeViews::listBackends),
-        createTable("nodes", 14_007, NodeRow.class, NodeViews::listNodes),
+        createTable("copies", 14_041, CopyRow.class, CopyRow::listRows), createTable("nodes", 14_007, NodeRow.class, NodeViews::listNodes),
         createTable("budget", 14_008, BudgetRow.class, NodeViews::listBudgets),
         createTable("advice", 14_009, AdviceRow.class, node -> node.engine().listAdvice()));
   }

@@ -64,7 +64,10 @@ public record PlanningSubject(
         .canWin(plan);
   }
 
-  /** Tests whether all the query's tables in {@code backend} can be copied. */
+  /** The store is likely to hold all rows of a table up to this size. */
+ private static final int SMALL_TABLE_ROW_COUNT = 100_000;
+
+ /** Tests whether all the query's tables in {@code backend} can be copied. */
   private boolean mayReadCopies(String backend) {
     return query.tables().stream()
         .filter(table -> table.backend().equals(backend))
@@ -73,7 +76,7 @@ public record PlanningSubject(
                 connectors.apply(backend).findCopySource() instanceof CopySource source
                     && source.findTracking(table) != null
                     && estimation.findRowCount(table)
-                        <= BackendSession.MAXIMUM_VERSIONED_ROW_COUNT);
+                        <= SMALL_TABLE_ROW_COUNT);
   }
 
   public @Nullable PlanHistory findHistory() {

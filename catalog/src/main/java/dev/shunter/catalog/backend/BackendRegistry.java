@@ -1,5 +1,7 @@
 package dev.shunter.catalog.backend;
 
+import dev.shunter.segments.table.TableCopy;
+
 import com.google.common.base.Throwables;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
@@ -185,7 +187,9 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     return backends.values().stream().map(ManagedBackend::getStatus).toList();
   }
 
-  /** Runs {@link PrimaryTrackingConnector#resetPrimary} for the backend {@code name}. */
+  public List<TableCopy> listCopies() { return backends.values().stream().flatMap(managed -> managed.backend.getCopies().listCopies().stream()).toList(); }
+
+ /** Runs {@link PrimaryTrackingConnector#resetPrimary} for the backend {@code name}. */
   public String resetPrimary(String name) {
     if (backends.get(name) instanceof ManagedBackend managed
         && managed.backend.getConnector() instanceof PrimaryTrackingConnector connector) {

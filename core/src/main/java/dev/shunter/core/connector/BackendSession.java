@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The statements of one attempt in one backend, which all see one snapshot. */
 public interface BackendSession extends AutoCloseable {
-  /** The version of a table with more rows need only differ from those of all smaller states. */
-  int MAXIMUM_VERSIONED_ROW_COUNT = 100_000;
+  
 
   /**
    * Runs a fragment and passes all its rows to {@code sink}, with the fragment's columns and types.
@@ -40,15 +39,7 @@ public interface BackendSession extends AutoCloseable {
     return null;
   }
 
-  /**
-   * Replaces {@link #verifySnapshot}, and also returns the version of each table in the session's
-   * snapshot, which is a current one if no statement has run. Equal versions imply equal rows.
-   *
-   * @param tables each satisfies {@link Connector#hasTableVersions}
-   */
-  default List<?> readTableVersions(List<Table> tables) {
-    throw new UnsupportedOperationException("the tables " + tables + " have no versions");
-  }
+  
 
   /**
    * Aborts running and future statements, from any thread and without blocking. Blocked calls of

@@ -111,15 +111,7 @@ public interface Connector extends AutoCloseable {
     return null;
   }
 
-  /** Tests whether sessions support {@link BackendSession#readTableVersions} for {@code table}. */
-  default boolean hasTableVersions(Table table) {
-    return false;
-  }
-
-  /** Returns null unless the connector copies ranges of its tables. */
-  default @Nullable RangeCopies findRangeCopies() {
-    return null;
-  }
+  
 
   /** Returns null if no table can be copied. The result is constant, and takes no I/O. */
   default @Nullable CopySource findCopySource() {

@@ -1,5 +1,8 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.connector.CopySource;
+import java.util.concurrent.TimeUnit;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -125,7 +128,7 @@ final class PostgresCopyTest {
         "CREATE VIEW recent AS SELECT id, now() FROM item; ALTER TABLE other ENABLE ROW LEVEL SECURITY");
     try (ConnectorHarness harness = createHarness()) {
       assertThat(Stream.of("item", "other", "recent"))
-          .filteredOn(name -> harness.getConnector().hasTableVersions(harness.getTable(name)))
+          .filteredOn(name -> harness.getConnector().findCopySource().findTracking(harness.getTable(name)) != null)
           .containsExactly("item");
     }
   }
@@ -170,9 +173,7 @@ final class PostgresCopyTest {
   }
 
   private static List<?> readVersions(ConnectorHarness harness) {
-    try (BackendSession session = harness.openSession(false, 1)) {
-      return session.readTableVersions(List.of(harness.getTable("item")));
-    }
+    return List.copyOf(harness.getConnector().findCopySource().readBarrier(Set.of(new CopySource.Scope(harness.getTable("item"), null)), System.nanoTime() + TimeUnit.MINUTES.toNanos(1)).values());
   }
 
   private static List<String> readExpected(String query) {

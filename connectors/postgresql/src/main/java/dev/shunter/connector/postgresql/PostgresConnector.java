@@ -74,10 +74,7 @@ final class PostgresConnector extends WireConnector {
     return new WireSession(backend, options, transactionCheck);
   }
 
-  @Override
-  public boolean hasTableVersions(Table table) {
-    return TableVersions.isSupported(table);
-  }
+  
 
   @Override
   public Discovery discoverRelations(RelationFilter filter) {

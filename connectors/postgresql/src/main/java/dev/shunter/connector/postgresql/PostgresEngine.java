@@ -19,7 +19,7 @@ final class PostgresEngine implements WireEngine {
   private static final int TERMINATION_DELAY_MILLIS = 500;
 
   /** None of these changes the meaning of a view or a policy. */
-  private final TableVersions tableVersions = new TableVersions();
+  
 
   @Override
   public List<String> getSettings() {
@@ -90,8 +90,5 @@ final class PostgresEngine implements WireEngine {
         .orElse(SqlState.DATA_EXCEPTION);
   }
 
-  @Override
-  public List<?> readTableVersions(WireSession session, List<Table> tables) {
-    return tableVersions.readVersions(session, tables);
-  }
+  
 }

@@ -261,12 +261,7 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
       verifyPrimary();
     }
 
-    @Override
-    public List<?> readTableVersions(List<Table> tables) {
-      List<?> versions = super.readTableVersions(tables);
-      verifyPrimary();
-      return versions;
-    }
+    
 
     @Override
     protected void runOnHost(Runnable operation) {

@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * Reads versions of small tables with only the SELECT privilege. A version is a digest of the
  * position and the writing transaction of each visible row; see journal/table-copies.md.
  */
-final class TableVersions {
+final class TableVersions { private static final int MAXIMUM_ROW_COUNT = 100_000;
+
+
   /**
    * A rewrite moves rows, a default can define a virtual column, and transaction ids can recur
    * after a restore or a crash, which resets the statistics. They also recur after a wraparound,
@@ -73,7 +75,7 @@ final class TableVersions {
     Map<Table, TableState> states = new HashMap<>();
     for (Table table : sorted) {
       String version = (String) versions.next();
-      if (version.startsWith((BackendSession.MAXIMUM_VERSIONED_ROW_COUNT + 1) + " ")) {
+      if (version.startsWith((MAXIMUM_ROW_COUNT + 1) + " ")) {
         largeTables.put(PostgresTable.getHandle(table).definition(), true);
       } else {
         states.put(table, new TableState.Version(version));
@@ -92,7 +94,7 @@ final class TableVersions {
         && table.streamBackendTypes().noneMatch(type -> type.kind() == TypeKind.OPAQUE);
   }
 
-  List<?> readVersions(WireSession session, List<Table> tables) {
+  private List<?> readVersions(WireSession session, List<Table> tables) {
     VersionQuery query = queries.get(tables);
     List<@Nullable Object> versions = new ArrayList<>();
     session.runStatement(
@@ -111,7 +113,7 @@ final class TableVersions {
           VERSION.formatted(
               name,
               PostgresValues.quoteString(name),
-              BackendSession.MAXIMUM_VERSIONED_ROW_COUNT + 1));
+              MAXIMUM_ROW_COUNT + 1));
     }
     return new VersionQuery(
         WireStatement.createPrepared(

@@ -26,8 +26,5 @@ public interface WireEngine {
   /** Translates the error of one statement, other than a timeout or an exhausted resource. */
   SqlException translateError(String backendName, ServerErrorException error);
 
-  /** Implements {@link WireSession#readTableVersions}. */
-  default List<?> readTableVersions(WireSession session, List<Table> tables) {
-    throw new UnsupportedOperationException("the tables " + tables + " have no versions");
-  }
+  
 }

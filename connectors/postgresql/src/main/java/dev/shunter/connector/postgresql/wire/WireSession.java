@@ -127,10 +127,7 @@ public final class WireSession implements BackendSession {
     ((WireFragment) fragment).executeIn(this, arguments, sink);
   }
 
-  @Override
-  public List<?> readTableVersions(List<Table> tables) {
-    return engine.readTableVersions(this, tables);
-  }
+  
 
   public int getConnectionCount() {
     return options.connectionCount();

@@ -11,7 +11,7 @@ import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PinnedSnapshot;
-import dev.shunter.core.connector.RangeCopies;
+
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -162,16 +162,7 @@ public abstract class FailoverConnector implements Connector {
     return new HostSession(host, host.connector().openSession(options));
   }
 
-  @Override
-  public boolean hasTableVersions(Table table) {
-    return getConnector().hasTableVersions(table);
-  }
-
-  /** Copies of ranges are identified by one host's parts, so there are none. */
-  @Override
-  public @Nullable RangeCopies findRangeCopies() {
-    return null;
-  }
+  
 
   @Override
   public OptionalInt readCoreCount() {

@@ -130,9 +130,9 @@ public final class Chunk {
       return null;
     }
     char[] order = indexes.get(constraint.columnIndex());
-    long indexByteCount = (long) Character.BYTES * rowCount;
+    if (order == null && search.scanBlocks(rowCount) instanceof IntArrayList rows) { return rows; } long indexByteCount = (long) Character.BYTES * rowCount;
     if (order == null && indexBudget.test(indexByteCount)) {
-      order = ColumnSearch.sortRows(search.column().getCodes(), rowCount);
+      order = search.sortRows(rowCount);
       if (indexes.compareAndSet(constraint.columnIndex(), null, order)) {
         byteCount.addAndGet(indexByteCount);
       }

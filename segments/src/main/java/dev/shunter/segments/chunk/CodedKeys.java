@@ -23,7 +23,7 @@ final class CodedKeys {
 
   private CodedKeys(
       long[] rowCodes, long nullCode, @Nullable PackedLongs keyTable, long minimum, long step) {
-    codes = new PackedLongs(rowCodes, rowCodes.length);
+    codes = new PackedLongs(rowCodes);
     this.nullCode = nullCode;
     this.keyTable = keyTable;
     this.minimum = minimum;
@@ -86,7 +86,7 @@ final class CodedKeys {
     return new CodedKeys(
         rowCodes,
         sortedKeys.length,
-        new PackedLongs(sortedKeys, sortedKeys.length),
+        new PackedLongs(sortedKeys),
         sortedKeys.length == 0 ? 0 : sortedKeys[0],
         1);
   }

@@ -4,54 +4,122 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** An immutable array of integers that each take the same number of bits. */
+/**
+ * An immutable array of integers, each stored as its bit-packed offset from the least of its block.
+ * There is only one block, unless neighbors are so close that several take less memory.
+ */
 final class PackedLongs {
   /** The most bits that one unaligned read of eight bytes always contains. */
   static final int MAXIMUM_PACKED_WIDTH = 56;
 
+  static final int BLOCK_SIZE = 128;
+
+  private static final int WIDTH_BIT_COUNT = 7;
+  private static final int BLOCK_HEADER_BIT_COUNT = Long.SIZE + Integer.SIZE;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
-  private final int bitWidth;
-  private final long mask;
+  private final int blockShift;
+  private final long[] minimums;
 
-  /** Packs the first {@code count} of {@code values}, which are at most a chunk's rows. */
-  PackedLongs(long[] values, int count) {
-    long usedBits = 0;
-    for (int index = 0; index < count; index++) {
-      usedBits |= values[index];
+  /** The first byte of each block, and below it {@link #WIDTH_BIT_COUNT} bits for the bit width. */
+  private final int[] layouts;
+
+  /** Packs {@code values}, which are about as many as a chunk's rows at most. */
+  PackedLongs(long[] values) {
+    int blockCount = Math.max(1, Math.ceilDiv(values.length, BLOCK_SIZE));
+    long[] blockMinimums = new long[blockCount];
+    int[] widths = new int[blockCount];
+    long blockedBitCount = 0;
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int block = 0; block < blockCount; block++) {
+      long low = Long.MAX_VALUE;
+      long high = Long.MIN_VALUE;
+      int end = Math.min(values.length, (block + 1) * BLOCK_SIZE);
+      for (int index = block * BLOCK_SIZE; index < end; index++) {
+        low = Math.min(low, values[index]);
+        high = Math.max(high, values[index]);
+      }
+      blockMinimums[block] = low;
+      widths[block] = computeWidth(high - low);
+      blockedBitCount += BLOCK_HEADER_BIT_COUNT + (long) widths[block] * BLOCK_SIZE;
+      minimum = Math.min(minimum, low);
+      maximum = Math.max(maximum, high);
     }
-    int width = Long.SIZE - Long.numberOfLeadingZeros(usedBits);
-    bitWidth = width > MAXIMUM_PACKED_WIDTH ? Long.SIZE : width;
-    mask = width > MAXIMUM_PACKED_WIDTH ? -1 : (1L << width) - 1;
-    bytes = new byte[count * bitWidth / Byte.SIZE + Long.BYTES];
+    int width = computeWidth(maximum - minimum);
+    long bitCount = Math.min(blockedBitCount, (long) width * values.length);
+    boolean isBlocked = bitCount == blockedBitCount;
+    blockShift = isBlocked ? Integer.numberOfTrailingZeros(BLOCK_SIZE) : Integer.SIZE - 2;
+    minimums = isBlocked ? blockMinimums : new long[] {minimum};
+    layouts = isBlocked ? widths : new int[] {width};
+    bytes = new byte[(int) (bitCount / Byte.SIZE) + Long.BYTES];
+    int offset = 0;
+    for (int block = 0; block < layouts.length; block++) {
+      int endOffset = packBlock(values, block, layouts[block], offset);
+      layouts[block] |= offset << WIDTH_BIT_COUNT;
+      offset = endOffset;
+    }
+  }
+
+  long get(int index) {
+    int block = index >>> blockShift;
+    int layout = layouts[block];
+    int width = getWidth(layout);
+    int bit = (index - (block << blockShift)) * width;
+    long word = (long) WORDS.get(bytes, (layout >>> WIDTH_BIT_COUNT) + (bit >>> 3));
+    return minimums[block] + ((word >>> (bit & 7)) & createMask(width));
+  }
+
+  /** If there are several blocks, each has {@link #BLOCK_SIZE} values. */
+  int getBlockCount() {
+    return layouts.length;
+  }
+
+  long getMinimum(int block) {
+    return minimums[block];
+  }
+
+  /** Returns an upper bound of a block's values, if they are all below 2^56 and not negative. */
+  long getUpperBound(int block) {
+    return minimums[block] + createMask(Math.min(MAXIMUM_PACKED_WIDTH + 1, getWidth(layouts[block])));
+  }
+
+  long getByteCount() {
+    return 72L + bytes.length + (long) layouts.length * BLOCK_HEADER_BIT_COUNT / Byte.SIZE;
+  }
+
+  /** Returns the offset of the next block. */
+  private int packBlock(long[] values, int block, int width, int offset) {
     long word = 0;
     int filledBitCount = 0;
-    int offset = 0;
-    for (int index = 0; index < count; index++) {
-      word |= values[index] << filledBitCount;
-      filledBitCount += bitWidth;
+    int end = Math.min(values.length, (block + 1) << blockShift);
+    for (int index = block << blockShift; index < end; index++) {
+      long value = values[index] - minimums[block];
+      word |= value << filledBitCount;
+      filledBitCount += width;
       if (filledBitCount >= Long.SIZE) {
         WORDS.set(bytes, offset, word);
         offset += Long.BYTES;
         filledBitCount -= Long.SIZE;
-        word = filledBitCount == 0 ? 0 : values[index] >>> (bitWidth - filledBitCount);
+        word = filledBitCount == 0 ? 0 : value >>> (width - filledBitCount);
       }
     }
     WORDS.set(bytes, offset, word);
+    return offset;
   }
 
-  long get(int index) {
-    int bit = index * bitWidth;
-    return ((long) WORDS.get(bytes, bit >>> 3) >>> (bit & 7)) & mask;
+  private static int computeWidth(long unsignedRange) {
+    int width = Long.SIZE - Long.numberOfLeadingZeros(unsignedRange);
+    return width > MAXIMUM_PACKED_WIDTH ? Long.SIZE : width;
   }
 
-  int getBitWidth() {
-    return bitWidth;
+  private static int getWidth(int layout) {
+    return layout & ((1 << WIDTH_BIT_COUNT) - 1);
   }
 
-  long getByteCount() {
-    return 48L + bytes.length;
+  private static long createMask(int width) {
+    return width == Long.SIZE ? -1 : (1L << width) - 1;
   }
 }

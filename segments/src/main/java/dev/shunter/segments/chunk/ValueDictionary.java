@@ -52,7 +52,7 @@ sealed interface ValueDictionary {
         ends[code + 1] = output.size();
       }
       bytes = output.toByteArray();
-      offsets = new PackedLongs(ends, ends.length);
+      offsets = new PackedLongs(ends);
     }
 
     @Override

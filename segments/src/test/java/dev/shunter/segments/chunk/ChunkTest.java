@@ -116,7 +116,7 @@ final class ChunkTest {
       boolean isOutlier = hasOutliers && random.nextInt(20) == 0;
       long number = random.nextLong() >> shift;
       Object[] row = {
-        rows.size() / 3 * step,
+        rows.size() / 3 * step + (hasOutliers ? random.nextInt(9) : 0),
         isOutlier ? (random.nextBoolean() ? Long.MIN_VALUE : Long.MAX_VALUE) : number * step,
         // These two prefixes have equal hash codes.
         (random.nextBoolean() ? "Aa" : "BB") + "é😀" + number % 500,

@@ -307,12 +307,7 @@ public abstract class FailoverConnector implements Connector {
       runOnHost(session::verifySnapshot);
     }
 
-    @Override
-    public List<?> readTableVersions(List<Table> tables) {
-      List<Object> versions = new ArrayList<>();
-      runOnHost(() -> versions.addAll(session.readTableVersions(tables)));
-      return versions.stream().map(version -> List.of(host.endpoint(), version)).toList();
-    }
+    
 
     @Override
     public @Nullable String findSnapshotId() {

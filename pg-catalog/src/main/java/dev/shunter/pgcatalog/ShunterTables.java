@@ -1,7 +1,5 @@
 package dev.shunter.pgcatalog;
 
-import dev.shunter.pgcatalog.node.CopyRow;
-
 import dev.shunter.access.User;
 import dev.shunter.engine.activity.ClusterQueries;
 import dev.shunter.engine.activity.FinishedQuery;
@@ -13,6 +11,7 @@ import dev.shunter.engine.report.DriftEvent;
 import dev.shunter.engine.report.PlanRow;
 import dev.shunter.engine.report.QueryRecord;
 import dev.shunter.engine.report.TableRow;
+import dev.shunter.pgcatalog.node.CopyRow;
 import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.pgcatalog.node.NodeViews;
 import dev.shunter.pgcatalog.node.NodeViews.BackendRow;
@@ -82,7 +81,8 @@ final class ShunterTables {
         createTable(
             "drift_events", 14_005, DriftEvent.class, node -> node.engine().listDriftEvents()),
         createTable("backends", 14_006, BackendRow.class, NodeViews::listBackends),
-        createTable("copies", 14_041, CopyRow.class, CopyRow::listRows), createTable("nodes", 14_007, NodeRow.class, NodeViews::listNodes),
+        createTable("copies", 14_041, CopyRow.class, CopyRow::listRows),
+        createTable("nodes", 14_007, NodeRow.class, NodeViews::listNodes),
         createTable("budget", 14_008, BudgetRow.class, NodeViews::listBudgets),
         createTable("advice", 14_009, AdviceRow.class, node -> node.engine().listAdvice()));
   }

@@ -1,7 +1,6 @@
 package dev.shunter.planner;
 
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.model.Hashes;
@@ -65,9 +64,9 @@ public record PlanningSubject(
   }
 
   /** The store is likely to hold all rows of a table up to this size. */
- private static final int SMALL_TABLE_ROW_COUNT = 100_000;
+  private static final int SMALL_TABLE_ROW_COUNT = 100_000;
 
- /** Tests whether all the query's tables in {@code backend} can be copied. */
+  /** Tests whether all the query's tables in {@code backend} can be copied. */
   private boolean mayReadCopies(String backend) {
     return query.tables().stream()
         .filter(table -> table.backend().equals(backend))
@@ -75,8 +74,7 @@ public record PlanningSubject(
             table ->
                 connectors.apply(backend).findCopySource() instanceof CopySource source
                     && source.findTracking(table) != null
-                    && estimation.findRowCount(table)
-                        <= SMALL_TABLE_ROW_COUNT);
+                    && estimation.findRowCount(table) <= SMALL_TABLE_ROW_COUNT);
   }
 
   public @Nullable PlanHistory findHistory() {

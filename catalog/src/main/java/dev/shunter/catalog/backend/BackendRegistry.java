@@ -1,7 +1,5 @@
 package dev.shunter.catalog.backend;
 
-import dev.shunter.segments.table.TableCopy;
-
 import com.google.common.base.Throwables;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
@@ -25,6 +23,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.executor.Backend;
+import dev.shunter.segments.table.TableCopy;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
 import java.time.Duration;
@@ -187,9 +186,13 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     return backends.values().stream().map(ManagedBackend::getStatus).toList();
   }
 
-  public List<TableCopy> listCopies() { return backends.values().stream().flatMap(managed -> managed.backend.getCopies().listCopies().stream()).toList(); }
+  public List<TableCopy> listCopies() {
+    return backends.values().stream()
+        .flatMap(managed -> managed.backend.getCopies().listCopies().stream())
+        .toList();
+  }
 
- /** Runs {@link PrimaryTrackingConnector#resetPrimary} for the backend {@code name}. */
+  /** Runs {@link PrimaryTrackingConnector#resetPrimary} for the backend {@code name}. */
   public String resetPrimary(String name) {
     if (backends.get(name) instanceof ManagedBackend managed
         && managed.backend.getConnector() instanceof PrimaryTrackingConnector connector) {

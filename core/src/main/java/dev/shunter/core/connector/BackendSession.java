@@ -1,14 +1,11 @@
 package dev.shunter.core.connector;
 
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.BatchSink;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The statements of one attempt in one backend, which all see one snapshot. */
 public interface BackendSession extends AutoCloseable {
-  
 
   /**
    * Runs a fragment and passes all its rows to {@code sink}, with the fragment's columns and types.
@@ -38,8 +35,6 @@ public interface BackendSession extends AutoCloseable {
   default @Nullable String findSnapshotId() {
     return null;
   }
-
-  
 
   /**
    * Aborts running and future statements, from any thread and without blocking. Blocked calls of

@@ -111,8 +111,6 @@ public interface Connector extends AutoCloseable {
     return null;
   }
 
-  
-
   /** Returns null if no table can be copied. The result is constant, and takes no I/O. */
   default @Nullable CopySource findCopySource() {
     return null;

@@ -10,12 +10,20 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row of {@code shunter.copies}: this planner's segments of a table that are ranges of one column.
+ * A row of {@code shunter.copies}: this planner's segments of a table that are ranges of one
+ * column.
  *
  * @param rangeColumn null for a copy of the whole table
  * @param savedMs the backend time that they have recently saved
  */
-public record CopyRow(String tableName, @Nullable String rangeColumn, String tracking, int segmentCount, long rowCount, long bytes, double savedMs) {
+public record CopyRow(
+    String tableName,
+    @Nullable String rangeColumn,
+    String tracking,
+    int segmentCount,
+    long rowCount,
+    long bytes,
+    double savedMs) {
   public static List<CopyRow> listRows(NodeServices services) {
     List<CopyRow> rows = new ArrayList<>();
     for (TableCopy copy : services.backends().listCopies()) {
@@ -30,7 +38,9 @@ public record CopyRow(String tableName, @Nullable String rangeColumn, String tra
     return new CopyRow(
         copy.getTable().getQualifiedName(),
         columnIndex < 0 ? null : copy.getTable().columns().get(columnIndex).name(),
-        copy.getTracking() instanceof ChangeTracking.Coarse coarse ? coarse.name().toLowerCase(Locale.ROOT) : "rows",
+        copy.getTracking() instanceof ChangeTracking.Coarse coarse
+            ? coarse.name().toLowerCase(Locale.ROOT)
+            : "rows",
         segments.size(),
         segments.stream().mapToLong(Segment::getRowCount).sum(),
         segments.stream().mapToLong(Segment::getByteCount).sum(),

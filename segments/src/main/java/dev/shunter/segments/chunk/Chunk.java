@@ -130,7 +130,10 @@ public final class Chunk {
       return null;
     }
     char[] order = indexes.get(constraint.columnIndex());
-    if (order == null && search.scanBlocks(rowCount) instanceof IntArrayList rows) { return rows; } long indexByteCount = (long) Character.BYTES * rowCount;
+    if (order == null && search.scanBlocks(rowCount) instanceof IntArrayList rows) {
+      return rows;
+    }
+    long indexByteCount = (long) Character.BYTES * rowCount;
     if (order == null && indexBudget.test(indexByteCount)) {
       order = search.sortRows(rowCount);
       if (indexes.compareAndSet(constraint.columnIndex(), null, order)) {

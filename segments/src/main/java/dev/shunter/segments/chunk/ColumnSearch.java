@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of a chunk whose keys in one column lie in {@code ranges}. */
 record ColumnSearch(CodedKeys column, KeyRanges ranges) {
-  private static final int RADIX_BIT_COUNT = 11; private static final int BLOCK_SCAN_RATIO = 4;
+  private static final int RADIX_BIT_COUNT = 11;
+  private static final int BLOCK_SCAN_RATIO = 4;
 
   /** Returns the share of the column's codes that match: 0 only for no row, 1 only for all rows. */
   double estimateSelectivity() {
@@ -48,26 +49,32 @@ record ColumnSearch(CodedKeys column, KeyRanges ranges) {
   }
 
   /** Scans the blocks whose bounds permit a match, or returns null if those are too many. */
- @Nullable IntArrayList scanBlocks(int rowCount) {
-   PackedLongs codes = column.getCodes();
-   IntArrayList blocks = new IntArrayList();
-   for (int block = 0; block < codes.getBlockCount(); block++) {
-     long lastCode = Math.min(column.getNullCode() - 1, codes.getUpperBound(block));
-     if (codes.getMinimum(block) <= lastCode && ranges.overlapsRange(column.getKey(codes.getMinimum(block)), column.getKey(lastCode))) {
-       blocks.add(block);
-       if (blocks.size() * BLOCK_SCAN_RATIO > codes.getBlockCount()) { return null; }
-     }
-   }
-   IntArrayList rows = new IntArrayList(blocks.size() * PackedLongs.BLOCK_SIZE);
-   for (int index = 0; index < blocks.size(); index++) {
-     int start = blocks.getInt(index) * PackedLongs.BLOCK_SIZE;
-     for (int row = start; row < Math.min(rowCount, start + PackedLongs.BLOCK_SIZE); row++) { rows.add(row); }
-   }
-   retainRows(rows);
-   return rows;
- }
+  @Nullable IntArrayList scanBlocks(int rowCount) {
+    PackedLongs codes = column.getCodes();
+    IntArrayList blocks = new IntArrayList();
+    for (int block = 0; block < codes.getBlockCount(); block++) {
+      long lastCode = Math.min(column.getNullCode() - 1, codes.getUpperBound(block));
+      if (codes.getMinimum(block) <= lastCode
+          && ranges.overlapsRange(
+              column.getKey(codes.getMinimum(block)), column.getKey(lastCode))) {
+        blocks.add(block);
+        if (blocks.size() * BLOCK_SCAN_RATIO > codes.getBlockCount()) {
+          return null;
+        }
+      }
+    }
+    IntArrayList rows = new IntArrayList(blocks.size() * PackedLongs.BLOCK_SIZE);
+    for (int index = 0; index < blocks.size(); index++) {
+      int start = blocks.getInt(index) * PackedLongs.BLOCK_SIZE;
+      for (int row = start; row < Math.min(rowCount, start + PackedLongs.BLOCK_SIZE); row++) {
+        rows.add(row);
+      }
+    }
+    retainRows(rows);
+    return rows;
+  }
 
- /** Removes the entries of {@code rows} that do not match. At least one code must match. */
+  /** Removes the entries of {@code rows} that do not match. At least one code must match. */
   void retainRows(IntArrayList rows) {
     int[] elements = rows.elements();
     PackedLongs codes = column.getCodes();
@@ -89,7 +96,9 @@ record ColumnSearch(CodedKeys column, KeyRanges ranges) {
   }
 
   /** Returns the rows in the order of their codes, by a radix sort. */
-  char[] sortRows(int rowCount) { PackedLongs codes = column.getCodes(); int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(column.getNullCode());
+  char[] sortRows(int rowCount) {
+    PackedLongs codes = column.getCodes();
+    int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(column.getNullCode());
     char[] order = new char[rowCount];
     for (int row = 0; row < rowCount; row++) {
       order[row] = (char) row;

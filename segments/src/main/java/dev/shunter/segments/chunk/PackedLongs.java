@@ -83,7 +83,8 @@ final class PackedLongs {
 
   /** Returns an upper bound of a block's values, if they are all below 2^56 and not negative. */
   long getUpperBound(int block) {
-    return minimums[block] + createMask(Math.min(MAXIMUM_PACKED_WIDTH + 1, getWidth(layouts[block])));
+    return minimums[block]
+        + createMask(Math.min(MAXIMUM_PACKED_WIDTH + 1, getWidth(layouts[block])));
   }
 
   long getByteCount() {

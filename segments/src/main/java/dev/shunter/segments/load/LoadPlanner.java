@@ -2,7 +2,6 @@ package dev.shunter.segments.load;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
-
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.segments.chunk.Chunk;
@@ -113,7 +112,8 @@ final class LoadPlanner {
                     candidate -> candidate.table().getBackend(),
                     LinkedHashMap::new,
                     Collectors.toList()));
-    evictOutweighedTable(inventory, Iterables.concat(candidates.values())); List<PlannedLoad> loads = new ArrayList<>();
+    evictOutweighedTable(inventory, Iterables.concat(candidates.values()));
+    List<PlannedLoad> loads = new ArrayList<>();
     candidates.forEach(
         (backend, backendCandidates) -> {
           List<Candidate> batch = admitBatch(inventory, backend, backendCandidates);
@@ -146,34 +146,45 @@ final class LoadPlanner {
     }
   }
 
-  /** No small candidate outweighs a whole table, but those that would fill its bytes together may. */
- private void evictOutweighedTable(Inventory inventory, Iterable<Candidate> candidates) {
-   List<Candidate> sorted = Streams.stream(candidates).sorted(Comparator.comparingDouble(Candidate::getBenefitPerByte).reversed()).toList();
-   long freeByteCount = byteLimit - inventory.getByteCount();
-   for (Inventory.Item whole : inventory.findItems(item -> item.segment().getRegion().isWholeTable())) {
-     if (sumBenefit(sorted, whole.table(), freeByteCount + whole.byteCount()) - sumBenefit(sorted, whole.table(), freeByteCount) > EVICTION_RATIO * whole.benefitNanos()
-         && List.of(whole).equals(inventory.findVictims(whole.byteCount(), _ -> true))) {
-       inventory.evictItems(List.of(whole));
-       return;
-     }
-   }
- }
+  /**
+   * No small candidate outweighs a whole table, but those that would fill its bytes together may.
+   */
+  private void evictOutweighedTable(Inventory inventory, Iterable<Candidate> candidates) {
+    List<Candidate> sorted =
+        Streams.stream(candidates)
+            .sorted(Comparator.comparingDouble(Candidate::getBenefitPerByte).reversed())
+            .toList();
+    long freeByteCount = byteLimit - inventory.getByteCount();
+    for (Inventory.Item whole :
+        inventory.findItems(item -> item.segment().getRegion().isWholeTable())) {
+      if (sumBenefit(sorted, whole.table(), freeByteCount + whole.byteCount())
+                  - sumBenefit(sorted, whole.table(), freeByteCount)
+              > EVICTION_RATIO * whole.benefitNanos()
+          && List.of(whole).equals(inventory.findVictims(whole.byteCount(), _ -> true))) {
+        inventory.evictItems(List.of(whole));
+        return;
+      }
+    }
+  }
 
- /** Sums the first candidates that fit. A miss counts on several columns, so only one is used. */
- private static double sumBenefit(List<Candidate> candidates, TableDemand excluded, long byteCount) {
-   Map<TableDemand, Integer> columnIndexes = new HashMap<>();
-   double nanos = 0;
-   for (Candidate candidate : candidates) {
-     int columnIndex = candidate.region().columnIndex();
-     if (!candidate.table().equals(excluded) && candidate.addedByteCount() <= byteCount && columnIndexes.computeIfAbsent(candidate.table(), _ -> columnIndex) == columnIndex) {
-       byteCount -= candidate.addedByteCount();
-       nanos += candidate.benefitNanos();
-     }
-   }
-   return nanos;
- }
+  /** Sums the first candidates that fit. A miss counts on several columns, so only one is used. */
+  private static double sumBenefit(
+      List<Candidate> candidates, TableDemand excluded, long byteCount) {
+    Map<TableDemand, Integer> columnIndexes = new HashMap<>();
+    double nanos = 0;
+    for (Candidate candidate : candidates) {
+      int columnIndex = candidate.region().columnIndex();
+      if (!candidate.table().equals(excluded)
+          && candidate.addedByteCount() <= byteCount
+          && columnIndexes.computeIfAbsent(candidate.table(), _ -> columnIndex) == columnIndex) {
+        byteCount -= candidate.addedByteCount();
+        nanos += candidate.benefitNanos();
+      }
+    }
+    return nanos;
+  }
 
- /** Makes room for the best of {@code candidates} that is worth it, and others of its column. */
+  /** Makes room for the best of {@code candidates} that is worth it, and others of its column. */
   private List<Candidate> admitBatch(
       Inventory inventory, BackendCopies backend, List<Candidate> candidates) {
     List<Candidate> batch = new ArrayList<>();

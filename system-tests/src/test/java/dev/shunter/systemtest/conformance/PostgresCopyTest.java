@@ -1,12 +1,9 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.connector.CopySource;
-import java.util.concurrent.TimeUnit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -16,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
@@ -128,7 +126,10 @@ final class PostgresCopyTest {
         "CREATE VIEW recent AS SELECT id, now() FROM item; ALTER TABLE other ENABLE ROW LEVEL SECURITY");
     try (ConnectorHarness harness = createHarness()) {
       assertThat(Stream.of("item", "other", "recent"))
-          .filteredOn(name -> harness.getConnector().findCopySource().findTracking(harness.getTable(name)) != null)
+          .filteredOn(
+              name ->
+                  harness.getConnector().findCopySource().findTracking(harness.getTable(name))
+                      != null)
           .containsExactly("item");
     }
   }
@@ -173,7 +174,14 @@ final class PostgresCopyTest {
   }
 
   private static List<?> readVersions(ConnectorHarness harness) {
-    return List.copyOf(harness.getConnector().findCopySource().readBarrier(Set.of(new CopySource.Scope(harness.getTable("item"), null)), System.nanoTime() + TimeUnit.MINUTES.toNanos(1)).values());
+    return List.copyOf(
+        harness
+            .getConnector()
+            .findCopySource()
+            .readBarrier(
+                Set.of(new CopySource.Scope(harness.getTable("item"), null)),
+                System.nanoTime() + TimeUnit.MINUTES.toNanos(1))
+            .values());
   }
 
   private static List<String> readExpected(String query) {

@@ -106,7 +106,8 @@ final class PostgresSetupTest {
       LongAdder rowCount = new LongAdder();
       scan.executeIn(session, 4, batch -> rowCount.add(batch.rowCount()));
       assertThat(rowCount.sum()).isEqualTo(100_000);
-      assertThat(harness.getConnector().findCopySource().findTracking(harness.getTable("orders"))).isNull();
+      assertThat(harness.getConnector().findCopySource().findTracking(harness.getTable("orders")))
+          .isNull();
       assertThat(harness.getConnector().prepareRowEstimate(harness.getTable("orders"))).isNull();
     }
   }

@@ -74,8 +74,6 @@ final class PostgresConnector extends WireConnector {
     return new WireSession(backend, options, transactionCheck);
   }
 
-  
-
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
     PostgresCatalog catalog = new PostgresCatalog(backend, schema);

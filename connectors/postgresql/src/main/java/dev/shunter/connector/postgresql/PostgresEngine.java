@@ -2,8 +2,6 @@ package dev.shunter.connector.postgresql;
 
 import dev.shunter.connector.postgresql.wire.ServerErrorException;
 import dev.shunter.connector.postgresql.wire.WireEngine;
-import dev.shunter.connector.postgresql.wire.WireSession;
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -19,8 +17,6 @@ final class PostgresEngine implements WireEngine {
   private static final int TERMINATION_DELAY_MILLIS = 500;
 
   /** None of these changes the meaning of a view or a policy. */
-  
-
   @Override
   public List<String> getSettings() {
     return List.of(
@@ -89,6 +85,4 @@ final class PostgresEngine implements WireEngine {
         .findFirst()
         .orElse(SqlState.DATA_EXCEPTION);
   }
-
-  
 }

@@ -2,7 +2,6 @@ package dev.shunter.connector.postgresql;
 
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.connector.sql.network.FailoverConnector;
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -260,8 +259,6 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
       super.verifySnapshot();
       verifyPrimary();
     }
-
-    
 
     @Override
     protected void runOnHost(Runnable operation) {

@@ -6,7 +6,6 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.shunter.connector.postgresql.wire.WireSession;
 import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -26,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Reads versions of small tables with only the SELECT privilege. A version is a digest of the
  * position and the writing transaction of each visible row; see journal/table-copies.md.
  */
-final class TableVersions { private static final int MAXIMUM_ROW_COUNT = 100_000;
-
+final class TableVersions {
+  private static final int MAXIMUM_ROW_COUNT = 100_000;
 
   /**
    * A rewrite moves rows, a default can define a virtual column, and transaction ids can recur
@@ -109,11 +108,7 @@ final class TableVersions { private static final int MAXIMUM_ROW_COUNT = 100_000
     StringJoiner text = new StringJoiner(", ", "SELECT ", "");
     for (PostgresTable handle : handles) {
       String name = handle.definition().sqlName();
-      text.add(
-          VERSION.formatted(
-              name,
-              PostgresValues.quoteString(name),
-              MAXIMUM_ROW_COUNT + 1));
+      text.add(VERSION.formatted(name, PostgresValues.quoteString(name), MAXIMUM_ROW_COUNT + 1));
     }
     return new VersionQuery(
         WireStatement.createPrepared(

@@ -1,6 +1,5 @@
 package dev.shunter.connector.postgresql.wire;
 
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.error.SqlException;
 import java.util.List;
 
@@ -25,6 +24,4 @@ public interface WireEngine {
 
   /** Translates the error of one statement, other than a timeout or an exhausted resource. */
   SqlException translateError(String backendName, ServerErrorException error);
-
-  
 }

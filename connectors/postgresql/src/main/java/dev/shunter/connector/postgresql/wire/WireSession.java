@@ -2,7 +2,6 @@ package dev.shunter.connector.postgresql.wire;
 
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.network.Endpoint;
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.SessionOptions;
@@ -126,8 +125,6 @@ public final class WireSession implements BackendSession {
       PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
     ((WireFragment) fragment).executeIn(this, arguments, sink);
   }
-
-  
 
   public int getConnectionCount() {
     return options.connectionCount();

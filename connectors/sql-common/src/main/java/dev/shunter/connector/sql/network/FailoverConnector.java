@@ -11,7 +11,6 @@ import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PinnedSnapshot;
-
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -21,7 +20,6 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.BatchSink;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -161,8 +159,6 @@ public abstract class FailoverConnector implements Connector {
   protected HostSession createSession(Host host, SessionOptions options) {
     return new HostSession(host, host.connector().openSession(options));
   }
-
-  
 
   @Override
   public OptionalInt readCoreCount() {
@@ -306,8 +302,6 @@ public abstract class FailoverConnector implements Connector {
     public void verifySnapshot() {
       runOnHost(session::verifySnapshot);
     }
-
-    
 
     @Override
     public @Nullable String findSnapshotId() {

@@ -15,6 +15,7 @@ The barrier is `hello`, whose time covers every acknowledged write. The stream i
 | When to poll? | A blocking `getMore` does not report progress over other collections | One poll per new time of the clock |
 | Definitions and grants | Up to three commands per new time and searched field; or the stream | DDL is an event. A revoked role is a write without one, so a time counts only once a poll that *began* after it has succeeded |
 | The key of a row | `_id` can have any type, and is often no column | Two hidden integers: exact for an ObjectId or an integer, otherwise a hash |
+| An update moves a document into a copied range, and carries only the changed fields | Drop the segment; `updateLookup`, whose document is of an unknown time; or a snapshot read by `_id` | At first the segment was dropped, and the range of recent events never stayed loaded. Now a snapshot read, only when a segment would be lost |
 | After an error | Resume, or start again | Start again. A restored replica set can repeat times, and copies can be recomputed |
 
 The stream starts at a time whose events are not needed, since the opening token excludes its own time. At first the client skipped those events.

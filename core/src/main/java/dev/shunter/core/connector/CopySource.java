@@ -99,6 +99,16 @@ public interface CopySource {
   }
 
   /**
+   * Returns the rows of a successful {@link #readChanges} again, after looking up what it can of the
+   * values behind their {@link RowChange.Marker}s; or null if it cannot. The store calls it when it
+   * would otherwise drop a segment. Takes about as long as a look-up, and does not throw.
+   */
+  default @Nullable List<RowChange> completeChanges(
+      Table table, TableState.Position from, TableState.Position to) {
+    return null;
+  }
+
+  /**
    * Evaluates a load fragment on each of {@code parts}, and passes each batch to {@code sink} with
    * its part, from one thread at a time. Required for {@link ChangeTracking.Coarse#PARTS}. Returns
    * normally only if the rows of all parts are complete. If the sink throws, the load is aborted.

@@ -1,5 +1,6 @@
 package dev.shunter.segments.table;
 
+import dev.shunter.core.connector.RowChange;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.ChangeTracking;
@@ -125,7 +126,7 @@ final class FeedCopy extends TableCopy {
         instanceof TableChanges.Rows(var changes))) {
       throw createChangeError();
     }
-    ChangeApplication application = new ChangeApplication(this, new SegmentMap(segments), changes);
+    ChangeApplication application = createApplication(new SegmentMap(segments), changes, from, to);
     application.buildChunks().forEach(Segment::setChunks);
     return segments.stream().filter(each -> !application.getLostSegments().contains(each)).toList();
   }
@@ -175,7 +176,7 @@ final class FeedCopy extends TableCopy {
     } else if (rows.isEmpty()) {
       commitState(from, to, Map.of());
     } else {
-      ChangeApplication application = new ChangeApplication(this, getSegmentMap(), rows);
+      ChangeApplication application = createApplication(getSegmentMap(), rows, from, to);
       Map<Segment, List<VisibleRows>> chunks = application.buildChunks();
       synchronized (this) {
         if (commitState(from, to, chunks)) {
@@ -184,6 +185,15 @@ final class FeedCopy extends TableCopy {
         }
       }
     }
+  }
+
+  private ChangeApplication createApplication(
+      SegmentMap segments, List<RowChange> changes, TableState.Position from, TableState.Position to) {
+    ChangeApplication application = new ChangeApplication(this, segments, changes);
+    return !application.getLostSegments().isEmpty()
+            && backend.getCopySource().completeChanges(getTable(), from, to) instanceof List<RowChange> completed
+        ? new ChangeApplication(this, segments, completed)
+        : application;
   }
 
   private TableChanges readChanges(

@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import java.util.Objects;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,6 +80,14 @@ final class FeedReplica {
     return barrier == null
         ? TableChanges.Gap.RESET
         : source.readChanges(table, position, barrier, timeout.toNanos());
+  }
+
+  /** Returns the new row of each change up to a new barrier, with the values that were looked up. */
+  List<List<Object>> readCompletedRows() {
+    Position barrier = readBarrier();
+    assertThat(source.readChanges(table, position, barrier, TIMEOUT.toNanos())).isInstanceOf(TableChanges.Rows.class);
+    return source.completeChanges(table, position, barrier).stream()
+        .map(RowChange::newRow).filter(Objects::nonNull).map(this::formatRow).toList();
   }
 
   void assertReset() {

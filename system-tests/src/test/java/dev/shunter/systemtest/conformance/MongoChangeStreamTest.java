@@ -156,14 +156,29 @@ class MongoChangeStreamTest {
   }
 
   @Test
-  void reportsUnknownValuesForANewFieldOfAnInferredTable() throws Exception {
+  void looksUpOnlyTheValuesThatNoLaterChangeHasReplaced() {
+    updateItem("1", "{$push: {tags: 'z'}}");
+    updateItem("1", "{$set: {n: 20}}");
+    updateItem("2", "{$set: {n: 30}}");
+    updateItem("2", "{n: 40}");
+    updateItem("3", "{$set: {n: 'three'}}");
+    assertThat(replica.readCompletedRows())
+        .map(row -> row.subList(0, 4).toString())
+        .containsExactly(
+            "[UNCHANGED, a, 1.00, {x,y,z}]",
+            "[20, a, 1.00, {x,y,z}]",
+            "[30, UNCHANGED, UNCHANGED, UNCHANGED]",
+            "[40, null, null, null]",
+            "[UNKNOWN, UNCHANGED, UNCHANGED, UNCHANGED]");
+  }
+
+  @Test
+  void addsACollectionToTheStream() throws Exception {
     server.insertDocuments("inferred", "{_id: 1, n: 1}");
+    updateItem("1", "{$inc: {n: 1}}");
     FeedReplica inferred = new FeedReplica(harness.discoverTables(), "inferred");
     server.insertDocuments("inferred", "{_id: 2, n: 1}", "{_id: 3, late: 1}");
-    server.runCommand("{update: 'inferred', updates: [{q: {_id: 1}, u: {$set: {later: 1}}}]}");
-    assertThat(inferred.advanceToBarrier())
-        .filteredOn(row -> row.contains(RowChange.Marker.UNKNOWN))
-        .hasSize(2);
+    assertThat(inferred.compareWithLoad()).isZero();
     assertThat(replica.compareWithLoad()).as("the collection that was watched first").isZero();
   }
 

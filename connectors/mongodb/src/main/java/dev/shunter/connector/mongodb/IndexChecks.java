@@ -123,9 +123,9 @@ final class IndexChecks {
         };
     List<Field> fields =
         assumption instanceof SearchedField searched ? List.of(searched.field()) : List.of();
-    EventDecoder decoder = new EventDecoder(backend, fields, false);
+    EventDecoder decoder = new EventDecoder(backend, fields);
     return !(assumption instanceof SourceIdentities sources && sources.collection().isView())
-        && feed.readChanges(name, decoder, verified, position, FEED_TIMEOUT.toNanos())
+        && feed.readChanges(name, decoder::decodeEvents, verified, position, FEED_TIMEOUT.toNanos())
             instanceof TableChanges.Rows rows
         && rows.changes().stream()
             .map(RowChange::newRow)

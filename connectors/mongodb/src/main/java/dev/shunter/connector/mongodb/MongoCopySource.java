@@ -1,5 +1,16 @@
 package dev.shunter.connector.mongodb;
 
+import com.mongodb.ReadConcern;
+import dev.shunter.connector.mongodb.stream.ChangeCompletion;
+import dev.shunter.core.connector.RowChange;
+import java.time.Duration;
+import java.util.function.Function;
+import org.bson.BsonArray;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.bson.BsonTimestamp;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
@@ -33,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  * clock. DDL commands and revoked roles are writes too, which the stream then reports as a reset.
  */
 final class MongoCopySource implements CopySource {
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofMillis(500);
+
   /** Must not refer to its table, which is a weak key. */
   private record TrackedCollection(ChangeTracking.Rows tracking, EventDecoder decoder) {}
 
@@ -91,10 +104,45 @@ final class MongoCopySource implements CopySource {
         .feed()
         .readChanges(
             getHandle(table).name(),
-            trackedCollections.get(table).decoder(),
+            trackedCollections.get(table).decoder()::decodeEvents,
             (StreamPosition) from,
             (StreamPosition) to,
             timeoutNanos);
+  }
+
+  @Override
+  public @Nullable List<RowChange> completeChanges(
+      Table table, TableState.Position from, TableState.Position to) {
+    StreamPosition end = (StreamPosition) to;
+    Function<List<RawBsonDocument>, TableChanges> decoder =
+        events ->
+            ChangeCompletion.decodeEvents(
+                trackedCollections.get(table).decoder(), events, ids -> findDocuments(getHandle(table), ids, end.time()));
+    return backend.feed().readChanges(getHandle(table).name(), decoder, (StreamPosition) from, end, 0)
+            instanceof TableChanges.Rows rows
+        ? rows.changes()
+        : null;
+  }
+
+  /** Returns the documents that fit in one response, and none after a failure. */
+  private List<BsonValue> findDocuments(CollectionHandle collection, List<BsonValue> ids, BsonTimestamp time) {
+    BsonDocument projection = new BsonDocument();
+    if (collection.fields().stream().noneMatch(Field::hasLiteralName)) {
+      collection.fields().forEach(field -> projection.put(field.splitPath().getFirst(), BsonBoolean.TRUE));
+    }
+    BsonDocument command =
+        new BsonDocument("find", new BsonString(collection.name()))
+            .append("filter", new BsonDocument("_id", new BsonDocument("$in", new BsonArray(ids))))
+            .append("projection", projection)
+            .append("batchSize", new BsonInt32(ids.size()))
+            .append("singleBatch", BsonBoolean.TRUE)
+            .append("readConcern", ReadConcern.SNAPSHOT.asDocument().append("atClusterTime", time));
+    try {
+      return backend.client().getDatabase(LOOKUP_TIMEOUT).runCommand(command, RawBsonDocument.class)
+          .getDocument("cursor").getArray("firstBatch");
+    } catch (MongoException | IllegalStateException _) {
+      return List.of();
+    }
   }
 
   @Override
@@ -149,7 +197,7 @@ final class MongoCopySource implements CopySource {
             collection.withFields(List.copyOf(fields)));
     return new TrackedCollection(
         new ChangeTracking.Rows(keyedTable, List.copyOf(keyIndexes)),
-        new EventDecoder(table.backend(), collection.fields(), collection.schemaKey() != null));
+        new EventDecoder(table.backend(), collection.fields()));
   }
 
   private static CollectionHandle getHandle(Table table) {

@@ -24,6 +24,8 @@ import org.bson.json.JsonWriterSettings;
  * value.
  */
 public final class RowIds {
+  public static final int PART_COUNT = 2;
+
   private static final long INTEGER_HIGH_PART = -1;
   private static final int COUNTER_BIT_COUNT = 24;
   private static final JsonWriterSettings EXACT_JSON =

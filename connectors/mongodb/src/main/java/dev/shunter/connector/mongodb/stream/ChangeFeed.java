@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb.stream;
 
+import java.util.function.Function;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
@@ -109,7 +110,7 @@ public final class ChangeFeed implements AutoCloseable {
   /** As {@link dev.shunter.core.connector.CopySource#readChanges}, for a watched collection. */
   public TableChanges readChanges(
       String name,
-      EventDecoder decoder,
+      Function<List<RawBsonDocument>, TableChanges> decoder,
       StreamPosition from,
       StreamPosition to,
       long timeoutNanos) {
@@ -126,7 +127,7 @@ public final class ChangeFeed implements AutoCloseable {
       }
       events = log.listEvents(name, from.time(), to.time());
     }
-    return decoder.decodeEvents(events);
+    return decoder.apply(events);
   }
 
   @Override

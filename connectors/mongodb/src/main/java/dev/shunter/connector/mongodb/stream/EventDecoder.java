@@ -28,22 +28,16 @@ public final class EventDecoder {
   private static final BsonDocumentCodec CODEC = new BsonDocumentCodec();
 
   private final List<Field> fields;
-  private final boolean addsUnknownFields;
   private final RowDecoder rowDecoder;
   private final List<RowDecoder> fieldDecoders;
 
-  /**
-   * @param addsUnknownFields whether a read adds columns for other fields. A document with such a
-   *     field then has only unknown values, so that it is read again
-   */
-  public EventDecoder(String backend, List<Field> fields, boolean addsUnknownFields) {
+  public EventDecoder(String backend, List<Field> fields) {
     this.fields = fields;
-    this.addsUnknownFields = addsUnknownFields;
     rowDecoder = new RowDecoder(backend, fields);
     fieldDecoders = fields.stream().map(field -> new RowDecoder(backend, List.of(field))).toList();
   }
 
-  TableChanges decodeEvents(List<RawBsonDocument> events) {
+  public TableChanges decodeEvents(List<RawBsonDocument> events) {
     List<RowChange> changes = new ArrayList<>(events.size());
     for (RawBsonDocument event : events) {
       if (!(event.get("documentKey") instanceof BsonDocument documentKey
@@ -56,7 +50,7 @@ public final class EventDecoder {
           switch (operation) {
             case "delete" -> null;
             case "update" -> decodeUpdate(event);
-            default -> decodeDocument(event);
+            default -> decodeDocument(event.get("fullDocument"));
           };
       if (row != null) {
         row.addAll(key);
@@ -66,8 +60,9 @@ public final class EventDecoder {
     return new TableChanges.Rows(changes);
   }
 
-  private List<@Nullable Object> decodeDocument(RawBsonDocument event) {
-    return event.get("fullDocument") instanceof RawBsonDocument document
+  /** Returns the values of the fields, which are all unknown if a scan would fail. */
+  List<@Nullable Object> decodeDocument(@Nullable BsonValue value) {
+    return value instanceof RawBsonDocument document
             && tryDecode(rowDecoder, document) instanceof List<@Nullable Object> row
         ? row
         : createRow(Marker.UNKNOWN);
@@ -97,37 +92,30 @@ public final class EventDecoder {
       String path = entry.getKey();
       BsonValue value =
           hasAmbiguousPaths && path.contains(".") ? null : entry.getValue().orElse(null);
-      if (!applyValue(row, path, value) && addsUnknownFields) {
-        return createRow(Marker.UNKNOWN);
-      }
+      applyValue(row, path, value);
     }
     return row;
   }
 
   /**
    * Sets the columns that overlap {@code path}, whose new {@code value} is null if it is not known.
-   * Returns false if the value may have a field that no column reads.
    */
-  private boolean applyValue(List<@Nullable Object> row, String path, @Nullable BsonValue value) {
+  private void applyValue(List<@Nullable Object> row, String path, @Nullable BsonValue value) {
     RawBsonDocument document =
         value == null || hasReplacementCharacter(value) ? null : createDocument(path, value);
-    boolean isCovered = false;
     for (int index = 0; index < fields.size(); index++) {
       Field field = fields.get(index);
       String fieldPath = field.hasLiteralName() ? field.splitPath().getFirst() : field.path();
       if (isWithin(fieldPath, path)) {
-        isCovered |= fieldPath.equals(path) && !field.hasLiteralName();
         List<@Nullable Object> values =
             document == null || field.hasLiteralName()
                 ? null
                 : tryDecode(fieldDecoders.get(index), document);
         row.set(index, values == null ? Marker.UNKNOWN : values.getFirst());
       } else if (isWithin(path, fieldPath)) {
-        isCovered = true;
         row.set(index, Marker.UNKNOWN);
       }
     }
-    return isCovered;
   }
 
   private static boolean isWithin(String path, String ancestor) {
@@ -153,16 +141,14 @@ public final class EventDecoder {
     return new RawBsonDocument(nested.asDocument(), CODEC);
   }
 
-  /** Returns null if a scan of {@code document} would fail, or might add a column. */
+  /** Returns null if a scan of {@code document} would fail. */
   private @Nullable List<@Nullable Object> tryDecode(RowDecoder decoder, RawBsonDocument document) {
     List<@Nullable Object> row = new ArrayList<>();
     RowDecoder.Writer writer =
         decoder.createWriter(
             batch -> batch.columns().forEach(column -> row.add(column.getValue(0))));
     try {
-      if (writer.writeDocument(document) && addsUnknownFields) {
-        return null;
-      }
+      writer.writeDocument(document);
     } catch (SqlException _) {
       return null;
     }

@@ -1,0 +1,72 @@
+package dev.shunter.connector.mongodb.stream;
+
+import dev.shunter.connector.mongodb.codec.RowIds;
+import dev.shunter.core.connector.RowChange;
+import dev.shunter.core.connector.TableChanges;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.bson.BsonNull;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
+import dev.shunter.core.connector.RowChange.Marker;
+
+/**
+ * Fills in the values that events lack from the documents after the last event. MongoDB's own
+ * {@code updateLookup} returns a document of an unknown later time.
+ */
+public final class ChangeCompletion {
+  private static final int MAXIMUM_DOCUMENT_COUNT = 1000;
+
+  private ChangeCompletion() {}
+
+  /** {@code reader} finds documents by their ids, in the snapshot at the end of {@code events}. */
+  public static TableChanges decodeEvents(
+      EventDecoder decoder,
+      List<RawBsonDocument> events,
+      Function<List<BsonValue>, List<BsonValue>> reader) {
+    if (!(decoder.decodeEvents(events) instanceof TableChanges.Rows rows)) {
+      return TableChanges.Gap.RESET;
+    }
+    List<BsonValue> ids =
+        IntStream.range(0, events.size())
+            .filter(index -> hasMarker(rows.changes().get(index)))
+            .mapToObj(index -> events.get(index).getDocument("documentKey").get("_id", BsonNull.VALUE))
+            .distinct()
+            .limit(MAXIMUM_DOCUMENT_COUNT)
+            .toList();
+    Map<List<Object>, List<@Nullable Object>> laterRows = new HashMap<>();
+    for (BsonValue document : reader.apply(ids)) {
+      laterRows.put(
+          RowIds.computeRowId(document.asDocument().get("_id", BsonNull.VALUE)), decoder.decodeDocument(document));
+    }
+    for (RowChange change : rows.changes().reversed()) {
+      List<@Nullable Object> row = change.newRow();
+      if (row != null
+          && laterRows.get(row.subList(row.size() - RowIds.PART_COUNT, row.size())) instanceof List<@Nullable Object> laterRow) {
+        fillRow(row, laterRow);
+      }
+    }
+    return rows;
+  }
+
+  private static boolean hasMarker(RowChange change) {
+    return change.newRow() instanceof List<?> row && row.stream().anyMatch(Marker.class::isInstance);
+  }
+
+  /** Also turns {@code laterRow} into what is known about the row before this change. */
+  private static void fillRow(List<@Nullable Object> row, List<@Nullable Object> laterRow) {
+    for (int index = 0; index < laterRow.size(); index++) {
+      Object reported = row.get(index);
+      if (reported instanceof Marker && laterRow.get(index) != Marker.UNKNOWN) {
+        row.set(index, laterRow.get(index));
+      }
+      if (reported != Marker.UNCHANGED) {
+        laterRow.set(index, Marker.UNKNOWN);
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.shunter.systemtest.conformance;
+
+import com.mongodb.TransactionOptions;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoCollection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.bson.Document;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import dev.shunter.systemtest.conformance.MongoDeployment.Server;
+
+final class MongoCopyConformanceTest extends CopyConformance {
+  private static final MongoDeployment DEPLOYMENT = new MongoDeployment();
+  private static final String ROLE_COMMAND = "{%s: 'reader', roles: [{role: 'read', db: 'store'}]}";
+  private static Server server;
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    server = DEPLOYMENT.startSecuredPrimary();
+  }
+
+  @AfterAll
+  static void stopServer() {
+    DEPLOYMENT.close();
+  }
+
+  @Override
+  ConnectorHarness createTable(List<Item> items) {
+    server.runAdminCommand(ROLE_COMMAND.formatted("grantRolesToUser"));
+    truncateTable();
+    getCollection().insertMany(items.stream().map(MongoCopyConformanceTest::createDocument).toList());
+    List<?> columns =
+        Stream.of("id", "owner", "amount", "note")
+            .map(name -> Map.of("name", name, "type", name.equals("note") ? "text" : "bigint"))
+            .toList();
+    Map<String, ?> tables = Map.of("item", Map.of("columns", columns, "primary_key", List.of("id")));
+    return new ConnectorHarness(
+            "store", Map.of("type", "mongodb", "uri", server.getUri("reader"), "database", "store", "tables", tables))
+        .discoverTables();
+  }
+
+  @Override
+  void commitWrites(List<Write> writes) {
+    try (ClientSession session = server.client().startSession()) {
+      session.withTransaction(
+          () -> {
+            writes.forEach(write -> applyWrite(session, write));
+            return true;
+          },
+          TransactionOptions.builder().writeConcern(WriteConcern.W1).build());
+    }
+  }
+
+  @Override
+  boolean hasTransactions() {
+    return true;
+  }
+
+  @Override
+  void truncateTable() {
+    server.getDatabase().drop();
+    server.runCommand(
+        "{createIndexes: 'item', indexes: [{key: {id: 1}, name: 'id', unique: true}, {key: {owner: 1}, name: 'owner'}]}");
+  }
+
+  @Override
+  void revokeAccess() {
+    server.runAdminCommand(ROLE_COMMAND.formatted("revokeRolesFromUser"));
+  }
+
+  @Override
+  void changeDefinition() {
+    server.runAdminCommand("{renameCollection: 'store.item', to: 'store.source'}");
+    server.runCommand("{create: 'item', viewOn: 'source', pipeline: [{$set: {note: 'hidden'}}]}");
+  }
+
+  @Override
+  void interruptFeed() {
+    server.runAdminCommand("{killAllSessions: [{user: 'reader', db: 'admin'}]}");
+  }
+
+  private static void applyWrite(ClientSession session, Write write) {
+    if (write.before() == null) {
+      getCollection().insertOne(session, createDocument(write.after()));
+    } else if (write.after() == null) {
+      getCollection().deleteOne(session, new Document("id", write.before().id()));
+    } else {
+      getCollection()
+          .updateOne(session, new Document("id", write.before().id()), new Document("$set", createDocument(write.after())));
+    }
+  }
+
+  private static MongoCollection<Document> getCollection() {
+    return server.getDatabase().getCollection("item");
+  }
+
+  private static Document createDocument(Item item) {
+    return new Document("id", item.id()).append("owner", item.owner()).append("amount", item.amount()).append("note", item.note());
+  }
+}

@@ -1,9 +1,9 @@
 package dev.shunter.segments.table;
 
-import dev.shunter.core.connector.RowChange;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.ChangeTracking;
+import dev.shunter.core.connector.RowChange;
 import dev.shunter.core.connector.TableChanges;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
@@ -188,10 +188,14 @@ final class FeedCopy extends TableCopy {
   }
 
   private ChangeApplication createApplication(
-      SegmentMap segments, List<RowChange> changes, TableState.Position from, TableState.Position to) {
+      SegmentMap segments,
+      List<RowChange> changes,
+      TableState.Position from,
+      TableState.Position to) {
     ChangeApplication application = new ChangeApplication(this, segments, changes);
     return !application.getLostSegments().isEmpty()
-            && backend.getCopySource().completeChanges(getTable(), from, to) instanceof List<RowChange> completed
+            && backend.getCopySource().completeChanges(getTable(), from, to)
+                instanceof List<RowChange> completed
         ? new ChangeApplication(this, segments, completed)
         : application;
   }

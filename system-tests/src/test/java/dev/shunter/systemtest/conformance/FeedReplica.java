@@ -1,6 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import java.util.Objects;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +26,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -82,12 +82,18 @@ final class FeedReplica {
         : source.readChanges(table, position, barrier, timeout.toNanos());
   }
 
-  /** Returns the new row of each change up to a new barrier, with the values that were looked up. */
+  /**
+   * Returns the new row of each change up to a new barrier, with the values that were looked up.
+   */
   List<List<Object>> readCompletedRows() {
     Position barrier = readBarrier();
-    assertThat(source.readChanges(table, position, barrier, TIMEOUT.toNanos())).isInstanceOf(TableChanges.Rows.class);
+    assertThat(source.readChanges(table, position, barrier, TIMEOUT.toNanos()))
+        .isInstanceOf(TableChanges.Rows.class);
     return source.completeChanges(table, position, barrier).stream()
-        .map(RowChange::newRow).filter(Objects::nonNull).map(this::formatRow).toList();
+        .map(RowChange::newRow)
+        .filter(Objects::nonNull)
+        .map(this::formatRow)
+        .toList();
   }
 
   void assertReset() {

@@ -4,13 +4,13 @@ import com.mongodb.TransactionOptions;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
+import dev.shunter.systemtest.conformance.MongoDeployment.Server;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import dev.shunter.systemtest.conformance.MongoDeployment.Server;
 
 final class MongoCopyConformanceTest extends CopyConformance {
   private static final MongoDeployment DEPLOYMENT = new MongoDeployment();
@@ -31,14 +31,25 @@ final class MongoCopyConformanceTest extends CopyConformance {
   ConnectorHarness createTable(List<Item> items) {
     server.runAdminCommand(ROLE_COMMAND.formatted("grantRolesToUser"));
     truncateTable();
-    getCollection().insertMany(items.stream().map(MongoCopyConformanceTest::createDocument).toList());
+    getCollection()
+        .insertMany(items.stream().map(MongoCopyConformanceTest::createDocument).toList());
     List<?> columns =
         Stream.of("id", "owner", "amount", "note")
             .map(name -> Map.of("name", name, "type", name.equals("note") ? "text" : "bigint"))
             .toList();
-    Map<String, ?> tables = Map.of("item", Map.of("columns", columns, "primary_key", List.of("id")));
+    Map<String, ?> tables =
+        Map.of("item", Map.of("columns", columns, "primary_key", List.of("id")));
     return new ConnectorHarness(
-            "store", Map.of("type", "mongodb", "uri", server.getUri("reader"), "database", "store", "tables", tables))
+            "store",
+            Map.of(
+                "type",
+                "mongodb",
+                "uri",
+                server.getUri("reader"),
+                "database",
+                "store",
+                "tables",
+                tables))
         .discoverTables();
   }
 
@@ -89,7 +100,10 @@ final class MongoCopyConformanceTest extends CopyConformance {
       getCollection().deleteOne(session, new Document("id", write.before().id()));
     } else {
       getCollection()
-          .updateOne(session, new Document("id", write.before().id()), new Document("$set", createDocument(write.after())));
+          .updateOne(
+              session,
+              new Document("id", write.before().id()),
+              new Document("$set", createDocument(write.after())));
     }
   }
 
@@ -98,6 +112,9 @@ final class MongoCopyConformanceTest extends CopyConformance {
   }
 
   private static Document createDocument(Item item) {
-    return new Document("id", item.id()).append("owner", item.owner()).append("amount", item.amount()).append("note", item.note());
+    return new Document("id", item.id())
+        .append("owner", item.owner())
+        .append("amount", item.amount())
+        .append("note", item.note());
   }
 }

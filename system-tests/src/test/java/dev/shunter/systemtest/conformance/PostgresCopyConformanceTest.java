@@ -11,13 +11,15 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+
 final class PostgresCopyConformanceTest extends CopyConformance {
   private static ReplicatedPostgres servers;
 
   @BeforeAll
   static void startServers() throws SQLException {
     servers = new ReplicatedPostgres(SharedFixtures.createDirectory("copies"));
-    servers.primary.executeStatement("CREATE ROLE reader LOGIN REPLICATION; CREATE PUBLICATION shunter FOR ALL TABLES");
+    servers.primary.executeStatement(
+        "CREATE ROLE reader LOGIN REPLICATION; CREATE PUBLICATION shunter FOR ALL TABLES");
   }
 
   @AfterAll
@@ -32,17 +34,31 @@ final class PostgresCopyConformanceTest extends CopyConformance {
         DROP TABLE IF EXISTS item; CREATE TABLE item (id bigint PRIMARY KEY, owner bigint, amount bigint, note text);
         CREATE INDEX ON item (owner); GRANT SELECT ON item TO reader; INSERT INTO item VALUES %s; ANALYZE item
         """
-            .formatted(items.stream().map(PostgresCopyConformanceTest::formatRow).collect(Collectors.joining(","))));
+            .formatted(
+                items.stream()
+                    .map(PostgresCopyConformanceTest::formatRow)
+                    .collect(Collectors.joining(","))));
     ConnectorHarness created =
         new ConnectorHarness(
                 "shop",
-                Map.of("type", "postgresql", "host", "127.0.0.1", "port", servers.primary.getPort(),
-                    "database", "postgres", "user", "reader"))
+                Map.of(
+                    "type",
+                    "postgresql",
+                    "host",
+                    "127.0.0.1",
+                    "port",
+                    servers.primary.getPort(),
+                    "database",
+                    "postgres",
+                    "user",
+                    "reader"))
             .discoverTables();
     Conditions.waitUntil(
         "the feed tracks the table",
         FeedReplica.TIMEOUT,
-        () -> created.getConnector().findCopySource().findTracking(created.getTable("item")) instanceof ChangeTracking.Rows);
+        () ->
+            created.getConnector().findCopySource().findTracking(created.getTable("item"))
+                instanceof ChangeTracking.Rows);
     return created;
   }
 
@@ -51,7 +67,8 @@ final class PostgresCopyConformanceTest extends CopyConformance {
     servers.primary.executeStatement(
         writes.stream()
             .map(PostgresCopyConformanceTest::formatWrite)
-            .collect(Collectors.joining("; ", "SET synchronous_commit = off; BEGIN; ", "; COMMIT")));
+            .collect(
+                Collectors.joining("; ", "SET synchronous_commit = off; BEGIN; ", "; COMMIT")));
   }
 
   @Override
@@ -76,7 +93,8 @@ final class PostgresCopyConformanceTest extends CopyConformance {
 
   @Override
   void interruptFeed() throws SQLException {
-    servers.primary.executeStatement("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
+    servers.primary.executeStatement(
+        "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
   }
 
   private static String formatWrite(Write write) {
@@ -84,12 +102,18 @@ final class PostgresCopyConformanceTest extends CopyConformance {
       return "INSERT INTO item VALUES " + formatRow(write.after());
     }
     String action =
-        write.after() == null ? "DELETE FROM item" : "UPDATE item SET (id, owner, amount, note) = " + formatRow(write.after());
+        write.after() == null
+            ? "DELETE FROM item"
+            : "UPDATE item SET (id, owner, amount, note) = " + formatRow(write.after());
     return action + " WHERE id = " + write.before().id();
   }
 
   private static String formatRow(Item item) {
     return "(%d, %d, %d, %s)"
-        .formatted(item.id(), item.owner(), item.amount(), item.note() == null ? null : Sql.quoteLiteral(item.note()));
+        .formatted(
+            item.id(),
+            item.owner(),
+            item.amount(),
+            item.note() == null ? null : Sql.quoteLiteral(item.note()));
   }
 }

@@ -1,42 +1,42 @@
 package dev.shunter.connector.mongodb;
 
-import com.mongodb.ReadConcern;
-import dev.shunter.connector.mongodb.stream.ChangeCompletion;
-import dev.shunter.core.connector.RowChange;
-import java.time.Duration;
-import java.util.function.Function;
-import org.bson.BsonArray;
-import org.bson.BsonInt32;
-import org.bson.BsonString;
-import org.bson.BsonTimestamp;
-import org.bson.BsonValue;
-import org.bson.RawBsonDocument;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
+import com.mongodb.ReadConcern;
 import dev.shunter.connector.mongodb.codec.RowIds;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
+import dev.shunter.connector.mongodb.stream.ChangeCompletion;
 import dev.shunter.connector.mongodb.stream.EventDecoder;
 import dev.shunter.connector.mongodb.stream.StreamPosition;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.RowChange;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableChanges;
 import dev.shunter.core.connector.TableState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.bson.BsonTimestamp;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,18 +117,25 @@ final class MongoCopySource implements CopySource {
     Function<List<RawBsonDocument>, TableChanges> decoder =
         events ->
             ChangeCompletion.decodeEvents(
-                trackedCollections.get(table).decoder(), events, ids -> findDocuments(getHandle(table), ids, end.time()));
-    return backend.feed().readChanges(getHandle(table).name(), decoder, (StreamPosition) from, end, 0)
+                trackedCollections.get(table).decoder(),
+                events,
+                ids -> findDocuments(getHandle(table), ids, end.time()));
+    return backend
+                .feed()
+                .readChanges(getHandle(table).name(), decoder, (StreamPosition) from, end, 0)
             instanceof TableChanges.Rows rows
         ? rows.changes()
         : null;
   }
 
   /** Returns the documents that fit in one response, and none after a failure. */
-  private List<BsonValue> findDocuments(CollectionHandle collection, List<BsonValue> ids, BsonTimestamp time) {
+  private List<BsonValue> findDocuments(
+      CollectionHandle collection, List<BsonValue> ids, BsonTimestamp time) {
     BsonDocument projection = new BsonDocument();
     if (collection.fields().stream().noneMatch(Field::hasLiteralName)) {
-      collection.fields().forEach(field -> projection.put(field.splitPath().getFirst(), BsonBoolean.TRUE));
+      collection
+          .fields()
+          .forEach(field -> projection.put(field.splitPath().getFirst(), BsonBoolean.TRUE));
     }
     BsonDocument command =
         new BsonDocument("find", new BsonString(collection.name()))
@@ -138,8 +145,12 @@ final class MongoCopySource implements CopySource {
             .append("singleBatch", BsonBoolean.TRUE)
             .append("readConcern", ReadConcern.SNAPSHOT.asDocument().append("atClusterTime", time));
     try {
-      return backend.client().getDatabase(LOOKUP_TIMEOUT).runCommand(command, RawBsonDocument.class)
-          .getDocument("cursor").getArray("firstBatch");
+      return backend
+          .client()
+          .getDatabase(LOOKUP_TIMEOUT)
+          .runCommand(command, RawBsonDocument.class)
+          .getDocument("cursor")
+          .getArray("firstBatch");
     } catch (MongoException | IllegalStateException _) {
       return List.of();
     }

@@ -2,6 +2,7 @@ package dev.shunter.connector.mongodb.stream;
 
 import dev.shunter.connector.mongodb.codec.RowIds;
 import dev.shunter.core.connector.RowChange;
+import dev.shunter.core.connector.RowChange.Marker;
 import dev.shunter.core.connector.TableChanges;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +13,6 @@ import org.bson.BsonNull;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
-import dev.shunter.core.connector.RowChange.Marker;
 
 /**
  * Fills in the values that events lack from the documents after the last event. MongoDB's own
@@ -34,19 +34,22 @@ public final class ChangeCompletion {
     List<BsonValue> ids =
         IntStream.range(0, events.size())
             .filter(index -> hasMarker(rows.changes().get(index)))
-            .mapToObj(index -> events.get(index).getDocument("documentKey").get("_id", BsonNull.VALUE))
+            .mapToObj(
+                index -> events.get(index).getDocument("documentKey").get("_id", BsonNull.VALUE))
             .distinct()
             .limit(MAXIMUM_DOCUMENT_COUNT)
             .toList();
     Map<List<Object>, List<@Nullable Object>> laterRows = new HashMap<>();
     for (BsonValue document : reader.apply(ids)) {
       laterRows.put(
-          RowIds.computeRowId(document.asDocument().get("_id", BsonNull.VALUE)), decoder.decodeDocument(document));
+          RowIds.computeRowId(document.asDocument().get("_id", BsonNull.VALUE)),
+          decoder.decodeDocument(document));
     }
     for (RowChange change : rows.changes().reversed()) {
       List<@Nullable Object> row = change.newRow();
       if (row != null
-          && laterRows.get(row.subList(row.size() - RowIds.PART_COUNT, row.size())) instanceof List<@Nullable Object> laterRow) {
+          && laterRows.get(row.subList(row.size() - RowIds.PART_COUNT, row.size()))
+              instanceof List<@Nullable Object> laterRow) {
         fillRow(row, laterRow);
       }
     }
@@ -54,7 +57,8 @@ public final class ChangeCompletion {
   }
 
   private static boolean hasMarker(RowChange change) {
-    return change.newRow() instanceof List<?> row && row.stream().anyMatch(Marker.class::isInstance);
+    return change.newRow() instanceof List<?> row
+        && row.stream().anyMatch(Marker.class::isInstance);
   }
 
   /** Also turns {@code laterRow} into what is known about the row before this change. */

@@ -1,8 +1,11 @@
 package dev.shunter.engine.run;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.shunter.engine.execution.Attempt;
 import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.planner.fallback.PlanSequence;
+import dev.shunter.planner.search.PlanAnnotation.Statement;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -30,7 +33,7 @@ final class TimeoutMonitor implements AutoCloseable {
     private Registration(PlanSequence sequence, Attempt attempt) {
       this.sequence = sequence;
       this.attempt = attempt;
-      checkNanos = System.nanoTime() + sequence.getRemainingNanos(measureProgress());
+      checkNanos = System.nanoTime() + sequence.getCheckDelayNanos(measureProgress());
     }
 
     @Override
@@ -43,23 +46,25 @@ final class TimeoutMonitor implements AutoCloseable {
       sequence.checkTimeout(progress);
       // A stop has no effect between two runs of an attempt, so it is repeated at every tick.
       boolean isStopping = sequence.stopIfReplaced(attempt::abandonRun);
-      checkNanos = System.nanoTime() + (isStopping ? 0 : sequence.getRemainingNanos(progress));
+      checkNanos = System.nanoTime() + (isStopping ? 0 : sequence.getCheckDelayNanos(progress));
       isChecking = false;
     }
 
     /** The execution time is 0 while the run only waits in queues. */
     private PlanSequence.Progress measureProgress() {
       if (!(attempt.getRunningPlan() instanceof Attempt.RunningPlan running)) {
-        return new PlanSequence.Progress(sequence.getStep().plan(), 0, null);
+        return new PlanSequence.Progress(sequence.getStep().plan(), 0, List.of(), null);
       }
       FragmentStatistics slowest = null;
       long statementNanos = 0;
       long waitNanos = 0;
-      boolean isPending = false;
+      List<Statement> unfinished = new ArrayList<>();
       for (FragmentStatistics fragment : running.execution().getStatistics().fragments()) {
         statementNanos += sumExecutionNanos(fragment);
         waitNanos += fragment.slotWaitNanos();
-        isPending |= !fragment.isComplete();
+        if (!fragment.isComplete()) {
+unfinished.add(running.plan().getStatement(fragment.fragmentId()));
+}
         if (fragment.runningNanos() > 0
             && (slowest == null || sumExecutionNanos(fragment) > sumExecutionNanos(slowest))) {
           slowest = fragment;
@@ -68,11 +73,10 @@ final class TimeoutMonitor implements AutoCloseable {
       long elapsedNanos = System.nanoTime() - running.startNanos();
       return slowest == null
           ? new PlanSequence.Progress(
-              running.plan(), isPending ? 0 : elapsedNanos - waitNanos, null)
+              running.plan(), unfinished.isEmpty() ? elapsedNanos - waitNanos : 0, unfinished, null)
           : new PlanSequence.Progress(
               running.plan(),
-              Math.min(elapsedNanos, statementNanos),
-              running.plan().getStatement(slowest.fragmentId()));
+              Math.min(elapsedNanos, statementNanos), unfinished, running.plan().getStatement(slowest.fragmentId()));
     }
   }
 

@@ -53,7 +53,7 @@ final class FallbackSelector {
           best = new Fallback(plan, nanos, stalls);
         }
       }
-      if (best != null && best.expectedNanos <= limitNanos) {
+      if ((best == null ? Double.POSITIVE_INFINITY : best.expectedNanos) <= limitNanos) {
         break;
       }
     }

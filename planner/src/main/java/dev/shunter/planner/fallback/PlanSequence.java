@@ -42,9 +42,12 @@ public final class PlanSequence {
    * @param slowestStatement the unfinished statement with the longest execution time, if any
    */
   public record Progress(
-      PhysicalPlan plan, long executionNanos, @Nullable Statement slowestStatement) {}
+      PhysicalPlan plan, long executionNanos, List<Statement> unfinishedStatements, @Nullable Statement slowestStatement) {}
 
-  private final Decision decision;
+  /** How often a first run looks for the timeouts of other queries, within its own timeout. */
+private static final int CHECKS_PER_TIMEOUT = 5;
+
+private final Decision decision;
   private final StatementTimeouts timeouts;
   private final LongSupplier clock;
   private final long startNanos;
@@ -63,7 +66,8 @@ public final class PlanSequence {
   private PhysicalPlan primaryPlan;
   private @Nullable RunResult timedOutResult;
   private @Nullable Statement timedOutStatement;
-  private boolean hasEnded;
+  private int ownTimeoutCount;
+private boolean hasEnded;
 
   /** {@code mayUseFallback} is false for a query that must not run twice, or has a forced plan. */
   public PlanSequence(
@@ -82,8 +86,8 @@ public final class PlanSequence {
             FallbackSchedule.computeTimeout(decision.getExpectedNanos(), history != null),
             history == null ? 1 : history.getLatencyRatio(),
             startNanos);
-    if (mayUseFallback && findInitialFallback() instanceof Fallback fallback) {
-      schedule.skipPrimaryRun();
+    if (mayUseFallback && findEarlyFallback(decision.plan().getStatements(), startNanos) instanceof Fallback fallback) {
+      schedule.skipPrimaryRun(startNanos);
       firstStep = createFallbackStep(fallback);
     } else {
       firstStep = new Step(primaryPlan, StallSet.EMPTY, false);
@@ -130,8 +134,12 @@ public final class PlanSequence {
     return schedule.getLowerBoundNanos();
   }
 
-  /** Returns the least time until {@link #checkTimeout} can have an effect. */
-  public synchronized long getRemainingNanos(Progress progress) {
+  /** Returns the time until {@link #checkTimeout} is due. */
+  public synchronized long getCheckDelayNanos(Progress progress) {
+  return Math.min(getRemainingNanos(progress), schedule.getTimeoutNanos() / CHECKS_PER_TIMEOUT);
+}
+
+private synchronized long getRemainingNanos(Progress progress) {
     long remainingNanos =
         schedule.getRemainingNanos(
             nextStep == null ? progress.executionNanos : 0, clock.getAsLong());
@@ -146,8 +154,14 @@ public final class PlanSequence {
 
   /** Chooses the next step if the running one is due. May search for a plan. */
   public void checkTimeout(Progress progress) {
-    synchronized (this) {
-      if (hasEnded || getRemainingNanos(progress) > 0) {
+if (getRemainingNanos(progress) > 0) {
+  if (getLowerBoundNanos() == 0 && progress.plan.equals(decision.plan())
+      && findEarlyFallback(progress.unfinishedStatements, clock.getAsLong()) instanceof Fallback fallback) {
+    scheduleEarlyFallback(progress, fallback);
+  }
+  return;
+}
+synchronized (this) { if (hasEnded) {
         return;
       }
       if (schedule.isFallbackRunning()) {
@@ -155,7 +169,8 @@ public final class PlanSequence {
         return;
       }
       finishRetry();
-      timedOutStatement = progress.slowestStatement;
+      ownTimeoutCount++;
+timedOutStatement = progress.slowestStatement;
       if (timedOutStatement != null) {
 
         long nowNanos = clock.getAsLong();
@@ -180,8 +195,7 @@ public final class PlanSequence {
 
   /** Requires {@link #hasNextStep}. {@code totalResult} is the sum over all steps so far. */
   public synchronized Step startNextStep(RunResult totalResult) {
-    if (!step.isFallback) {
-      timedOutResult = selectStepResult(totalResult);
+    if (!step.isFallback && ownTimeoutCount > 0) { timedOutResult = selectStepResult(totalResult);
       primaryPlan = step.plan;
     }
     discardedResult = totalResult;
@@ -240,11 +254,11 @@ public final class PlanSequence {
     return decision.getExpectedNanos() * Math.pow(PlanHistory.SLOWDOWN_BOUND, timeoutCount);
   }
 
-  private @Nullable Fallback findInitialFallback() {
+  /** Returns a fallback if other queries have timed out in one of {@code statements}. */
+private @Nullable Fallback findEarlyFallback(List<Statement> statements, long nowNanos) {
     List<Statement> lateStatements = new ArrayList<>(0);
     int timeoutCount = 0;
-    for (Statement statement : decision.plan().getStatements()) {
-      int count = timeouts.countTimeouts(statement, startNanos);
+    for (Statement statement : statements) { int count = timeouts.countTimeouts(statement, nowNanos);
       if (count > 0) {
         lateStatements.add(statement);
         timedOutStatement = statement;
@@ -257,27 +271,37 @@ public final class PlanSequence {
     double limitNanos =
         Math.min(
             computeReplacementLimit(timeoutCount),
-            (double) schedule.getTimeoutNanos() / FallbackSchedule.FALLBACK_RATIO);
+            (double) schedule.getTimeoutNanos());
     Fallback fallback =
         findFallback(lateStatements, Set.of(decision.plan().getPlanId()), limitNanos);
     return fallback == null
             || fallback.expectedNanos() > limitNanos
-            || timeouts.hasFallbackFailed(fallback.plan(), startNanos)
+            || timeouts.hasFallbackFailed(fallback.plan(), nowNanos)
         ? null
         : fallback;
   }
 
   private @Nullable Fallback findFallback(
       List<Statement> lateStatements, Set<Long> excludedPlanIds, double limitNanos) {
-    try {
-      return FallbackSelector.selectFallback(decision, lateStatements, excludedPlanIds, limitNanos);
+    // Several timeouts of other queries implicate the operator, so no plan with it is eligible.
+boolean isOperatorStalled = lateStatements.stream().anyMatch(each -> timeouts.countOperatorTimeouts(each, startNanos) > Math.max(1, ownTimeoutCount));
+try { return FallbackSelector.selectFallback(decision, lateStatements, excludedPlanIds, isOperatorStalled || ownTimeoutCount == 0 ? Double.POSITIVE_INFINITY : limitNanos);
     } catch (SqlException _) {
       // The search exceeded its budget or lost a backend, which must not fail the primary plan.
       return null;
     }
   }
 
-  private synchronized void scheduleFallback(Progress progress, @Nullable Fallback fallback) {
+  private synchronized void scheduleEarlyFallback(Progress progress, Fallback fallback) {
+  if (!hasEnded) {
+    // Only the minimum timeout has kept such a run from timing out itself, so its class learns too.
+    ownTimeoutCount += progress.executionNanos > FallbackSchedule.TIMEOUT_RATIO * decision.getExpectedNanos() ? 1 : 0;
+    schedule.skipPrimaryRun(clock.getAsLong());
+    nextStep = createFallbackStep(fallback);
+  }
+}
+
+private synchronized void scheduleFallback(Progress progress, @Nullable Fallback fallback) {
     if (hasEnded) {
       return;
     }
@@ -309,7 +333,7 @@ public final class PlanSequence {
     return findFallback(
         lateStatements,
         excludedPlanIds,
-        (double) progress.executionNanos / FallbackSchedule.FALLBACK_RATIO);
+        (double) progress.executionNanos);
   }
 
   private void endOverdueFallback(Progress progress) {

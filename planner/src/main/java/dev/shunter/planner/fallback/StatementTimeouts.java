@@ -31,7 +31,12 @@ public final class StatementTimeouts {
     return count;
   }
 
-  OptionalLong tryStartRetry(Statement statement, Object owner, long nowNanos) {
+  int countOperatorTimeouts(Statement statement, long nowNanos) {
+  List<Long> keys = listKeys(statement);
+  return keys.size() == 1 ? 0 : timeouts.countTimeouts(keys.getLast(), nowNanos);
+}
+
+OptionalLong tryStartRetry(Statement statement, Object owner, long nowNanos) {
     return timeouts.tryStartRetry(listKeys(statement).getLast(), owner, nowNanos);
   }
 

@@ -88,12 +88,13 @@ public final class FallbackSchedule {
         : timeoutNanos - executionNanos;
   }
 
-  /** Starts the query with a fallback, because other queries have measured its plan's timeout. */
-  public void skipPrimaryRun() {
-    checkState(lowerBoundNanos == 0, "a run of the query has already timed out");
-    lowerBoundNanos = (long) (timeoutNanos / latencyRatio);
-    isFallbackRunning = true;
-  }
+  /** Replaces the first run by a fallback, because other queries have measured its plan's timeout. */
+public void skipPrimaryRun(long nowNanos) {
+checkState(lowerBoundNanos == 0, "a run of the query has already timed out");
+lowerBoundNanos = (long) (Math.max(timeoutNanos, nowNanos - startNanos) / latencyRatio);
+runStartNanos = nowNanos;
+isFallbackRunning = true;
+}
 
   /**
    * Replaces a primary run that is due by a fallback, or else extends its timeout.

@@ -337,6 +337,12 @@ private synchronized void scheduleFallback(Progress progress, @Nullable Fallback
   }
 
   private void endOverdueFallback(Progress progress) {
+if (timedOutStatement != null) {
+  schedule.raiseLowerBound(timeouts.measureStall(timedOutStatement, startNanos));
+}
+if (getRemainingNanos(progress) > 0) {
+  return;
+}
     OptionalLong retryAgeNanos =
         timedOutStatement == null
             ? OptionalLong.empty()

@@ -31,7 +31,11 @@ public final class StatementTimeouts {
     return count;
   }
 
-  int countOperatorTimeouts(Statement statement, long nowNanos) {
+  long measureStall(Statement statement, long startNanos) {
+  return timeouts.measureStall(listKeys(statement).getFirst(), startNanos);
+}
+
+int countOperatorTimeouts(Statement statement, long nowNanos) {
   List<Long> keys = listKeys(statement);
   return keys.size() == 1 ? 0 : timeouts.countTimeouts(keys.getLast(), nowNanos);
 }

@@ -124,7 +124,7 @@ isFallbackRunning = true;
   }
 
   /**
-   * Records that another query's run of the primary statement has already lasted {@code ageNanos}.
+   * Records that other queries have run the primary statement for {@code ageNanos} without a result.
    */
   public void raiseLowerBound(long ageNanos) {
     lowerBoundNanos = Math.max(lowerBoundNanos, ageNanos);

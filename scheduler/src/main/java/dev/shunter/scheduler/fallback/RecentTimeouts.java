@@ -49,7 +49,12 @@ public final class RecentTimeouts {
       }
     }
 
-    synchronized int countTimeouts(long nowNanos) {
+    synchronized long measureStall(long startNanos) {
+  long sinceNanos = hasCompleted && completionNanos - startNanos > 0 ? completionNanos : startNanos;
+return timeoutCount == 0 ? 0 : timeoutNanos - sinceNanos;
+}
+
+synchronized int countTimeouts(long nowNanos) {
       return nowNanos - timeoutNanos < LIFETIME_NANOS ? timeoutCount : 0;
     }
   }
@@ -78,7 +83,12 @@ public final class RecentTimeouts {
     entries.get(key, _ -> new Entry()).finishRetry(owner);
   }
 
-  /** Returns the consecutive timeouts, or 0 if the last one had expired by {@code nowNanos}. */
+  /** Returns the time from {@code startNanos} or the last completion, whichever is later, to the last timeout. */
+public long measureStall(long key, long startNanos) {
+  return entries.getIfPresent(key) instanceof Entry entry ? entry.measureStall(startNanos) : 0;
+}
+
+/** Returns the consecutive timeouts, or 0 if the last one had expired by {@code nowNanos}. */
   public int countTimeouts(long key, long nowNanos) {
     return entries.getIfPresent(key) instanceof Entry entry ? entry.countTimeouts(nowNanos) : 0;
   }

@@ -34,7 +34,7 @@ final class SimulatedAttempt {
   private final String user;
   private Slot slot;
   private long workStartNanos = -1;
-  private long discardedNanos;
+  
   private boolean hasStatement;
   private boolean hasEnded;
 
@@ -74,7 +74,7 @@ final class SimulatedAttempt {
             : workSamples.stream().mapToLong(WorkSample::nanos).sum()
                 + simulation.loop.getNanoTime()
                 - workStartNanos,
-        hasStatement ? plan.getStatements().get(workSamples.size()) : null);
+        plan.getStatements().stream().skip(workSamples.size()).toList(), hasStatement ? plan.getStatements().get(workSamples.size()) : null);
   }
 
   void cancelAttempt() {
@@ -95,7 +95,7 @@ final class SimulatedAttempt {
     CompletableFuture<Boolean> grant = new CompletableFuture<>();
     slot =
         getQueue()
-            .enqueue(new SlotRequest(user, 31L * getFlow() + index, estimateNanos, false), grant);
+            .enqueue(new SlotRequest(user, 31L * works.get(index).shape() + index, estimateNanos, false), grant);
     Runnable start =
         bindToSlot(
             () -> {
@@ -156,7 +156,7 @@ final class SimulatedAttempt {
 
   private void endAttempt(Status status) {
     hasEnded = true;
-    long nanos = 1 + discardedNanos;
+    long nanos = 1;
     double weightedLogLoad = 0;
     for (WorkSample sample : workSamples) {
       nanos += sample.nanos();
@@ -174,7 +174,5 @@ final class SimulatedAttempt {
     return queues.apply(works.get(workSamples.size()).site());
   }
 
-  private int getFlow() {
-    return Long.hashCode(works.get(workSamples.size()).shape());
-  }
+  
 }

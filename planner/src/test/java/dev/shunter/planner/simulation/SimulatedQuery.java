@@ -37,7 +37,7 @@ final class SimulatedQuery {
   private final Simulation simulation;
   private final Simulation.Node node;
   private final long startNanos;
-  private final boolean isVolatile;
+  private final boolean isPlanFixed;
   private final PlanSequence sequence;
   private final List<WorkSample> workSamples = new ArrayList<>();
   private SimulatedAttempt attempt;
@@ -48,11 +48,11 @@ final class SimulatedQuery {
     this.decision = decision;
     this.node = node;
     startNanos = simulation.loop.getNanoTime();
-    isVolatile = PlanProperties.isVolatile(decision.plan().getRoot());
+    isPlanFixed = decision.queryClass() == null || PlanProperties.isVolatile(decision.plan().getRoot());
     sequence =
-        new PlanSequence(decision, !isVolatile, node.timeouts(), simulation.loop::getNanoTime);
+        new PlanSequence(decision, !isPlanFixed, node.timeouts(), simulation.loop::getNanoTime);
     startStep(sequence.getStep());
-    if (!isVolatile) {
+    if (!isPlanFixed) {
       checkTimeout();
     }
   }
@@ -85,7 +85,7 @@ final class SimulatedQuery {
         simulation.loop.scheduleTask(ABORT_NANOS, attempt::cancelAttempt);
       }
       simulation.loop.scheduleTask(
-          Math.max(TICK_NANOS, sequence.getRemainingNanos(attempt.getProgress())),
+          Math.max(TICK_NANOS, sequence.getCheckDelayNanos(attempt.getProgress())),
           this::checkTimeout);
     }
   }
@@ -108,7 +108,7 @@ final class SimulatedQuery {
     isAnswered = true;
     latencyNanos = simulation.loop.getNanoTime() - startNanos;
     simulation.addObservation(sequence.finishQuery(totalResult), workSamples);
-    if (!isVolatile
+    if (!isPlanFixed
         && sequence.hasRunOnlyIncumbent()
         && node.sampler().trySampleQuery(decision, simulation.loop.getNanoTime())) {
       Objects.<CompletionStage<?>>requireNonNullElse(

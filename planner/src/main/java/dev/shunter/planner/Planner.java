@@ -1,5 +1,6 @@
 package dev.shunter.planner;
 
+import dev.shunter.model.PlanRecord;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.CacheLimit;
@@ -122,18 +123,13 @@ public final class Planner {
   private PhysicalPlan forcePlan(QueryTemplate template, PlanningSubject subject, Policy policy) {
     return switch (policy.kind()) {
       case RANDOM -> subject.replan(policy, Restrictions.NONE);
-      case FROZEN -> {
-        PlanHistory history = subject.findHistory();
-        long planId = history == null ? 0 : history.getBestPlan().planId();
-        yield getOrCompute(
-            forcedPlans,
-            new ForcedKey(template, Hashes.combine(subject.classKey(), planId), policy.kind()),
-            () ->
-                history != null
-                        && subject.rebuildPlan(history.getBestPlan()) instanceof PhysicalPlan plan
-                    ? plan
-                    : subject.replan(Policy.LEARNED, Restrictions.NONE));
-      }
+      case FROZEN, PINNED -> {
+ PlanHistory history = subject.findHistory();
+ PlanRecord record = history == null ? null : policy.kind() == Policy.Kind.PINNED ? history.getFastestPlan() : history.getBestPlan();
+ long planId = record == null ? 0 : record.planId();
+ yield getOrCompute(forcedPlans, new ForcedKey(template, Hashes.combine(subject.classKey(), planId), policy.kind()),
+   () -> record != null && subject.rebuildPlan(record) instanceof PhysicalPlan plan ? plan : subject.replan(Policy.LEARNED, Restrictions.NONE));
+}
       case CANDIDATE -> {
         List<PhysicalPlan> plans =
             getOrCompute(

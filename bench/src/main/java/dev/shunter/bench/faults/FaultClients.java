@@ -1,5 +1,6 @@
 package dev.shunter.bench.faults;
 
+import dev.shunter.bench.slowdown.PinnedComparison;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LoadDriver;
@@ -45,6 +46,7 @@ final class FaultClients {
   private final List<String> plannerNames;
   private final List<String> backends;
   private final LedgerWriter writer;
+private final PinnedComparison comparison;
   private final SplittableRandom random;
   private final Queue<History.Operation> operations = new ConcurrentLinkedQueue<>();
 
@@ -52,14 +54,14 @@ final class FaultClients {
       BenchEnvironment environment,
       LoadOptions load,
       ClusterMonitor monitor,
-      LedgerWriter writer,
-      Duration faultDuration,
+      LedgerWriter writer, PinnedComparison comparison, Duration faultDuration,
       long seed)
       throws SQLException {
     this.environment = environment;
     this.load = load;
     this.monitor = monitor;
     this.writer = writer;
+this.comparison = comparison;
     domains = environment.getDomains();
     workload = environment.createWorkload();
     plannerNames =
@@ -111,10 +113,9 @@ final class FaultClients {
                     _ -> isFinished.get() ? 0 : queries.getRate(plannerRate),
                     _ -> planner));
       }
-      tasks.add(
-          () -> {
-            try {
-              action.run();
+      long twinSeed = random.nextLong();
+tasks.add(() -> comparison.sendPairs(environment, load.connectionCount, second -> isFinished.get() ? 0 : rateAtSecond.applyAsDouble(second), Duration.ofDays(1), twinSeed));
+tasks.add( () -> { try { action.run();
             } finally {
               isFinished.set(true);
             }

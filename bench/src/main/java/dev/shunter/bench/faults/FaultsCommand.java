@@ -1,5 +1,7 @@
 package dev.shunter.bench.faults;
 
+import dev.shunter.bench.slowdown.BoundCheck;
+import dev.shunter.bench.slowdown.PinnedComparison;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
@@ -23,6 +25,7 @@ import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import dev.shunter.sandbox.write.Writers;
+import dev.shunter.bench.slowdown.Run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +66,7 @@ public final class FaultsCommand implements Callable<Integer> {
   private static final Duration HEALTHY_INTERVAL = Duration.ofSeconds(2);
 
   private final ViewCheck viewCheck = new ViewCheck();
+private final PinnedComparison comparison = new PinnedComparison();
 
   @Mixin private EnvironmentOptions environmentOptions = new EnvironmentOptions();
   @Mixin private LoadOptions load = new LoadOptions();
@@ -188,7 +192,7 @@ public final class FaultsCommand implements Callable<Integer> {
     Duration faultDuration = Duration.ofSeconds(faultSeconds);
     try (var monitor = new ClusterMonitor(environment.listPlanners("learned"))) {
       var writer = new LedgerWriter(sandbox);
-      var clients = new FaultClients(environment, load, monitor, writer, faultDuration, seed);
+      var clients = new FaultClients(environment, load, monitor, writer, comparison, faultDuration, seed);
       var recorder = new OutageRecorder(sandbox, writer);
       recorder.waitUntilRecovered();
       try (writer;
@@ -290,21 +294,13 @@ public final class FaultsCommand implements Callable<Integer> {
     var checks = new CheckList();
     Queue<String> replayFailures = new ArrayDeque<>();
     try (var replay = new PlanReplay(environment, replayFailures)) {
-      SlowdownReport slowdowns =
-          SlowdownCheck.checkRuns(
-              report.listUnaffectedRuns(),
+      List<Run> runs = report.listUnaffectedRuns();
+SlowdownReport slowdowns =
+          SlowdownCheck.checkRuns(runs,
               history.executions(),
               replay,
               run -> history.isDuringOutage(run.record()));
-      slowdowns.printSummary();
-      checks.requireAtLeast(
-          "runs compared with their best-known plan", slowdowns.comparedCount(), 1);
-      checks.requireAtMost(
-          "P3: runs above 3x due to the plan", slowdowns.countRuns(SlowdownReport.Cause.PLAN), 0);
-      checks.requireAtMost(
-          "P3: runs above 3x due to the race or queue",
-          slowdowns.countRuns(SlowdownReport.Cause.SCHEDULING),
-          0);
+      BoundCheck.addChecks(checks, "P3", runs, history.executions(), slowdowns, comparison);
     }
     replayFailures.forEach(System.out::println);
     checks.requireAtMost("replay: errors and wrong answers", replayFailures.size(), 0);

@@ -21,7 +21,8 @@ public final class ExecutionHistory implements AutoCloseable {
       """
       SELECT query_id || ' ' || finished_at, extract(epoch FROM finished_at), extract(epoch FROM now() - finished_at),
              current_setting('shunter.node'), observation_id, class_id, plan_id, placement, reason, is_exploration,
-             elapsed_ms, error_code
+             elapsed_ms, error_code, incumbent_plan_id, execution_ms, discarded_ms, lower_bound_ms, rival_ms,
+             elapsed_ms - planning_ms - execution_ms - durability_ms AS queue_ms
       FROM shunter.local_queries
       WHERE policy = 'learned' AND plan_id IS NOT NULL
         AND finished_at > least(to_timestamp(? - 0.5), now() - interval '2.5 seconds')
@@ -79,7 +80,7 @@ public final class ExecutionHistory implements AutoCloseable {
                 rows.getString("reason").intern(),
                 rows.getBoolean("is_exploration"),
                 rows.getDouble("elapsed_ms"),
-                rows.getString("error_code")));
+                rows.getString("error_code"), new Execution.Breakdown(rows.getString("incumbent_plan_id").intern(), rows.getDouble("execution_ms"), rows.getDouble("queue_ms"), rows.getDouble("discarded_ms"), rows.getDouble("lower_bound_ms"), rows.getDouble("rival_ms"))));
       }
       lastFinishSeconds.merge(planner, lastSecond, Math::max);
     } catch (SQLException exception) {

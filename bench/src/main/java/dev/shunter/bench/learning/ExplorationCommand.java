@@ -1,5 +1,8 @@
 package dev.shunter.bench.learning;
 
+import dev.shunter.bench.slowdown.BoundCheck;
+import java.util.function.DoubleUnaryOperator;
+import dev.shunter.bench.slowdown.PinnedComparison;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
@@ -166,6 +169,8 @@ public final class ExplorationCommand implements Callable<Integer> {
     /** When a backend's speed last changed. Earlier measurements make no plan a known one. */
     private long driftNanos = System.nanoTime();
 
+private PinnedComparison comparison = new PinnedComparison();
+
     PhaseRunner(
         ClusterControl cluster,
         LoadDriver driver,
@@ -313,37 +318,34 @@ public final class ExplorationCommand implements Callable<Integer> {
               .filter(execution -> execution.endNanos() >= driftNanos)
               .toList();
       try (var replay = new PlanReplay(cluster.environment(), replayFailures)) {
-        SlowdownReport report =
-            SlowdownCheck.checkRuns(
-                Run.matchExecutions(records, observationIds::remove, executions),
+        List<Run> runs = Run.matchExecutions(records, observationIds::remove, executions);
+SlowdownReport report = SlowdownCheck.checkRuns(runs,
                 executions,
                 replay,
                 _ -> false);
         unloggedEndNanos.addAll(replay.getAnswerNanos());
-        report.printSummary();
-        checks.requireAtMost(
-            name + ": runs above 3x due to the plan, race or queue",
-            report.comparedCount() == 0 ? Double.NaN : report.listViolations().size(),
-            0);
+        BoundCheck.addChecks(checks, name, runs, executions, report, comparison);
+allRecords.addAll(comparison.listRecords());
+comparison = new PinnedComparison();
       }
     }
 
     private List<QueryRecord> sendLoad(String name, Supplier<Query> queries, Duration duration) {
       BudgetAudit.BusyTime startTime = budget.getBusyTime();
       long startNanos = System.nanoTime();
-      List<QueryRecord> records =
-          driver.runLoad(
-              queries,
-              allRecords.isEmpty()
-                  ? loadOptions.createWarmUpRate(phaseSeconds)
-                  : _ -> loadOptions.rate,
-              duration,
+      DoubleUnaryOperator rate = allRecords.isEmpty() ? loadOptions.createWarmUpRate(phaseSeconds) : _ -> loadOptions.rate;
+long twinSeed = ~environmentOptions.seed - allRecords.size();
+CompletableFuture<Void> twins = CompletableFuture.runAsync(
+  () -> Tasks.runStep("send pinned twins", () -> comparison.sendPairs(cluster.environment(), loadOptions.connectionCount, rate, duration, twinSeed)),
+  task -> new Thread(task).start());
+List<QueryRecord> records = driver.runLoad(queries, rate, duration,
               (record, connection) -> {
                 if (connection != null) {
                   observationIds.put(record, Observation.readLastId(connection));
                 }
               });
-      allRecords.addAll(records);
+      twins.join();
+allRecords.addAll(records);
       history.pollPlanners();
       phaseTable.printRow(
           name,

@@ -14,10 +14,10 @@ import java.util.stream.Collectors;
 /** The runs of one query class since the last drift, and the plans that are known for it. */
 final class ClassHistory {
   /** A plan is known after this many completed runs; the first plan of a class, after one. */
-  private static final int KNOWN_RUN_COUNT = 5;
+  static final int KNOWN_RUN_COUNT = 5;
 
   /** The time that a measurement gets to reach every planner's model. */
-  private static final Duration MODEL_LAG = Duration.ofSeconds(3);
+  static final Duration MODEL_LAG = Duration.ofSeconds(3);
 
   private final List<Run> runs;
   private final Map<String, Long> knownNanosByPlan = new HashMap<>();

@@ -18,11 +18,11 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * P3: no query runs more than 3 times slower than its best-known plan. Times come from the clients
+ * Finds the runs above 3 times their best-known plan's median under any load, and their causes. Times come from the clients
  * and from a {@link PlanTimer}. The planners supply only which plan of which class completed when.
  */
 public final class SlowdownCheck {
-  private static final double BOUND = 3;
+  static final double BOUND = 3;
   private static final double ALLOWANCE_MILLIS = 5;
 
   /** A garbage collection or the operating system can delay a single run by this much. */

@@ -22,7 +22,7 @@ public record SlowdownReport(
   public enum Cause {
     /** Its plan is over 3 times slower than a known plan. */
     PLAN,
-    /** Nothing else explains it, which leaves the race and the queue. */
+    /** Nothing else explains it, which leaves the load, timeouts and the queue. */
     SCHEDULING,
     /** During a fault, other templates on its planner or backend were delayed as much. */
     LOAD,
@@ -49,7 +49,7 @@ public record SlowdownReport(
 
   public void printSummary() {
     System.out.printf(
-        "  P3: %d runs compared, %d above 3x %s, of which %d failed; %d replays, %d of unavailable plans%n",
+        "  Tail latency: %d runs compared, %d above 3x the median %s, of which %d failed; %d replays, %d of unavailable plans%n",
         comparedCount,
         slowRuns.size(),
         slowRuns.stream()

@@ -118,7 +118,7 @@ class SlowdownCheckTest {
   }
 
   @Test
-  void findsDelayedRunsThatAreLabelledAsHedges() {
+  void findsDelayedRunsThatAreLabelledAsFallbacks() {
     for (int index = 0; index < 400; index++) {
       boolean isDelayed = index >= 50 && index % 10 == 0;
       addRun("planted", index / 10.0, isDelayed ? "twin" : "fast", isDelayed ? 5000 : 10);
@@ -198,7 +198,7 @@ class SlowdownCheckTest {
   private Execution addExecution(String classId, String planId, long endNanos) {
     executions.add(
         new Execution(
-            endNanos, "planner1", null, classId, planId, planId, "fallback", true, 1, null));
+            endNanos, "planner1", null, classId, planId, planId, "fallback", true, 1, null, new Execution.Breakdown(planId, 1, 0, 0, 0, 0)));
     return executions.getLast();
   }
 

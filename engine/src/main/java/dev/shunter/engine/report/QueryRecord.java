@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param executionMs the part of it spent running plans, without waits for connections
  * @param bestKnownMs the expected execution time of the class's best-known plan, if there was one
  * @param replanCount how often the plan was changed while the query ran
+ * @param incumbentPlanId the plan that the model prescribed; null if a peer does not send it
+ * @param discardedMs the time, waits included, in runs that timed out
+ * @param lowerBoundMs the latency that timeouts have shown the best-known plan to exceed
+ * @param rivalMs for an experiment, the {@code executionMs} of the query that it repeats
  * @param isPlanVisible whether the query's user may learn about its plan; false in the record of a
  *     peer that does not send it
  */
@@ -40,6 +44,6 @@ public record QueryRecord(
     long transferredRows,
     int replanCount,
     @Nullable String errorCode,
-    String node,
+    String node, @Nullable String incumbentPlanId, double discardedMs, double lowerBoundMs, double rivalMs,
     @NoColumn boolean isPlanVisible,
     @NoColumn @Nullable String accountId) {}

@@ -122,7 +122,7 @@ final class ExperimentRunner implements AutoCloseable {
             decision,
             trace,
             recorder.cluster().getCurrentModel().version(),
-            end.rows() != null);
+            end.rows() != null, experiment.getRivalNanos());
   }
 
   private static void cancelExperiment(CancellationToken cancellation) {

@@ -40,7 +40,11 @@ public final class Experiment {
     return challenger.plan();
   }
 
-  /** Returns the duration after which the challenger has lost by enough to be rejected. */
+  public long getRivalNanos() {
+return rival.elapsedNanos();
+}
+
+/** Returns the duration after which the challenger has lost by enough to be rejected. */
   public long getCutOffNanos() {
     return (long) (PlanHistory.DRIFT_RATIO * rival.elapsedNanos())
         + NOISE_NANOS

@@ -17,7 +17,7 @@ public record Policy(Kind kind, int candidateNumber) {
 
   private static final Pattern SYNTAX =
       Pattern.compile(
-          "learned|pull|push|bind|ordered|prior|frozen|random|(candidate|random):(\\d{1,6})");
+          "learned|pull|push|bind|ordered|prior|frozen|pinned|random|(candidate|random):(\\d{1,6})");
 
   /** Every kind but {@link #LEARNED} is diagnostic: its runs are logged and train nothing. */
   public enum Kind {
@@ -34,6 +34,8 @@ public record Policy(Kind kind, int candidateNumber) {
     PRIOR,
     /** The best-known plans of the model at the session's first query under this policy. */
     FROZEN,
+/** The fastest measured plan of the current model, without a timeout; the reference of P3. */
+PINNED,
     /** A random valid plan that is expected to stay within the row cap. */
     RANDOM,
     /** One plan of a wide enumeration, for finding the fastest plan by trying each. */
@@ -41,7 +43,7 @@ public record Policy(Kind kind, int candidateNumber) {
 
     /** Fixed policies measure the backends, so they read no table copies. */
     public boolean readsCopies() {
-      return this == LEARNED || this == FROZEN || this == RANDOM || this == CANDIDATE;
+      return this == LEARNED || this == FROZEN || this == PINNED || this == RANDOM || this == CANDIDATE;
     }
   }
 
@@ -52,7 +54,7 @@ public record Policy(Kind kind, int candidateNumber) {
               SqlState.INVALID_PARAMETER_VALUE,
               "invalid value for parameter \"shunter.policy\": \"" + text + "\"")
           .withHint(
-              "Available values: learned, pull, push, bind, ordered, prior, frozen, random, random:N, candidate:N.");
+              "Available values: learned, pull, push, bind, ordered, prior, frozen, pinned, random, random:N, candidate:N.");
     }
     return matcher.group(1) == null
         ? new Policy(Kind.valueOf(matcher.group().toUpperCase(Locale.ROOT)), 0)

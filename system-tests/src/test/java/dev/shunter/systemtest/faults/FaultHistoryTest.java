@@ -14,31 +14,17 @@ import org.junit.jupiter.api.Test;
 
 /** A short {@code bench faults}; its output names each violation, and its logs are kept. */
 class FaultHistoryTest {
-  private static final String WAIT_CHECK = "P3: runs above 3x due to the race or queue";
-  private static final Pattern SAFETY_CHECK = Pattern.compile("P1|P4|lost views");
-
-  /** Every other failed check fails this test. */
   @Test
-  @KnownBug(id = "KC5", symptom = "^[^\\n]*\\[the waits of single runs]", isIntermittent = true)
-  void historyKeepsEveryPromise() throws Exception {
-    String output = runFaults(List.of());
-    assertThat(output).contains(WAIT_CHECK);
-    assertThat(listFailedChecks(output)).allMatch(check -> check.startsWith(WAIT_CHECK));
-    assertThat(listFailedChecks(output)).as("the waits of single runs").isEmpty();
-  }
+void historyKeepsEveryPromise() throws Exception {
+  assertAllChecksPass(List.of());
+}
 
-  @Test
-  @KnownBug(id = "KC4", symptom = "^[^\\n]*\\[the time limits on two cores]", isIntermittent = true)
-  void historyKeepsEveryPromiseOnTwoCores() throws Exception {
-    String output = runFaults(List.of("taskset", "--cpu-list", "0,1"));
-    assertThat(listFailedChecks(output)).noneMatch(SAFETY_CHECK.asPredicate());
-    assertThat(output)
-        .as("the time limits on two cores")
-        .contains(WAIT_CHECK)
-        .doesNotContain("FAIL");
-  }
+@Test
+void historyKeepsEveryPromiseOnTwoCores() throws Exception {
+  assertAllChecksPass(List.of("taskset", "--cpu-list", "0,1"));
+}
 
-  private static String runFaults(List<String> commandPrefix) throws Exception {
+private static void assertAllChecksPass(List<String> commandPrefix) throws Exception {
     Path launcher = LocalFiles.getHomeDirectory().resolve("bin/shunter");
     Process process =
         new ProcessBuilder(
@@ -48,10 +34,9 @@ class FaultHistoryTest {
     String output = process.inputReader(UTF_8).readAllAsString();
     int exitCode = process.waitFor();
     System.out.println(output);
-    if (output.contains(WAIT_CHECK) && listFailedChecks(output).isEmpty()) {
-      assertThat(exitCode).as("the exit code after all checks have passed").isZero();
-    }
-    return output;
+    assertThat(listFailedChecks(output)).isEmpty();
+assertThat(output).contains("P3: pinned twins");
+assertThat(exitCode).isZero();
   }
 
   private static List<String> listFailedChecks(String output) {

@@ -1,0 +1,94 @@
+package dev.shunter.bench.slowdown;
+
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import dev.shunter.bench.history.Execution;
+import dev.shunter.bench.load.QueryRecord;
+import dev.shunter.bench.load.Endpoint;
+import dev.shunter.bench.workload.Query;
+import dev.shunter.bench.workload.QueryClass;
+
+/** The three assertions that together imply P3. Each method describes the queries that violate one. */
+final class BoundAssertions {
+  private static final double TOLERATED_RATIO = 1.5;
+
+  /** A planner skips a plan for this long after a timeout. */
+  private static final Duration TIMEOUT_LIFETIME = Duration.ofSeconds(2);
+
+  private static final double MINIMUM_TIMEOUT_MILLIS = 250;
+
+  private BoundAssertions() {}
+
+  /**
+   * Assertion 1: a query's first plan is within 1.5 times of its best-known plan. A challenger is
+   * known to be faster if each of its last five runs beat the fastest of their rivals by that ratio.
+   */
+  static List<String> findSlowerFirstPlans(List<Execution> queries, List<Execution> history) {
+    Map<List<String>, Map<String, List<Execution>>> experiments = history.stream()
+        .filter(Execution::isExploration)
+        .sorted(Comparator.comparingLong(Execution::endNanos).reversed())
+        .collect(Collectors.groupingBy(BoundAssertions::getIncumbentKey, Collectors.groupingBy(Execution::planId)));
+    return describeMatches(queries, query -> !query.reason().equals("fallback")
+        && experiments.getOrDefault(getIncumbentKey(query), Map.of()).values().stream()
+            .anyMatch(runs -> isKnownFaster(runs, query.getStartNanos() - ClassHistory.MODEL_LAG.toNanos())));
+  }
+
+  /**
+   * Assertion 2: the discarded time is at most twice a proven lower bound of the best-known plan's
+   * latency. The proof is the query's own timeout, or a recent one on its planner.
+   */
+  static List<String> findExcessDiscards(List<Execution> queries, List<Execution> history) {
+    List<Execution> longRuns = history.stream().filter(run -> run.elapsedMillis() >= MINIMUM_TIMEOUT_MILLIS).toList();
+    return describeMatches(queries, query -> {
+      Execution.Breakdown times = query.breakdown();
+      boolean hasSkippedIncumbent = times.lowerBoundMillis() > query.elapsedMillis()
+          || (query.reason().equals("fallback") && times.discardedMillis() < MINIMUM_TIMEOUT_MILLIS);
+      return times.discardedMillis() > 2 * times.lowerBoundMillis()
+          || (hasSkippedIncumbent && longRuns.stream().noneMatch(run -> mayHaveTimedOutBefore(run, query)));
+    });
+  }
+
+  /**
+   * Assertion 3, as far as it is visible outside the queues: a query waits only while other queries
+   * execute. The queues assert their exact rule themselves.
+   */
+  static List<String> findIdleWaits(List<Execution> queries, List<Execution> history) {
+    return describeMatches(queries, query -> {
+      double remainingMillis = query.breakdown().queueMillis();
+      for (Iterator<Execution> others = history.iterator(); remainingMillis > 0 && others.hasNext(); ) {
+        Execution other = others.next();
+        long overlapNanos = Math.min(query.endNanos(), other.endNanos()) - Math.max(query.getStartNanos(), other.getStartNanos());
+        if (overlapNanos > 0 && other.planner().equals(query.planner())) {
+          remainingMillis -= Math.min(overlapNanos / 1e6, other.breakdown().executionMillis());
+        }
+      }
+      return remainingMillis > 0;
+    });
+  }
+
+  private static boolean isKnownFaster(List<Execution> newestFirst, long timeNanos) {
+    List<Execution> runs = newestFirst.stream().filter(run -> run.endNanos() <= timeNanos).limit(ClassHistory.KNOWN_RUN_COUNT).toList();
+    double rivalMillis = runs.stream().mapToDouble(run -> run.breakdown().rivalMillis()).min().orElse(0);
+    return runs.size() == ClassHistory.KNOWN_RUN_COUNT
+        && runs.stream().allMatch(run -> run.errorCode() == null && TOLERATED_RATIO * run.breakdown().executionMillis() < rivalMillis);
+  }
+
+  private static boolean mayHaveTimedOutBefore(Execution run, Execution query) {
+    return run.planner().equals(query.planner())
+        && run.getStartNanos() < query.getStartNanos()
+        && run.endNanos() > query.getStartNanos() - TIMEOUT_LIFETIME.toNanos();
+  }
+
+  private static List<String> getIncumbentKey(Execution execution) {
+    return List.of(execution.classId(), execution.breakdown().incumbentPlanId());
+  }
+
+  private static List<String> describeMatches(List<Execution> queries, Predicate<Execution> isViolation) {
+    return queries.stream().filter(isViolation).map(Execution::toString).toList();
+  }
+}

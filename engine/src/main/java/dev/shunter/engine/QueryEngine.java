@@ -1,5 +1,10 @@
 package dev.shunter.engine;
 
+import dev.shunter.core.catalog.Catalog;
+import dev.shunter.planner.search.Policy;
+import dev.shunter.engine.warmup.QueryReplay;
+import dev.shunter.engine.warmup.RecentQueries;
+import dev.shunter.sql.analyzer.StatementAnalyzer;
 import com.google.common.base.Suppliers;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.cluster.ClusterNode;
@@ -48,6 +53,7 @@ public final class QueryEngine implements AutoCloseable {
 
   private final ClusterNode<Model> cluster;
   private final EngineServices services;
+private final RecentQueries recentQueries;
   private final MaintenanceScheduler maintenance;
   private final ThreadPoolExecutor backgroundSearch =
       new ThreadPoolExecutor(
@@ -64,8 +70,9 @@ public final class QueryEngine implements AutoCloseable {
       BackendDirectory backends,
       EngineOptions options,
       QueryLog log,
-      BackendMetrics metrics) {
-    this.cluster = cluster;
+      BackendMetrics metrics, RecentQueries recentQueries) {
+this.cluster = cluster;
+this.recentQueries = recentQueries;
     PlanRunner runner = new PlanRunner(executor, backends, options.resultByteLimit());
 
     services =
@@ -125,7 +132,18 @@ public final class QueryEngine implements AutoCloseable {
     }
   }
 
-  public QueryLog getLog() {
+  public RecentQueries getRecentQueries() {
+  return recentQueries;
+}
+
+/** Creates a replay that fills this engine's caches, and that of {@code analyzer}. */
+public QueryReplay createReplay(StatementAnalyzer analyzer, Supplier<Catalog> catalog) {
+  return new QueryReplay(recentQueries, analyzer, catalog,
+    (template, context) -> services.planner().choosePlan(template, context.parameters(), getModel(), services.hasher().get(), Policy.LEARNED, System.nanoTime()),
+    services.runner());
+}
+
+public QueryLog getLog() {
     return services.log();
   }
 

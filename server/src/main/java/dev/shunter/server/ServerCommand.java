@@ -25,7 +25,7 @@ final class ServerCommand implements Callable<Integer> {
   @Option(
       names = "--warm-up-timeout",
       paramLabel = "SECONDS",
-      defaultValue = "${env:SHUNTER_WARM_UP_TIMEOUT:-9}",
+      defaultValue = "${env:SHUNTER_WARM_UP_TIMEOUT:-15}",
       description = "The time from the process's start at which the warm-up ends; 0 omits it.")
   private int warmUpTimeoutSeconds;
 

@@ -56,7 +56,11 @@ public final class ViewStore {
     return getSnapshot().views().values();
   }
 
-  Snapshot getSnapshot() {
+  public CatalogSnapshot getCatalog() {
+return getSnapshot().catalog();
+}
+
+Snapshot getSnapshot() {
     Snapshot current = snapshot;
     return isCurrent(current) ? current : refreshSnapshot();
   }

@@ -20,7 +20,7 @@ final class BoundAssertions {
   /** A planner skips a plan for this long after a timeout. */
   private static final Duration TIMEOUT_LIFETIME = Duration.ofSeconds(2);
 
-  private static final double MINIMUM_TIMEOUT_MILLIS = 250;
+  static final double MINIMUM_TIMEOUT_MILLIS = 250;
 
   private BoundAssertions() {}
 

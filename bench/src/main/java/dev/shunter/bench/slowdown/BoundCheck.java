@@ -46,7 +46,7 @@ public final class BoundCheck {
 
   /** The query's own timeout is a measurement under its own load, which overrides the replay's. */
   private static boolean hasOwnTimeout(Run run) {
-    return run.execution() instanceof Execution execution && execution.breakdown().discardedMillis() > 0;
+    return run.execution() instanceof Execution execution && execution.breakdown().discardedMillis() >= BoundAssertions.MINIMUM_TIMEOUT_MILLIS;
   }
 
   private static List<Execution> listExecutions(Stream<Run> runs) {

@@ -1,5 +1,6 @@
 package dev.shunter.engine.run;
 
+import dev.shunter.engine.execution.ExperimentLimits;
 import dev.shunter.cluster.Permit;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
@@ -86,14 +87,10 @@ final class ExperimentRunner implements AutoCloseable {
     var cancellation = new CancellationToken();
     long startNanos = System.nanoTime();
     var limits =
-        new Attempt.Limits(
+        ExperimentLimits.createLimits(
             startNanos + experiment.computeTimeout(permit.getDeadlineNanos() - startNanos),
             cancellation,
-            rowCap,
-            Attempt.Kind.EXPERIMENT,
-            "",
-            new RepeatTimeBudget(),
-            new QueryAdmission(0));
+            rowCap);
     var attempt =
         new Attempt(
             recorder.runner(),

@@ -1,5 +1,7 @@
 package dev.shunter.engine.warmup;
 
+import dev.shunter.engine.execution.ExperimentLimits;
+import com.google.common.collect.Comparators;
 import static dev.shunter.engine.warmup.WarmUpQueries.chooseElement;
 
 import com.google.common.collect.ImmutableList;
@@ -66,7 +68,8 @@ public final class WarmUp implements AutoCloseable {
   private static final int ROUND_COUNT = 1000;
   private static final int SEARCH_COUNT = 300;
   private static final Duration MAXIMUM_DURATION = Duration.ofSeconds(45);
-  private static final int RECORDS_PER_TRAINING = 20;
+  private static final Duration MAXIMUM_DELAY = Duration.ofSeconds(7);
+private static final int RECORDS_PER_TRAINING = 20;
   private static final int JOIN_INPUT_COUNT = 3;
   private static final long ROW_CAP = 10_000;
   private static final long RESULT_BYTE_LIMIT = 16 << 20;
@@ -94,8 +97,9 @@ public final class WarmUp implements AutoCloseable {
   private volatile @Nullable BoundedTable<PlanHistory> initialHistories;
 
   private volatile boolean isClosed;
+private @Nullable Thread thread;
 
-  /** {@code timeout} limits {@link #runQueries}, and each query. */
+  /** {@code timeout} limits {@link #awaitQueries}, and each query. */
   public WarmUp(
       BackendRegistry backends,
       FunctionRegistry functions,
@@ -110,14 +114,21 @@ public final class WarmUp implements AutoCloseable {
     planner = new Planner(name -> backends.getBackend(name).getConnector(), Runnable::run);
   }
 
-  /** Returns after the timeout at the latest. The queries go on while the cluster is idle. */
-  public void runQueries() throws InterruptedException {
-    List<Table> tables = selectTables(backends.listTables());
-    if (timeout.isPositive() && !tables.isEmpty()) {
-      Thread.ofVirtual().name("warm-up").start(() -> runThreads(tables)).join(timeout);
-      initialHistories = cluster.getCurrentModel().model().histories();
-    }
+  /** Starts the queries, which go on while the cluster is idle. */
+public void startQueries() {
+  List<Table> tables = selectTables(backends.listTables());
+  if (timeout.isPositive() && !tables.isEmpty()) {
+    thread = Thread.ofVirtual().name("warm-up").start(() -> runThreads(tables));
   }
+}
+
+/** Returns when the queries have ended, or have delayed the node's start for long enough. */
+public void awaitQueries() throws InterruptedException {
+  if (thread != null && !isClosed) {
+    thread.join(Comparators.min(timeout, MAXIMUM_DELAY).minusNanos(System.nanoTime() - startNanos));
+    initialHistories = cluster.getCurrentModel().model().histories();
+  }
+}
 
   /** Starts no further query. */
   @Override
@@ -271,14 +282,10 @@ public final class WarmUp implements AutoCloseable {
     PlannedQuery query = planQuery(text);
     Decision decision = query.decision();
     var limits =
-        new Attempt.Limits(
+        ExperimentLimits.createLimits(
             System.nanoTime() + timeout.toNanos(),
             new CancellationToken(),
-            ROW_CAP,
-            Attempt.Kind.EXPERIMENT,
-            "",
-            new RepeatTimeBudget(),
-            new QueryAdmission(0));
+            ROW_CAP);
     var attempt =
         new Attempt(
             runner, decision.subject(), decision.plan(), query.context(), Policy.LEARNED, limits);

@@ -1,5 +1,6 @@
 package dev.shunter.server.session;
 
+import dev.shunter.catalog.CatalogSnapshot;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.shunter.access.User;
@@ -73,7 +74,12 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     return viewStore.listViews();
   }
 
-  public int getSessionCount() {
+  /** Returns the catalog of a session without temporary views. */
+public CatalogSnapshot getCatalog() {
+return viewStore.getCatalog();
+}
+
+public int getSessionCount() {
     return sessions.size();
   }
 

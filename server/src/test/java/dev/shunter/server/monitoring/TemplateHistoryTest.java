@@ -70,8 +70,7 @@ class TemplateHistoryTest {
         0,
         0,
         null,
-        "planner1",
-        true,
+        "planner1", plan, 0, 0, 0, true,
         "ana");
   }
 }

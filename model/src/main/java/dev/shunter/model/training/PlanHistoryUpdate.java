@@ -31,7 +31,7 @@ final class PlanHistoryUpdate {
   /** This many runs of the incumbent pay off one lost experiment. */
   private static final double RUNS_PER_LOSS = 500;
 
-  /** No pause or cold start explains this difference, so one pair with a threefold gain decides. */
+  /** No pause or cold start explains this difference, so one pair with a gain of 1.5 times decides. */
   private static final double DECISIVE_SAVING_NANOS = 10e9;
 
   private final List<PlanRecordBuilder> plans = new ArrayList<>();
@@ -254,8 +254,7 @@ final class PlanHistoryUpdate {
       if (!sample.isLowerBound()
           && sample.planId() != incumbent.planId
           && history.findPlan(sample.planId()) instanceof PlanRecord record
-          && record.runCount() == 0
-          && Float.isFinite(record.formerLogCost())
+          && record.hasTimedOut()
           && (sample.pairedPlanId() == incumbent.planId
               ? sample.costNanos() < sample.pairedCostNanos()
               : compareWithUsualRun(sample) < 0)) {
@@ -313,7 +312,7 @@ final class PlanHistoryUpdate {
   private boolean isAccepted(PlanRecordBuilder plan, double classRunCount) {
     if (!plan.isStale()
         && plan.runCount > 0
-        && plan.comparison.getLogRatio() < -Math.log(PlanHistory.SLOWDOWN_BOUND)
+        && plan.comparison.getLogRatio() < -Math.log(PlanHistory.TOLERATED_RATIO)
         && -Math.expm1(plan.comparison.getLogRatio()) * Math.exp(getUsualLogCost())
             > DECISIVE_SAVING_NANOS) {
       return true;

@@ -1,5 +1,6 @@
 package dev.shunter.planner.fallback;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.model.PlanHistory;
@@ -35,7 +36,7 @@ final class FallbackSelector {
   static @Nullable Fallback selectFallback(
       Decision decision,
       List<Statement> lateStatements,
-      Set<Long> excludedPlanIds,
+      Predicate<PhysicalPlan> isEligible,
       double limitNanos) {
     QueryClass queryClass = requireNonNull(decision.queryClass());
     List<PhysicalPlan> plans = queryClass.buildKnownPlans(decision.subject());
@@ -48,7 +49,7 @@ final class FallbackSelector {
       for (PhysicalPlan plan : plans) {
         double nanos = estimateNanos(decision, plan);
         if ((best == null || nanos < best.expectedNanos)
-            && !excludedPlanIds.contains(plan.getPlanId())
+            && isEligible.test(plan)
             && !stalls.matchesAnyStatement(plan)) {
           best = new Fallback(plan, nanos, stalls);
         }

@@ -1,5 +1,7 @@
 package dev.shunter.planner.fallback;
 
+import dev.shunter.model.PlanRecord;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.error.SqlException;
@@ -44,8 +46,8 @@ public final class PlanSequence {
   public record Progress(
       PhysicalPlan plan, long executionNanos, List<Statement> unfinishedStatements, @Nullable Statement slowestStatement) {}
 
-  /** How often a first run looks for the timeouts of other queries, within its own timeout. */
-private static final int CHECKS_PER_TIMEOUT = 5;
+  /** How often a first run looks for the timeouts of other queries, within its shortest timeout. */
+private static final int CHECKS_PER_TIMEOUT = 8;
 
 private final Decision decision;
   private final StatementTimeouts timeouts;
@@ -136,7 +138,7 @@ private boolean hasEnded;
 
   /** Returns the time until {@link #checkTimeout} is due. */
   public synchronized long getCheckDelayNanos(Progress progress) {
-  return Math.min(getRemainingNanos(progress), schedule.getTimeoutNanos() / CHECKS_PER_TIMEOUT);
+  return Math.min(getRemainingNanos(progress), FallbackSchedule.computeUnconfirmedTimeout(decision.getExpectedNanos()) / CHECKS_PER_TIMEOUT);
 }
 
 private synchronized long getRemainingNanos(Progress progress) {
@@ -154,6 +156,7 @@ private synchronized long getRemainingNanos(Progress progress) {
 
   /** Chooses the next step if the running one is due. May search for a plan. */
   public void checkTimeout(Progress progress) {
+shortenUnconfirmedTimeout(progress);
 if (getRemainingNanos(progress) > 0) {
   if (getLowerBoundNanos() == 0 && progress.plan.equals(decision.plan())
       && findEarlyFallback(progress.unfinishedStatements, clock.getAsLong()) instanceof Fallback fallback) {
@@ -178,7 +181,7 @@ timedOutStatement = progress.slowestStatement;
       }
     }
     Fallback fallback = findUntriedFallback(progress);
-    if (fallback == null && !triedFallbackIds.isEmpty()) {
+    if ((fallback == null || fallback.expectedNanos() * FallbackSchedule.FALLBACK_RATIO > progress.executionNanos) && !triedFallbackIds.isEmpty()) {
       clearTriedFallbacks();
       fallback = findUntriedFallback(progress);
     }
@@ -285,14 +288,31 @@ private @Nullable Fallback findEarlyFallback(List<Statement> statements, long no
       List<Statement> lateStatements, Set<Long> excludedPlanIds, double limitNanos) {
     // Several timeouts of other queries implicate the operator, so no plan with it is eligible.
 boolean isOperatorStalled = lateStatements.stream().anyMatch(each -> timeouts.countOperatorTimeouts(each, startNanos) > Math.max(1, ownTimeoutCount));
-try { return FallbackSelector.selectFallback(decision, lateStatements, excludedPlanIds, isOperatorStalled || ownTimeoutCount == 0 ? Double.POSITIVE_INFINITY : limitNanos);
+// A statement without an operator may have waited for the workers that stalled operators hold.
+boolean hasLateOperator = lateStatements.stream().anyMatch(each -> timeouts.countOperatorTimeouts(each, startNanos) > 0);
+Predicate<PhysicalPlan> isEligible = plan -> !excludedPlanIds.contains(plan.getPlanId())
+    && (hasLateOperator || !timeouts.hasTimedOutOperator(plan, clock.getAsLong()))
+    && (ownTimeoutCount > 1 || !wasReplacedAfterTimeout(plan));
+try { return FallbackSelector.selectFallback(decision, lateStatements, isEligible, isOperatorStalled || ownTimeoutCount == 0 ? Double.POSITIVE_INFINITY : limitNanos);
     } catch (SqlException _) {
       // The search exceeded its budget or lost a backend, which must not fail the primary plan.
       return null;
     }
   }
 
-  private synchronized void scheduleEarlyFallback(Progress progress, Fallback fallback) {
+  /** Under load an operator still completes other statements, so only a stall shortens the timeout. */
+private synchronized void shortenUnconfirmedTimeout(Progress progress) {
+  long timeoutNanos = FallbackSchedule.computeUnconfirmedTimeout(decision.getExpectedNanos());
+  if (ownTimeoutCount == 0 && schedule.getLowerBoundNanos() == 0
+      && decision.reason() == Decision.Reason.BEST_KNOWN
+      && progress.executionNanos >= timeoutNanos
+      && progress.slowestStatement != null
+      && timeouts.isOperatorUnconfirmed(progress.slowestStatement, startNanos)) {
+    schedule.shortenTimeout(timeoutNanos);
+  }
+}
+
+private synchronized void scheduleEarlyFallback(Progress progress, Fallback fallback) {
   if (!hasEnded) {
     // Only the minimum timeout has kept such a run from timing out itself, so its class learns too.
     ownTimeoutCount += progress.executionNanos > FallbackSchedule.TIMEOUT_RATIO * decision.getExpectedNanos() ? 1 : 0;
@@ -339,6 +359,11 @@ private synchronized void scheduleFallback(Progress progress, @Nullable Fallback
   private void endOverdueFallback(Progress progress) {
 if (timedOutStatement != null) {
   schedule.raiseLowerBound(timeouts.measureStall(timedOutStatement, startNanos));
+long nowNanos = clock.getAsLong();
+if (timeouts.countTimeouts(timedOutStatement, nowNanos) > 0 && timeouts.hasFallbackCompletedSince(step.plan, startNanos)) {
+  // Other queries have shown the fallback to be the best-known plan.
+  schedule.raiseLowerBound(nowNanos - startNanos);
+}
 }
 if (getRemainingNanos(progress) > 0) {
   return;
@@ -371,7 +396,12 @@ if (getRemainingNanos(progress) > 0) {
     nextStep = new Step(findFastestPlan(), StallSet.EMPTY, false);
   }
 
-  private PhysicalPlan findFastestPlan() {
+  private boolean wasReplacedAfterTimeout(PhysicalPlan plan) {
+  return decision.subject().findHistory() instanceof PlanHistory history
+      && history.findPlan(plan.getPlanId()) instanceof PlanRecord record && record.hasTimedOut();
+}
+
+private PhysicalPlan findFastestPlan() {
     return decision.subject().findHistory() instanceof PlanHistory history
             && history.getLatencyRatio() > 1
             && decision.queryClass() instanceof QueryClass queryClass

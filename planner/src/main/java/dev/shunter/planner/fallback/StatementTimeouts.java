@@ -32,7 +32,13 @@ public final class StatementTimeouts {
   }
 
   long measureStall(Statement statement, long startNanos) {
-  return timeouts.measureStall(listKeys(statement).getFirst(), startNanos);
+  return listKeys(statement).stream().mapToLong(key -> timeouts.measureStall(key, startNanos)).max().orElseThrow();
+}
+
+/** Tests whether {@code statement} has a main operator that has completed nothing since {@code startNanos}. */
+boolean isOperatorUnconfirmed(Statement statement, long startNanos) {
+  List<Long> keys = listKeys(statement);
+  return keys.size() > 1 && !timeouts.hasCompletedSince(keys.getLast(), startNanos);
 }
 
 int countOperatorTimeouts(Statement statement, long nowNanos) {
@@ -41,7 +47,9 @@ int countOperatorTimeouts(Statement statement, long nowNanos) {
 }
 
 OptionalLong tryStartRetry(Statement statement, Object owner, long nowNanos) {
-    return timeouts.tryStartRetry(listKeys(statement).getLast(), owner, nowNanos);
+    // Without an operator, the statement may only have waited behind stalled fallbacks.
+List<Long> keys = listKeys(statement);
+return keys.size() == 1 ? OptionalLong.empty() : timeouts.tryStartRetry(keys.getLast(), owner, nowNanos);
   }
 
   void finishRetry(Statement statement, Object owner) {
@@ -56,7 +64,15 @@ OptionalLong tryStartRetry(Statement statement, Object owner, long nowNanos) {
     }
   }
 
-  boolean hasFallbackFailed(PhysicalPlan plan, long nowNanos) {
+  boolean hasFallbackCompletedSince(PhysicalPlan plan, long startNanos) {
+  return timeouts.hasCompletedSince(plan.getCentralWork().shape(), startNanos);
+}
+
+boolean hasTimedOutOperator(PhysicalPlan plan, long nowNanos) {
+  return plan.getStatements().stream().anyMatch(each -> countOperatorTimeouts(each, nowNanos) > 0);
+}
+
+boolean hasFallbackFailed(PhysicalPlan plan, long nowNanos) {
     return timeouts.countTimeouts(plan.getCentralWork().shape(), nowNanos) > 0;
   }
 

@@ -17,7 +17,10 @@ public final class FallbackSchedule {
   public static final int TIMEOUT_RATIO = 12;
 
   /** A run is stopped only for a fallback that is expected to be this many times shorter. */
-  public static final int FALLBACK_RATIO = 3;
+  public static final int FALLBACK_RATIO = 2;
+
+/** Replaces {@link #TIMEOUT_RATIO} if no other statement shows that the run's operator still works. */
+private static final double UNCONFIRMED_TIMEOUT_RATIO = 2.5;
 
   /** Shorter delays are common on a busy machine, and a cancellation can cost a connection. */
   private static final long MINIMUM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -58,7 +61,17 @@ public final class FallbackSchedule {
         MAXIMUM_TIMEOUT_NANOS);
   }
 
-  public boolean isFallbackRunning() {
+  /** Returns the timeout of a measured plan whose operator has completed nothing since the run began. */
+public static long computeUnconfirmedTimeout(double expectedNanos) {
+  return computeTimeout(expectedNanos * UNCONFIRMED_TIMEOUT_RATIO / TIMEOUT_RATIO, true);
+}
+
+public void shortenTimeout(long newTimeoutNanos) {
+  checkState(lowerBoundNanos == 0, "a run of the query has already timed out");
+  timeoutNanos = Math.min(timeoutNanos, newTimeoutNanos);
+}
+
+public boolean isFallbackRunning() {
     return isFallbackRunning;
   }
 

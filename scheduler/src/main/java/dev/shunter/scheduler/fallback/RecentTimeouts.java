@@ -43,15 +43,19 @@ public final class RecentTimeouts {
     }
 
     synchronized void recordTimeout(long runStartNanos, long nowNanos) {
-      if (!hasCompleted || completionNanos - runStartNanos < 0) {
+      if (!hasCompletedSince(runStartNanos)) {
         timeoutCount++;
         timeoutNanos = nowNanos;
       }
     }
 
     synchronized long measureStall(long startNanos) {
-  long sinceNanos = hasCompleted && completionNanos - startNanos > 0 ? completionNanos : startNanos;
+  long sinceNanos = hasCompletedSince(startNanos) ? completionNanos : startNanos;
 return timeoutCount == 0 ? 0 : timeoutNanos - sinceNanos;
+}
+
+synchronized boolean hasCompletedSince(long startNanos) {
+ return hasCompleted && completionNanos - startNanos >= 0;
 }
 
 synchronized int countTimeouts(long nowNanos) {
@@ -86,6 +90,10 @@ synchronized int countTimeouts(long nowNanos) {
   /** Returns the time from {@code startNanos} or the last completion, whichever is later, to the last timeout. */
 public long measureStall(long key, long startNanos) {
   return entries.getIfPresent(key) instanceof Entry entry ? entry.measureStall(startNanos) : 0;
+}
+
+public boolean hasCompletedSince(long key, long startNanos) {
+  return entries.getIfPresent(key) instanceof Entry entry && entry.hasCompletedSince(startNanos);
 }
 
 /** Returns the consecutive timeouts, or 0 if the last one had expired by {@code nowNanos}. */

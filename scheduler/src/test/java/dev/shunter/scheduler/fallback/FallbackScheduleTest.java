@@ -58,12 +58,12 @@ class FallbackScheduleTest {
   }
 
   @Test
-  void runContinuesUntilItsFallbackIsThreeTimesShorter() {
+  void runContinuesUntilItsFallbackIsHalfAsLong() {
     var schedule = new FallbackSchedule(250 * MILLISECOND_NANOS, 1, 0);
     assertThat(schedule.tryStartFallback(250 * MILLISECOND_NANOS, 200e6, 250 * MILLISECOND_NANOS))
         .isFalse();
-    assertThat(schedule.getTimeoutNanos()).isEqualTo(600 * MILLISECOND_NANOS);
-    assertThat(schedule.tryStartFallback(600 * MILLISECOND_NANOS, 200e6, 600 * MILLISECOND_NANOS))
+    assertThat(schedule.getTimeoutNanos()).isEqualTo(400 * MILLISECOND_NANOS);
+    assertThat(schedule.tryStartFallback(400 * MILLISECOND_NANOS, 200e6, 400 * MILLISECOND_NANOS))
         .isTrue();
   }
 

@@ -2,8 +2,8 @@ package dev.shunter.engine;
 
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.planner.search.Policy;
-import dev.shunter.engine.warmup.QueryReplay;
-import dev.shunter.engine.warmup.RecentQueries;
+import dev.shunter.engine.replay.QueryReplay;
+import dev.shunter.engine.replay.RecentQueries;
 import dev.shunter.sql.analyzer.StatementAnalyzer;
 import com.google.common.base.Suppliers;
 import dev.shunter.catalog.backend.BackendDirectory;

@@ -1,5 +1,7 @@
 package dev.shunter.server;
 
+import com.google.common.collect.Comparators;
+import dev.shunter.engine.replay.RecentQueries;
 import dev.shunter.access.GrantCheck;
 import dev.shunter.access.TlsContexts;
 import dev.shunter.access.account.AccountService;
@@ -136,13 +138,18 @@ public final class PlannerNode implements AutoCloseable {
                 consoleAddress,
                 () -> new ConsoleServer(consoleAddress, tlsContext, services, metrics)));
     Duration warmUpTimeout = Duration.between(Instant.now(), warmUpDeadline);
-    own(new WarmUp(
+    WarmUp warmUp = own(new WarmUp(
             services.backends(), functions, services.executor(), services.cluster(), warmUpTimeout))
-        .runQueries();
-    services.cluster().waitUntilReady(READINESS_TIMEOUT);
+        ;
+warmUp.startQueries();
+    services.cluster().waitUntilReady(Comparators.max(warmUpTimeout, READINESS_TIMEOUT));
     services.backends().loadInferredSchemas();
     services.accounts().importFoundingFileAsLeader();
-    PgServerOptions options = createSqlOptions(root.listen(), tlsContext);
+    if (Instant.now().isBefore(warmUpDeadline)) {
+services.engine().createReplay(services.analyzer(), sessions::getCatalog).runQueries(warmUpDeadline, warmUp::close);
+}
+warmUp.awaitQueries();
+PgServerOptions options = createSqlOptions(root.listen(), tlsContext);
     sqlServer = own(bindPort("listen", options.address(), () -> PgServer.start(options, sessions)));
     sessions.receiveCancelRequests(sqlServer::cancelStatement);
     services.cluster().setDrainHandler(this::drainConnections);
@@ -225,7 +232,7 @@ public final class PlannerNode implements AutoCloseable {
     QueryEngine engine =
         own(
             new QueryEngine(
-                cluster, executor, backends, engineOptions, log, new BackendMetrics(meters)));
+                cluster, executor, backends, engineOptions, log, new BackendMetrics(meters), new RecentQueries(cluster, nodeName)));
     AccountService accounts =
         own(new AccountService(live, cluster, catalogStore, engine::readModelVersion));
     return new NodeServices(

@@ -357,6 +357,10 @@ private synchronized void scheduleFallback(Progress progress, @Nullable Fallback
   }
 
   private void endOverdueFallback(Progress progress) {
+if (primaryPlan.getBackends().containsAll(step.plan.getBackends())) {
+  // The best-known plan would have waited in the same queues.
+  schedule.raiseLowerBound(clock.getAsLong() - startNanos - schedule.getDiscardedNanos() - progress.executionNanos);
+}
 if (timedOutStatement != null) {
   schedule.raiseLowerBound(timeouts.measureStall(timedOutStatement, startNanos));
 long nowNanos = clock.getAsLong();

@@ -137,7 +137,7 @@ isFallbackRunning = true;
   }
 
   /**
-   * Records that other queries have run the primary statement for {@code ageNanos} without a result.
+   * Records other evidence that the best-known plan would take over {@code ageNanos}.
    */
   public void raiseLowerBound(long ageNanos) {
     lowerBoundNanos = Math.max(lowerBoundNanos, ageNanos);

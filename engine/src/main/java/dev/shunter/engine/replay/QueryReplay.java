@@ -1,4 +1,4 @@
-package dev.shunter.engine.warmup;
+package dev.shunter.engine.replay;
 
 import dev.shunter.engine.execution.ExperimentLimits;
 import dev.shunter.sql.AnalysisContext;

@@ -1,4 +1,4 @@
-package dev.shunter.engine.warmup;
+package dev.shunter.engine.replay;
 
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicReferenceArray;

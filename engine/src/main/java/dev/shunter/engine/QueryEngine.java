@@ -1,20 +1,18 @@
 package dev.shunter.engine;
 
-import dev.shunter.core.catalog.Catalog;
-import dev.shunter.planner.search.Policy;
-import dev.shunter.engine.replay.QueryReplay;
-import dev.shunter.engine.replay.RecentQueries;
-import dev.shunter.sql.analyzer.StatementAnalyzer;
 import com.google.common.base.Suppliers;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.NoQuorumException;
 import dev.shunter.cluster.VersionedModel;
+import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.engine.execution.PlanRunner;
 import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.engine.probe.ProbeScheduler;
+import dev.shunter.engine.replay.QueryReplay;
+import dev.shunter.engine.replay.RecentQueries;
 import dev.shunter.engine.report.AdviceRow;
 import dev.shunter.engine.report.BackendMetrics;
 import dev.shunter.engine.report.BackendUsage;
@@ -37,6 +35,8 @@ import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.Policy;
+import dev.shunter.sql.analyzer.StatementAnalyzer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +53,7 @@ public final class QueryEngine implements AutoCloseable {
 
   private final ClusterNode<Model> cluster;
   private final EngineServices services;
-private final RecentQueries recentQueries;
+  private final RecentQueries recentQueries;
   private final MaintenanceScheduler maintenance;
   private final ThreadPoolExecutor backgroundSearch =
       new ThreadPoolExecutor(
@@ -70,9 +70,10 @@ private final RecentQueries recentQueries;
       BackendDirectory backends,
       EngineOptions options,
       QueryLog log,
-      BackendMetrics metrics, RecentQueries recentQueries) {
-this.cluster = cluster;
-this.recentQueries = recentQueries;
+      BackendMetrics metrics,
+      RecentQueries recentQueries) {
+    this.cluster = cluster;
+    this.recentQueries = recentQueries;
     PlanRunner runner = new PlanRunner(executor, backends, options.resultByteLimit());
 
     services =
@@ -133,17 +134,29 @@ this.recentQueries = recentQueries;
   }
 
   public RecentQueries getRecentQueries() {
-  return recentQueries;
-}
+    return recentQueries;
+  }
 
-/** Creates a replay that fills this engine's caches, and that of {@code analyzer}. */
-public QueryReplay createReplay(StatementAnalyzer analyzer, Supplier<Catalog> catalog) {
-  return new QueryReplay(recentQueries, analyzer, catalog,
-    (template, context) -> services.planner().choosePlan(template, context.parameters(), getModel(), services.hasher().get(), Policy.LEARNED, System.nanoTime()),
-    services.runner());
-}
+  /** Creates a replay that fills this engine's caches, and that of {@code analyzer}. */
+  public QueryReplay createReplay(StatementAnalyzer analyzer, Supplier<Catalog> catalog) {
+    return new QueryReplay(
+        recentQueries,
+        analyzer,
+        catalog,
+        (template, context) ->
+            services
+                .planner()
+                .choosePlan(
+                    template,
+                    context.parameters(),
+                    getModel(),
+                    services.hasher().get(),
+                    Policy.LEARNED,
+                    System.nanoTime()),
+        services.runner());
+  }
 
-public QueryLog getLog() {
+  public QueryLog getLog() {
     return services.log();
   }
 

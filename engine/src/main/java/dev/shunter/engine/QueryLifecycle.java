@@ -187,7 +187,13 @@ final class QueryLifecycle {
             System.nanoTime() - startNanos,
             planningNanos,
             durabilityNanos,
-            outcome.rows() == null ? 0 : outcome.rows().getRowCount(), error, new QueryLog.IncumbentTimes(decision.plan().getPlanId(), outcome.sequence().getDiscardedNanos(), outcome.sequence().getLowerBoundNanos(), 0));
+            outcome.rows() == null ? 0 : outcome.rows().getRowCount(),
+            error,
+            new QueryLog.IncumbentTimes(
+                decision.plan().getPlanId(),
+                outcome.sequence().getDiscardedNanos(),
+                outcome.sequence().getLowerBoundNanos(),
+                0));
     requests
         .getProgress()
         .setLogEntry(services.log().addQuery(request, decision, outcome.trace(), completion));

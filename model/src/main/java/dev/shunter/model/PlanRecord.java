@@ -32,11 +32,11 @@ public record PlanRecord(
    * Tests whether the plan has had no pair with the incumbent since that one's speed last changed.
    */
   public boolean isStale() {
-return retestMillis == 0;
-}
+    return retestMillis == 0;
+  }
 
-/** Tests whether the plan was the incumbent until a timeout, and has not completed since. */
-public boolean hasTimedOut() {
-return runCount == 0 && Float.isFinite(formerLogCost);
-}
+  /** Tests whether the plan was the incumbent until a timeout, and has not completed since. */
+  public boolean hasTimedOut() {
+    return runCount == 0 && Float.isFinite(formerLogCost);
+  }
 }

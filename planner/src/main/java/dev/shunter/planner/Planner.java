@@ -1,6 +1,5 @@
 package dev.shunter.planner;
 
-import dev.shunter.model.PlanRecord;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.CacheLimit;
@@ -11,6 +10,7 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.PlanHistory;
+import dev.shunter.model.PlanRecord;
 import dev.shunter.planner.Decision.Reason;
 import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.ValueHasher;
@@ -124,12 +124,22 @@ public final class Planner {
     return switch (policy.kind()) {
       case RANDOM -> subject.replan(policy, Restrictions.NONE);
       case FROZEN, PINNED -> {
- PlanHistory history = subject.findHistory();
- PlanRecord record = history == null ? null : policy.kind() == Policy.Kind.PINNED ? history.getFastestPlan() : history.getBestPlan();
- long planId = record == null ? 0 : record.planId();
- yield getOrCompute(forcedPlans, new ForcedKey(template, Hashes.combine(subject.classKey(), planId), policy.kind()),
-   () -> record != null && subject.rebuildPlan(record) instanceof PhysicalPlan plan ? plan : subject.replan(Policy.LEARNED, Restrictions.NONE));
-}
+        PlanHistory history = subject.findHistory();
+        PlanRecord record =
+            history == null
+                ? null
+                : policy.kind() == Policy.Kind.PINNED
+                    ? history.getFastestPlan()
+                    : history.getBestPlan();
+        long planId = record == null ? 0 : record.planId();
+        yield getOrCompute(
+            forcedPlans,
+            new ForcedKey(template, Hashes.combine(subject.classKey(), planId), policy.kind()),
+            () ->
+                record != null && subject.rebuildPlan(record) instanceof PhysicalPlan plan
+                    ? plan
+                    : subject.replan(Policy.LEARNED, Restrictions.NONE));
+      }
       case CANDIDATE -> {
         List<PhysicalPlan> plans =
             getOrCompute(

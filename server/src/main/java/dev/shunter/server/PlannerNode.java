@@ -1,7 +1,6 @@
 package dev.shunter.server;
 
 import com.google.common.collect.Comparators;
-import dev.shunter.engine.replay.RecentQueries;
 import dev.shunter.access.GrantCheck;
 import dev.shunter.access.TlsContexts;
 import dev.shunter.access.account.AccountService;
@@ -28,6 +27,7 @@ import dev.shunter.engine.QueryEngine;
 import dev.shunter.engine.activity.ClusterQueries;
 import dev.shunter.engine.activity.NodeQueries;
 import dev.shunter.engine.distribution.ClusterDistributor;
+import dev.shunter.engine.replay.RecentQueries;
 import dev.shunter.engine.report.BackendMetrics;
 import dev.shunter.engine.report.QueryIds;
 import dev.shunter.engine.report.QueryLog;
@@ -138,18 +138,26 @@ public final class PlannerNode implements AutoCloseable {
                 consoleAddress,
                 () -> new ConsoleServer(consoleAddress, tlsContext, services, metrics)));
     Duration warmUpTimeout = Duration.between(Instant.now(), warmUpDeadline);
-    WarmUp warmUp = own(new WarmUp(
-            services.backends(), functions, services.executor(), services.cluster(), warmUpTimeout))
-        ;
-warmUp.startQueries();
+    WarmUp warmUp =
+        own(
+            new WarmUp(
+                services.backends(),
+                functions,
+                services.executor(),
+                services.cluster(),
+                warmUpTimeout));
+    warmUp.startQueries();
     services.cluster().waitUntilReady(Comparators.max(warmUpTimeout, READINESS_TIMEOUT));
     services.backends().loadInferredSchemas();
     services.accounts().importFoundingFileAsLeader();
     if (Instant.now().isBefore(warmUpDeadline)) {
-services.engine().createReplay(services.analyzer(), sessions::getCatalog).runQueries(warmUpDeadline, warmUp::close);
-}
-warmUp.awaitQueries();
-PgServerOptions options = createSqlOptions(root.listen(), tlsContext);
+      services
+          .engine()
+          .createReplay(services.analyzer(), sessions::getCatalog)
+          .runQueries(warmUpDeadline, warmUp::close);
+    }
+    warmUp.awaitQueries();
+    PgServerOptions options = createSqlOptions(root.listen(), tlsContext);
     sqlServer = own(bindPort("listen", options.address(), () -> PgServer.start(options, sessions)));
     sessions.receiveCancelRequests(sqlServer::cancelStatement);
     services.cluster().setDrainHandler(this::drainConnections);
@@ -232,7 +240,13 @@ PgServerOptions options = createSqlOptions(root.listen(), tlsContext);
     QueryEngine engine =
         own(
             new QueryEngine(
-                cluster, executor, backends, engineOptions, log, new BackendMetrics(meters), new RecentQueries(cluster, nodeName)));
+                cluster,
+                executor,
+                backends,
+                engineOptions,
+                log,
+                new BackendMetrics(meters),
+                new RecentQueries(cluster, nodeName)));
     AccountService accounts =
         own(new AccountService(live, cluster, catalogStore, engine::readModelVersion));
     return new NodeServices(

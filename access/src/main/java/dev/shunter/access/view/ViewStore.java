@@ -57,10 +57,10 @@ public final class ViewStore {
   }
 
   public CatalogSnapshot getCatalog() {
-return getSnapshot().catalog();
-}
+    return getSnapshot().catalog();
+  }
 
-Snapshot getSnapshot() {
+  Snapshot getSnapshot() {
     Snapshot current = snapshot;
     return isCurrent(current) ? current : refreshSnapshot();
   }

@@ -1,12 +1,12 @@
 package dev.shunter.bench.faults;
 
-import dev.shunter.bench.slowdown.PinnedComparison;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.LoadOptions;
 import dev.shunter.bench.load.Observation;
 import dev.shunter.bench.load.QueryRecord;
+import dev.shunter.bench.slowdown.PinnedComparison;
 import dev.shunter.bench.workload.ParameterDomains;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.PlannerDescription;
@@ -46,7 +46,7 @@ final class FaultClients {
   private final List<String> plannerNames;
   private final List<String> backends;
   private final LedgerWriter writer;
-private final PinnedComparison comparison;
+  private final PinnedComparison comparison;
   private final SplittableRandom random;
   private final Queue<History.Operation> operations = new ConcurrentLinkedQueue<>();
 
@@ -54,14 +54,16 @@ private final PinnedComparison comparison;
       BenchEnvironment environment,
       LoadOptions load,
       ClusterMonitor monitor,
-      LedgerWriter writer, PinnedComparison comparison, Duration faultDuration,
+      LedgerWriter writer,
+      PinnedComparison comparison,
+      Duration faultDuration,
       long seed)
       throws SQLException {
     this.environment = environment;
     this.load = load;
     this.monitor = monitor;
     this.writer = writer;
-this.comparison = comparison;
+    this.comparison = comparison;
     domains = environment.getDomains();
     workload = environment.createWorkload();
     plannerNames =
@@ -114,8 +116,18 @@ this.comparison = comparison;
                     _ -> planner));
       }
       long twinSeed = random.nextLong();
-tasks.add(() -> comparison.sendPairs(environment, load.connectionCount, second -> isFinished.get() ? 0 : rateAtSecond.applyAsDouble(second), Duration.ofDays(1), twinSeed));
-tasks.add( () -> { try { action.run();
+      tasks.add(
+          () ->
+              comparison.sendPairs(
+                  environment,
+                  load.connectionCount,
+                  second -> isFinished.get() ? 0 : rateAtSecond.applyAsDouble(second),
+                  Duration.ofDays(1),
+                  twinSeed));
+      tasks.add(
+          () -> {
+            try {
+              action.run();
             } finally {
               isFinished.set(true);
             }

@@ -1,14 +1,15 @@
 package dev.shunter.bench.faults;
 
-import dev.shunter.bench.slowdown.BoundCheck;
-import dev.shunter.bench.slowdown.PinnedComparison;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.EnvironmentOptions;
 import dev.shunter.bench.load.LoadOptions;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.report.CheckList;
+import dev.shunter.bench.slowdown.BoundCheck;
+import dev.shunter.bench.slowdown.PinnedComparison;
 import dev.shunter.bench.slowdown.PlanReplay;
+import dev.shunter.bench.slowdown.Run;
 import dev.shunter.bench.slowdown.SlowdownCheck;
 import dev.shunter.bench.slowdown.SlowdownReport;
 import dev.shunter.sandbox.Engines;
@@ -25,7 +26,6 @@ import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import dev.shunter.sandbox.write.Writers;
-import dev.shunter.bench.slowdown.Run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +66,7 @@ public final class FaultsCommand implements Callable<Integer> {
   private static final Duration HEALTHY_INTERVAL = Duration.ofSeconds(2);
 
   private final ViewCheck viewCheck = new ViewCheck();
-private final PinnedComparison comparison = new PinnedComparison();
+  private final PinnedComparison comparison = new PinnedComparison();
 
   @Mixin private EnvironmentOptions environmentOptions = new EnvironmentOptions();
   @Mixin private LoadOptions load = new LoadOptions();
@@ -192,7 +192,8 @@ private final PinnedComparison comparison = new PinnedComparison();
     Duration faultDuration = Duration.ofSeconds(faultSeconds);
     try (var monitor = new ClusterMonitor(environment.listPlanners("learned"))) {
       var writer = new LedgerWriter(sandbox);
-      var clients = new FaultClients(environment, load, monitor, writer, comparison, faultDuration, seed);
+      var clients =
+          new FaultClients(environment, load, monitor, writer, comparison, faultDuration, seed);
       var recorder = new OutageRecorder(sandbox, writer);
       recorder.waitUntilRecovered();
       try (writer;
@@ -295,11 +296,9 @@ private final PinnedComparison comparison = new PinnedComparison();
     Queue<String> replayFailures = new ArrayDeque<>();
     try (var replay = new PlanReplay(environment, replayFailures)) {
       List<Run> runs = report.listUnaffectedRuns();
-SlowdownReport slowdowns =
-          SlowdownCheck.checkRuns(runs,
-              history.executions(),
-              replay,
-              run -> history.isDuringOutage(run.record()));
+      SlowdownReport slowdowns =
+          SlowdownCheck.checkRuns(
+              runs, history.executions(), replay, run -> history.isDuringOutage(run.record()));
       BoundCheck.addChecks(checks, "P3", runs, history.executions(), slowdowns, comparison);
     }
     replayFailures.forEach(System.out::println);

@@ -19,13 +19,20 @@ public record Execution(
     String reason,
     boolean isExploration,
     double elapsedMillis,
-    @Nullable String errorCode, Breakdown breakdown) {
+    @Nullable String errorCode,
+    Breakdown breakdown) {
   /**
    * The columns that the assertions of P3 need.
    *
    * @param queueMillis the time outside planning, execution and replication
    */
-  public record Breakdown(String incumbentPlanId, double executionMillis, double queueMillis, double discardedMillis, double lowerBoundMillis, double rivalMillis) {}
+  public record Breakdown(
+      String incumbentPlanId,
+      double executionMillis,
+      double queueMillis,
+      double discardedMillis,
+      double lowerBoundMillis,
+      double rivalMillis) {}
 
   public long getStartNanos() {
     return endNanos - (long) (elapsedMillis * 1e6);

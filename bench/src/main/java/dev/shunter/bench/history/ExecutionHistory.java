@@ -80,7 +80,14 @@ public final class ExecutionHistory implements AutoCloseable {
                 rows.getString("reason").intern(),
                 rows.getBoolean("is_exploration"),
                 rows.getDouble("elapsed_ms"),
-                rows.getString("error_code"), new Execution.Breakdown(rows.getString("incumbent_plan_id").intern(), rows.getDouble("execution_ms"), rows.getDouble("queue_ms"), rows.getDouble("discarded_ms"), rows.getDouble("lower_bound_ms"), rows.getDouble("rival_ms"))));
+                rows.getString("error_code"),
+                new Execution.Breakdown(
+                    rows.getString("incumbent_plan_id").intern(),
+                    rows.getDouble("execution_ms"),
+                    rows.getDouble("queue_ms"),
+                    rows.getDouble("discarded_ms"),
+                    rows.getDouble("lower_bound_ms"),
+                    rows.getDouble("rival_ms"))));
       }
       lastFinishSeconds.merge(planner, lastSecond, Math::max);
     } catch (SQLException exception) {

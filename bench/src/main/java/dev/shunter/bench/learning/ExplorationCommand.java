@@ -1,8 +1,5 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.bench.slowdown.BoundCheck;
-import java.util.function.DoubleUnaryOperator;
-import dev.shunter.bench.slowdown.PinnedComparison;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
@@ -19,6 +16,8 @@ import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.placement.PolicyRunner;
 import dev.shunter.bench.report.CheckList;
 import dev.shunter.bench.report.TextTable;
+import dev.shunter.bench.slowdown.BoundCheck;
+import dev.shunter.bench.slowdown.PinnedComparison;
 import dev.shunter.bench.slowdown.PlanReplay;
 import dev.shunter.bench.slowdown.Run;
 import dev.shunter.bench.slowdown.SlowdownCheck;
@@ -45,6 +44,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -169,7 +169,7 @@ public final class ExplorationCommand implements Callable<Integer> {
     /** When a backend's speed last changed. Earlier measurements make no plan a known one. */
     private long driftNanos = System.nanoTime();
 
-private PinnedComparison comparison = new PinnedComparison();
+    private PinnedComparison comparison = new PinnedComparison();
 
     PhaseRunner(
         ClusterControl cluster,
@@ -319,33 +319,45 @@ private PinnedComparison comparison = new PinnedComparison();
               .toList();
       try (var replay = new PlanReplay(cluster.environment(), replayFailures)) {
         List<Run> runs = Run.matchExecutions(records, observationIds::remove, executions);
-SlowdownReport report = SlowdownCheck.checkRuns(runs,
-                executions,
-                replay,
-                _ -> false);
+        SlowdownReport report = SlowdownCheck.checkRuns(runs, executions, replay, _ -> false);
         unloggedEndNanos.addAll(replay.getAnswerNanos());
         BoundCheck.addChecks(checks, name, runs, executions, report, comparison);
-allRecords.addAll(comparison.listRecords());
-comparison = new PinnedComparison();
+        allRecords.addAll(comparison.listRecords());
+        comparison = new PinnedComparison();
       }
     }
 
     private List<QueryRecord> sendLoad(String name, Supplier<Query> queries, Duration duration) {
       BudgetAudit.BusyTime startTime = budget.getBusyTime();
       long startNanos = System.nanoTime();
-      DoubleUnaryOperator rate = allRecords.isEmpty() ? loadOptions.createWarmUpRate(phaseSeconds) : _ -> loadOptions.rate;
-long twinSeed = ~environmentOptions.seed - allRecords.size();
-CompletableFuture<Void> twins = CompletableFuture.runAsync(
-  () -> Tasks.runStep("send pinned twins", () -> comparison.sendPairs(cluster.environment(), loadOptions.connectionCount, rate, duration, twinSeed)),
-  task -> new Thread(task).start());
-List<QueryRecord> records = driver.runLoad(queries, rate, duration,
+      DoubleUnaryOperator rate =
+          allRecords.isEmpty() ? loadOptions.createWarmUpRate(phaseSeconds) : _ -> loadOptions.rate;
+      long twinSeed = ~environmentOptions.seed - allRecords.size();
+      CompletableFuture<Void> twins =
+          CompletableFuture.runAsync(
+              () ->
+                  Tasks.runStep(
+                      "send pinned twins",
+                      () ->
+                          comparison.sendPairs(
+                              cluster.environment(),
+                              loadOptions.connectionCount,
+                              rate,
+                              duration,
+                              twinSeed)),
+              task -> new Thread(task).start());
+      List<QueryRecord> records =
+          driver.runLoad(
+              queries,
+              rate,
+              duration,
               (record, connection) -> {
                 if (connection != null) {
                   observationIds.put(record, Observation.readLastId(connection));
                 }
               });
       twins.join();
-allRecords.addAll(records);
+      allRecords.addAll(records);
       history.pollPlanners();
       phaseTable.printRow(
           name,

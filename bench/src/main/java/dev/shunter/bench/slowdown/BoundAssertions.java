@@ -1,19 +1,17 @@
 package dev.shunter.bench.slowdown;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
+import dev.shunter.bench.history.Execution;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import dev.shunter.bench.history.Execution;
-import dev.shunter.bench.load.QueryRecord;
-import dev.shunter.bench.load.Endpoint;
-import dev.shunter.bench.workload.Query;
-import dev.shunter.bench.workload.QueryClass;
+import java.util.stream.Collectors;
 
-/** The three assertions that together imply P3. Each method describes the queries that violate one. */
+/**
+ * The three assertions that together imply P3. Each method describes the queries that violate one.
+ */
 final class BoundAssertions {
   private static final double TOLERATED_RATIO = 1.5;
 
@@ -26,16 +24,26 @@ final class BoundAssertions {
 
   /**
    * Assertion 1: a query's first plan is within 1.5 times of its best-known plan. A challenger is
-   * known to be faster if each of its last five runs beat the fastest of their rivals by that ratio.
+   * known to be faster if each of its last five runs beat the fastest of their rivals by that
+   * ratio.
    */
   static List<String> findSlowerFirstPlans(List<Execution> queries, List<Execution> history) {
-    Map<List<String>, Map<String, List<Execution>>> experiments = history.stream()
-        .filter(Execution::isExploration)
-        .sorted(Comparator.comparingLong(Execution::endNanos).reversed())
-        .collect(Collectors.groupingBy(BoundAssertions::getIncumbentKey, Collectors.groupingBy(Execution::planId)));
-    return describeMatches(queries, query -> !query.reason().equals("fallback")
-        && experiments.getOrDefault(getIncumbentKey(query), Map.of()).values().stream()
-            .anyMatch(runs -> isKnownFaster(runs, query.getStartNanos() - ClassHistory.MODEL_LAG.toNanos())));
+    Map<List<String>, Map<String, List<Execution>>> experiments =
+        history.stream()
+            .filter(Execution::isExploration)
+            .sorted(Comparator.comparingLong(Execution::endNanos).reversed())
+            .collect(
+                Collectors.groupingBy(
+                    BoundAssertions::getIncumbentKey, Collectors.groupingBy(Execution::planId)));
+    return describeMatches(
+        queries,
+        query ->
+            !query.reason().equals("fallback")
+                && experiments.getOrDefault(getIncumbentKey(query), Map.of()).values().stream()
+                    .anyMatch(
+                        runs ->
+                            isKnownFaster(
+                                runs, query.getStartNanos() - ClassHistory.MODEL_LAG.toNanos())));
   }
 
   /**
@@ -43,14 +51,20 @@ final class BoundAssertions {
    * latency. The proof is the query's own timeout, or a recent one on its planner.
    */
   static List<String> findExcessDiscards(List<Execution> queries, List<Execution> history) {
-    List<Execution> longRuns = history.stream().filter(run -> run.elapsedMillis() >= MINIMUM_TIMEOUT_MILLIS).toList();
-    return describeMatches(queries, query -> {
-      Execution.Breakdown times = query.breakdown();
-      boolean hasSkippedIncumbent = times.lowerBoundMillis() > query.elapsedMillis()
-          || (query.reason().equals("fallback") && times.discardedMillis() < MINIMUM_TIMEOUT_MILLIS);
-      return times.discardedMillis() > 2 * times.lowerBoundMillis()
-          || (hasSkippedIncumbent && longRuns.stream().noneMatch(run -> mayHaveTimedOutBefore(run, query)));
-    });
+    List<Execution> longRuns =
+        history.stream().filter(run -> run.elapsedMillis() >= MINIMUM_TIMEOUT_MILLIS).toList();
+    return describeMatches(
+        queries,
+        query -> {
+          Execution.Breakdown times = query.breakdown();
+          boolean hasSkippedIncumbent =
+              times.lowerBoundMillis() > query.elapsedMillis()
+                  || (query.reason().equals("fallback")
+                      && times.discardedMillis() < MINIMUM_TIMEOUT_MILLIS);
+          return times.discardedMillis() > 2 * times.lowerBoundMillis()
+              || (hasSkippedIncumbent
+                  && longRuns.stream().noneMatch(run -> mayHaveTimedOutBefore(run, query)));
+        });
   }
 
   /**
@@ -58,24 +72,38 @@ final class BoundAssertions {
    * execute. The queues assert their exact rule themselves.
    */
   static List<String> findIdleWaits(List<Execution> queries, List<Execution> history) {
-    return describeMatches(queries, query -> {
-      double remainingMillis = query.breakdown().queueMillis();
-      for (Iterator<Execution> others = history.iterator(); remainingMillis > 0 && others.hasNext(); ) {
-        Execution other = others.next();
-        long overlapNanos = Math.min(query.endNanos(), other.endNanos()) - Math.max(query.getStartNanos(), other.getStartNanos());
-        if (overlapNanos > 0 && other.planner().equals(query.planner())) {
-          remainingMillis -= Math.min(overlapNanos / 1e6, other.breakdown().executionMillis());
-        }
-      }
-      return remainingMillis > 0;
-    });
+    return describeMatches(
+        queries,
+        query -> {
+          double remainingMillis = query.breakdown().queueMillis();
+          for (Iterator<Execution> others = history.iterator();
+              remainingMillis > 0 && others.hasNext(); ) {
+            Execution other = others.next();
+            long overlapNanos =
+                Math.min(query.endNanos(), other.endNanos())
+                    - Math.max(query.getStartNanos(), other.getStartNanos());
+            if (overlapNanos > 0 && other.planner().equals(query.planner())) {
+              remainingMillis -= Math.min(overlapNanos / 1e6, other.breakdown().executionMillis());
+            }
+          }
+          return remainingMillis > 0;
+        });
   }
 
   private static boolean isKnownFaster(List<Execution> newestFirst, long timeNanos) {
-    List<Execution> runs = newestFirst.stream().filter(run -> run.endNanos() <= timeNanos).limit(ClassHistory.KNOWN_RUN_COUNT).toList();
-    double rivalMillis = runs.stream().mapToDouble(run -> run.breakdown().rivalMillis()).min().orElse(0);
+    List<Execution> runs =
+        newestFirst.stream()
+            .filter(run -> run.endNanos() <= timeNanos)
+            .limit(ClassHistory.KNOWN_RUN_COUNT)
+            .toList();
+    double rivalMillis =
+        runs.stream().mapToDouble(run -> run.breakdown().rivalMillis()).min().orElse(0);
     return runs.size() == ClassHistory.KNOWN_RUN_COUNT
-        && runs.stream().allMatch(run -> run.errorCode() == null && TOLERATED_RATIO * run.breakdown().executionMillis() < rivalMillis);
+        && runs.stream()
+            .allMatch(
+                run ->
+                    run.errorCode() == null
+                        && TOLERATED_RATIO * run.breakdown().executionMillis() < rivalMillis);
   }
 
   private static boolean mayHaveTimedOutBefore(Execution run, Execution query) {
@@ -88,7 +116,8 @@ final class BoundAssertions {
     return List.of(execution.classId(), execution.breakdown().incumbentPlanId());
   }
 
-  private static List<String> describeMatches(List<Execution> queries, Predicate<Execution> isViolation) {
+  private static List<String> describeMatches(
+      List<Execution> queries, Predicate<Execution> isViolation) {
     return queries.stream().filter(isViolation).map(Execution::toString).toList();
   }
 }

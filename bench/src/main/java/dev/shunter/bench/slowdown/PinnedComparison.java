@@ -1,32 +1,29 @@
 package dev.shunter.bench.slowdown;
 
-import java.util.ArrayList;
-import dev.shunter.bench.environment.BenchEnvironment;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.DoubleUnaryOperator;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.shunter.bench.load.LoadDriver;
-import java.util.Map;
-import dev.shunter.bench.workload.ParameterDomains;
-import dev.shunter.bench.workload.PeakWorkload;
-import java.util.Queue;
-import java.sql.SQLException;
-import java.util.stream.Stream;
-import dev.shunter.sandbox.support.Tasks;
 import static java.util.Objects.requireNonNull;
-import dev.shunter.bench.history.Execution;
-import dev.shunter.bench.load.QueryRecord;
-import dev.shunter.bench.load.Endpoint;
-import dev.shunter.bench.workload.Query;
-import dev.shunter.bench.workload.QueryClass;
 
 import com.google.common.collect.Streams;
+import dev.shunter.bench.environment.BenchEnvironment;
+import dev.shunter.bench.load.Endpoint;
+import dev.shunter.bench.load.LoadDriver;
+import dev.shunter.bench.load.QueryRecord;
+import dev.shunter.bench.workload.ParameterDomains;
+import dev.shunter.bench.workload.PeakWorkload;
+import dev.shunter.sandbox.support.Tasks;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Phaser;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Compares, from outside, queries with twins that are pinned to the best-known plan. A twin has the
@@ -48,28 +45,56 @@ public final class PinnedComparison {
   private final Queue<Pair> pairs = new ConcurrentLinkedQueue<>();
 
   /** Sends pairs to every planner, beside a load of {@code rateAtSecond} that the caller sends. */
-  public void sendPairs(BenchEnvironment environment, int loadConnectionCount, DoubleUnaryOperator rateAtSecond, Duration duration, long seed) throws SQLException {
+  public void sendPairs(
+      BenchEnvironment environment,
+      int loadConnectionCount,
+      DoubleUnaryOperator rateAtSecond,
+      Duration duration,
+      long seed)
+      throws SQLException {
     List<Endpoint> learned = environment.listPlanners("learned");
     List<Endpoint> pinned = environment.listPlanners("pinned");
     ParameterDomains domains = environment.getDomains();
     double share = RATE_SHARE / learned.size();
     int connectionCount = Math.max(MINIMUM_CONNECTION_COUNT, (int) (share * loadConnectionCount));
-    DoubleUnaryOperator plannerRate = rateAtSecond.andThen(rate -> rate == 0 ? 0 : Math.max(MINIMUM_PLANNER_RATE, share * rate));
-    Tasks.runConcurrently("send pairs of queries", IntStream.range(0, learned.size()).boxed().toList(), index -> {
-      // Equal seeds give both drivers the same queries at the same times.
-      long plannerSeed = seed + index;
-      try (var learnedDriver = new LoadDriver(List.of(learned.get(index)), connectionCount, LoadDriver.DEFAULT_TIMEOUT, plannerSeed);
-          var pinnedDriver = new LoadDriver(List.of(pinned.get(index)), connectionCount, LoadDriver.DEFAULT_TIMEOUT, plannerSeed)) {
-        Map<LoadDriver, List<QueryRecord>> records = new ConcurrentHashMap<>();
-        var start = new Phaser(2);
-        Tasks.runConcurrently("send queries", List.of(learnedDriver, pinnedDriver), driver -> {
-          var workload = new PeakWorkload(domains, plannerSeed);
-          start.arriveAndAwaitAdvance();
-          records.put(driver, driver.runLoad(workload, plannerRate, duration, LoadDriver.Listener.NONE));
+    DoubleUnaryOperator plannerRate =
+        rateAtSecond.andThen(rate -> rate == 0 ? 0 : Math.max(MINIMUM_PLANNER_RATE, share * rate));
+    Tasks.runConcurrently(
+        "send pairs of queries",
+        IntStream.range(0, learned.size()).boxed().toList(),
+        index -> {
+          // Equal seeds give both drivers the same queries at the same times.
+          long plannerSeed = seed + index;
+          try (var learnedDriver =
+                  new LoadDriver(
+                      List.of(learned.get(index)),
+                      connectionCount,
+                      LoadDriver.DEFAULT_TIMEOUT,
+                      plannerSeed);
+              var pinnedDriver =
+                  new LoadDriver(
+                      List.of(pinned.get(index)),
+                      connectionCount,
+                      LoadDriver.DEFAULT_TIMEOUT,
+                      plannerSeed)) {
+            Map<LoadDriver, List<QueryRecord>> records = new ConcurrentHashMap<>();
+            var start = new Phaser(2);
+            Tasks.runConcurrently(
+                "send queries",
+                List.of(learnedDriver, pinnedDriver),
+                driver -> {
+                  var workload = new PeakWorkload(domains, plannerSeed);
+                  start.arriveAndAwaitAdvance();
+                  records.put(
+                      driver,
+                      driver.runLoad(workload, plannerRate, duration, LoadDriver.Listener.NONE));
+                });
+            Streams.forEachPair(
+                requireNonNull(records.get(learnedDriver)).stream(),
+                requireNonNull(records.get(pinnedDriver)).stream(),
+                this::addPair);
+          }
         });
-        Streams.forEachPair(requireNonNull(records.get(learnedDriver)).stream(), requireNonNull(records.get(pinnedDriver)).stream(), this::addPair);
-      }
-    });
   }
 
   public List<QueryRecord> listRecords() {
@@ -85,31 +110,50 @@ public final class PinnedComparison {
   }
 
   /**
-   * Describes each magnitude at which queries exceed 3 times their twins more often than the reverse.
-   * Noise affects both alike, so this is a sign test, at 3 standard deviations. A single excess of
-   * 10 s is no noise. A failed query counts with the time that it took.
+   * Describes each magnitude at which queries exceed 3 times their twins more often than the
+   * reverse. Noise affects both alike, so this is a sign test, at 3 standard deviations. A single
+   * excess of 10 s is no noise. A failed query counts with the time that it took.
    */
   List<String> findViolations() {
     List<String> violations = new ArrayList<>();
     for (int excessMillis : EXCESS_MILLIS) {
       long slowerCount = countExcesses(Pair::learned, Pair::pinned, excessMillis);
       long fasterCount = countExcesses(Pair::pinned, Pair::learned, excessMillis);
-      if (excessMillis == EXCESS_MILLIS.getLast() ? slowerCount > 0 : slowerCount - fasterCount > 3 * Math.sqrt((double) slowerCount + fasterCount)) {
-        violations.add("%d queries exceeded 3 times their pinned twin by over %d ms, and %d twins their query".formatted(slowerCount, excessMillis, fasterCount));
+      if (excessMillis == EXCESS_MILLIS.getLast()
+          ? slowerCount > 0
+          : slowerCount - fasterCount > 3 * Math.sqrt((double) slowerCount + fasterCount)) {
+        violations.add(
+            "%d queries exceeded 3 times their pinned twin by over %d ms, and %d twins their query"
+                .formatted(slowerCount, excessMillis, fasterCount));
       }
     }
     return violations;
   }
 
   void printSummary() {
-    System.out.printf("  P3: %d pairs; queries above 3x their pinned twin / the reverse: %s%n", countAnsweredPairs(),
-        EXCESS_MILLIS.stream().map(millis -> "%d / %d by over %d ms".formatted(
-            countExcesses(Pair::learned, Pair::pinned, millis), countExcesses(Pair::pinned, Pair::learned, millis), millis))
-        .collect(Collectors.joining(", ")));
+    System.out.printf(
+        "  P3: %d pairs; queries above 3x their pinned twin / the reverse: %s%n",
+        countAnsweredPairs(),
+        EXCESS_MILLIS.stream()
+            .map(
+                millis ->
+                    "%d / %d by over %d ms"
+                        .formatted(
+                            countExcesses(Pair::learned, Pair::pinned, millis),
+                            countExcesses(Pair::pinned, Pair::learned, millis),
+                            millis))
+            .collect(Collectors.joining(", ")));
   }
 
-  private long countExcesses(Function<Pair, QueryRecord> slower, Function<Pair, QueryRecord> faster, int excessMillis) {
-    return pairs.stream().filter(pair -> faster.apply(pair).error() == null
-        && new Run(slower.apply(pair), null).getMillis() > SlowdownCheck.BOUND * new Run(faster.apply(pair), null).getMillis() + excessMillis).count();
+  private long countExcesses(
+      Function<Pair, QueryRecord> slower, Function<Pair, QueryRecord> faster, int excessMillis) {
+    return pairs.stream()
+        .filter(
+            pair ->
+                faster.apply(pair).error() == null
+                    && new Run(slower.apply(pair), null).getMillis()
+                        > SlowdownCheck.BOUND * new Run(faster.apply(pair), null).getMillis()
+                            + excessMillis)
+        .count();
   }
 }

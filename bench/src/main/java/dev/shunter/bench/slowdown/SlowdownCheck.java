@@ -18,8 +18,9 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Finds the runs above 3 times their best-known plan's median under any load, and their causes. Times come from the clients
- * and from a {@link PlanTimer}. The planners supply only which plan of which class completed when.
+ * Finds the runs above 3 times their best-known plan's median under any load, and their causes.
+ * Times come from the clients and from a {@link PlanTimer}. The planners supply only which plan of
+ * which class completed when.
  */
 public final class SlowdownCheck {
   static final double BOUND = 3;

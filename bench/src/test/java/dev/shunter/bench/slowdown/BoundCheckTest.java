@@ -1,58 +1,84 @@
 package dev.shunter.bench.slowdown;
 
-import dev.shunter.bench.load.Answer;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunter.bench.history.Execution;
+import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.QueryRecord;
-import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.workload.Query;
-import dev.shunter.bench.workload.QueryClass;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plants violations of each assertion of P3, and of the comparison with pinned twins. */
 class BoundCheckTest {
   @ParameterizedTest
   @CsvSource({"5, 60, 20, 1", "4, 60, 20, 0", "5, 70, 20, 0", "5, 60, 6, 0"})
-  void findsAnIncumbentThatOutlivesFiveFasterExperiments(int pairCount, double challengerMillis, double second, int expectedCount) {
-    List<Execution> history = IntStream.range(0, pairCount).mapToObj(index ->
-        createExecution(index, "experiment", new Execution.Breakdown("first", challengerMillis, 0, 0, 0, 100))).toList();
-    Execution query = createExecution(second, "best_known", new Execution.Breakdown("first", 100, 0, 0, 0, 0));
-    assertThat(BoundAssertions.findSlowerFirstPlans(List.of(query), history)).hasSize(expectedCount);
+  void findsAnIncumbentThatOutlivesFiveFasterExperiments(
+      int pairCount, double challengerMillis, double second, int expectedCount) {
+    List<Execution> history =
+        IntStream.range(0, pairCount)
+            .mapToObj(
+                index ->
+                    createExecution(
+                        index,
+                        "experiment",
+                        new Execution.Breakdown("first", challengerMillis, 0, 0, 0, 100)))
+            .toList();
+    Execution query =
+        createExecution(second, "best_known", new Execution.Breakdown("first", 100, 0, 0, 0, 0));
+    assertThat(BoundAssertions.findSlowerFirstPlans(List.of(query), history))
+        .hasSize(expectedCount);
   }
 
   @ParameterizedTest
   @CsvSource({"500, 250, 0", "501, 250, 1", "1, 0, 1"})
-  void findsDiscardedTimeAboveTwiceTheLowerBound(double discardedMillis, double boundMillis, int expectedCount) {
-    List<Execution> queries = List.of(createExecution(1, "best_known", new Execution.Breakdown("first", 900, 0, discardedMillis, boundMillis, 0)));
+  void findsDiscardedTimeAboveTwiceTheLowerBound(
+      double discardedMillis, double boundMillis, int expectedCount) {
+    List<Execution> queries =
+        List.of(
+            createExecution(
+                1,
+                "best_known",
+                new Execution.Breakdown("first", 900, 0, discardedMillis, boundMillis, 0)));
     assertThat(BoundAssertions.findExcessDiscards(queries, queries)).hasSize(expectedCount);
   }
 
   @ParameterizedTest
   @CsvSource({"2, 0", "4, 1", "0, 1"})
   void findsAFallbackWithoutARecentTimeout(double second, int expectedCount) {
-    List<Execution> queries = List.of(
-        createExecution(1, "fallback", new Execution.Breakdown("first", 300, 0, 260, 260, 0)),
-        createExecution(second, "fallback", new Execution.Breakdown("first", 40, 0, 0, 250, 0)));
+    List<Execution> queries =
+        List.of(
+            createExecution(1, "fallback", new Execution.Breakdown("first", 300, 0, 260, 260, 0)),
+            createExecution(
+                second, "fallback", new Execution.Breakdown("first", 40, 0, 0, 250, 0)));
     assertThat(BoundAssertions.findExcessDiscards(queries, queries)).hasSize(expectedCount);
   }
 
   @ParameterizedTest
   @CsvSource({"1000, 0", "100, 1"})
   void findsAWaitThatOtherExecutionsDoNotExplain(double otherMillis, int expectedCount) {
-    List<Execution> queries = List.of(
-        createExecution(1, "best_known", new Execution.Breakdown("first", otherMillis, 0, 0, 0, 0)),
-        createExecution(1, "best_known", new Execution.Breakdown("first", 10, 900, 0, 0, 0)));
+    List<Execution> queries =
+        List.of(
+            createExecution(
+                1, "best_known", new Execution.Breakdown("first", otherMillis, 0, 0, 0, 0)),
+            createExecution(1, "best_known", new Execution.Breakdown("first", 10, 900, 0, 0, 0)));
     assertThat(BoundAssertions.findIdleWaits(queries, queries)).hasSize(expectedCount);
   }
 
   /** The load varies 100-fold, and each run has its own noise. */
   @ParameterizedTest
-  @CsvSource({"1, 1, 0, false", "1, 3.5, 0, true", "10, 5, 0, true", "200, 1, 5000, true", "3000, 1, 60000, true"})
-  void findsQueriesThatAreSlowerThanTheirTwins(int interval, double factor, double delayMillis, boolean isViolation) {
+  @CsvSource({
+    "1, 1, 0, false",
+    "1, 3.5, 0, true",
+    "10, 5, 0, true",
+    "200, 1, 5000, true",
+    "3000, 1, 60000, true"
+  })
+  void findsQueriesThatAreSlowerThanTheirTwins(
+      int interval, double factor, double delayMillis, boolean isViolation) {
     var random = new SplittableRandom(1);
     var comparison = new PinnedComparison();
     for (int index = 0; index < 3000; index++) {
@@ -64,13 +90,33 @@ class BoundCheckTest {
   }
 
   private static QueryRecord createRecord(double millis, SplittableRandom random) {
-    double noisyMillis = millis * Math.exp(0.4 * random.nextGaussian()) + (random.nextInt(100) == 0 ? 50 : 0);
-    return new QueryRecord(Query.createAdHoc("planted", "TABLE sales.orders"), 0, 0, (long) (noisyMillis * 1e6), 0, 1, new Answer(List.of(), List.of()), null);
+    double noisyMillis =
+        millis * Math.exp(0.4 * random.nextGaussian()) + (random.nextInt(100) == 0 ? 50 : 0);
+    return new QueryRecord(
+        Query.createAdHoc("planted", "TABLE sales.orders"),
+        0,
+        0,
+        (long) (noisyMillis * 1e6),
+        0,
+        1,
+        new Answer(List.of(), List.of()),
+        null);
   }
 
-  private static Execution createExecution(double startSecond, String reason, Execution.Breakdown breakdown) {
+  private static Execution createExecution(
+      double startSecond, String reason, Execution.Breakdown breakdown) {
     double millis = breakdown.executionMillis() + breakdown.queueMillis();
-    return new Execution((long) (startSecond * 1e9 + millis * 1e6), "planner1", null, "class",
-        reason.equals("best_known") ? "first" : "second", "", reason, reason.equals("experiment"), millis, null, breakdown);
+    return new Execution(
+        (long) (startSecond * 1e9 + millis * 1e6),
+        "planner1",
+        null,
+        "class",
+        reason.equals("best_known") ? "first" : "second",
+        "",
+        reason,
+        reason.equals("experiment"),
+        millis,
+        null,
+        breakdown);
   }
 }

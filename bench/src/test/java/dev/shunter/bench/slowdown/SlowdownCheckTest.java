@@ -198,7 +198,17 @@ class SlowdownCheckTest {
   private Execution addExecution(String classId, String planId, long endNanos) {
     executions.add(
         new Execution(
-            endNanos, "planner1", null, classId, planId, planId, "fallback", true, 1, null, new Execution.Breakdown(planId, 1, 0, 0, 0, 0)));
+            endNanos,
+            "planner1",
+            null,
+            classId,
+            planId,
+            planId,
+            "fallback",
+            true,
+            1,
+            null,
+            new Execution.Breakdown(planId, 1, 0, 0, 0, 0)));
     return executions.getLast();
   }
 

@@ -1,43 +1,43 @@
 package dev.shunter.engine.replay;
 
-import dev.shunter.engine.execution.ExperimentLimits;
-import dev.shunter.sql.AnalysisContext;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.shunter.engine.execution.Attempt;
-import java.util.function.BiFunction;
-import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.catalog.Catalog;
-import java.time.temporal.ChronoUnit;
-import dev.shunter.planner.Decision;
-import java.time.Duration;
+import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.function.EvaluationContext;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.time.Instant;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.shunter.sql.algebra.PlanProperties;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.Types;
+import dev.shunter.engine.execution.Attempt;
+import dev.shunter.engine.execution.ExperimentLimits;
 import dev.shunter.engine.execution.PlanRunner;
+import dev.shunter.planner.Decision;
 import dev.shunter.planner.search.Policy;
+import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.QueryTemplate;
-import dev.shunter.sql.analyzer.StatementAnalyzer;
-import dev.shunter.sql.StatementText;
-import java.util.function.Supplier;
-import dev.shunter.core.conversion.TextCodec;
-import java.time.ZoneId;
-import dev.shunter.core.type.Type;
 import dev.shunter.sql.Statement;
-import dev.shunter.core.type.Types;
+import dev.shunter.sql.StatementText;
+import dev.shunter.sql.algebra.PlanProperties;
+import dev.shunter.sql.analyzer.StatementAnalyzer;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Repeats the peers' frequent queries with their best-known plans, which fills this node's caches of
- * templates and plans, opens its connections and compiles its code. It records no observation, and
- * logs neither texts nor errors, which can contain users' values.
+ * Repeats the peers' frequent queries with their best-known plans, which fills this node's caches
+ * of templates and plans, opens its connections and compiles its code. It records no observation,
+ * and logs neither texts nor errors, which can contain users' values.
  */
 public final class QueryReplay {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryReplay.class);
@@ -52,8 +52,12 @@ public final class QueryReplay {
   private final BiFunction<QueryTemplate, EvaluationContext, Decision> planner;
   private final PlanRunner runner;
 
-  public QueryReplay(RecentQueries recentQueries, StatementAnalyzer analyzer, Supplier<Catalog> catalog,
-      BiFunction<QueryTemplate, EvaluationContext, Decision> planner, PlanRunner runner) {
+  public QueryReplay(
+      RecentQueries recentQueries,
+      StatementAnalyzer analyzer,
+      Supplier<Catalog> catalog,
+      BiFunction<QueryTemplate, EvaluationContext, Decision> planner,
+      PlanRunner runner) {
     this.recentQueries = recentQueries;
     this.analyzer = analyzer;
     this.catalog = catalog;
@@ -61,35 +65,51 @@ public final class QueryReplay {
     this.runner = runner;
   }
 
-  /** Starts no query after {@code deadline}. Runs {@code startListener} first, if a peer has queries. */
-public void runQueries(Instant deadline, Runnable startListener) {
+  /**
+   * Starts no query after {@code deadline}. Runs {@code startListener} first, if a peer has
+   * queries.
+   */
+  public void runQueries(Instant deadline, Runnable startListener) {
     List<RecentQueries.Example> examples = recentQueries.fetchExamples();
     if (examples.isEmpty()) {
-return;
-}
-startListener.run();
-var startedCount = new AtomicInteger();
+      return;
+    }
+    startListener.run();
+    var startedCount = new AtomicInteger();
     var completedCount = new AtomicInteger();
     var failedCount = new AtomicInteger();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int thread = 0; thread < THREAD_COUNT; thread++) {
-        threads.execute(() -> {
-          for (int index = startedCount.getAndIncrement();
-              index < RUNS_PER_EXAMPLE * examples.size() && Instant.now().isBefore(deadline);
-              index = startedCount.getAndIncrement()) {
-            (tryRunExample(examples.get(index % examples.size())) ? completedCount : failedCount).incrementAndGet();
-          }
-        });
+        threads.execute(
+            () -> {
+              for (int index = startedCount.getAndIncrement();
+                  index < RUNS_PER_EXAMPLE * examples.size() && Instant.now().isBefore(deadline);
+                  index = startedCount.getAndIncrement()) {
+                (tryRunExample(examples.get(index % examples.size()))
+                        ? completedCount
+                        : failedCount)
+                    .incrementAndGet();
+              }
+            });
       }
     }
-    LOGGER.info("Replayed {} frequent queries of the cluster, and omitted {}", completedCount, failedCount);
+    LOGGER.info(
+        "Replayed {} frequent queries of the cluster, and omitted {}", completedCount, failedCount);
   }
 
   private boolean tryRunExample(RecentQueries.Example example) {
     try {
       ZoneId zone = ZoneId.of(example.timeZone());
-      var analysis = new AnalysisContext(catalog.get(), example.searchPath(), zone, example.typeOids().stream().map(oid -> Objects.requireNonNullElse(Types.findByOid(oid), Type.UNKNOWN)).toList());
-      if (!(analyzer.analyze(new StatementText(example.text()), analysis) instanceof Statement.Query(PreparedQuery query))
+      var analysis =
+          new AnalysisContext(
+              catalog.get(),
+              example.searchPath(),
+              zone,
+              example.typeOids().stream()
+                  .map(oid -> Objects.requireNonNullElse(Types.findByOid(oid), Type.UNKNOWN))
+                  .toList());
+      if (!(analyzer.analyze(new StatementText(example.text()), analysis)
+              instanceof Statement.Query(PreparedQuery query))
           || PlanProperties.isVolatile(query.getTemplate().getPlan())) {
         return false;
       }
@@ -99,10 +119,15 @@ var startedCount = new AtomicInteger();
         values.add(text == null ? null : TextCodec.parse(type, text, zone));
       }
       long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-      EvaluationContext context = query.bindParameters(values, new EvaluationContext(List.of(), zone, nowMicros, null));
+      EvaluationContext context =
+          query.bindParameters(values, new EvaluationContext(List.of(), zone, nowMicros, null));
       Decision decision = planner.apply(query.getTemplate(), context);
-      var limits = ExperimentLimits.createLimits(System.nanoTime() + QUERY_TIMEOUT.toNanos(), new CancellationToken(), ROW_CAP);
-      new Attempt(runner, decision.subject(), decision.plan(), context, Policy.LEARNED, limits).run().close();
+      var limits =
+          ExperimentLimits.createLimits(
+              System.nanoTime() + QUERY_TIMEOUT.toNanos(), new CancellationToken(), ROW_CAP);
+      new Attempt(runner, decision.subject(), decision.plan(), context, Policy.LEARNED, limits)
+          .run()
+          .close();
       return true;
     } catch (RuntimeException _) {
       // For example, the query needs its session, exceeds ROW_CAP, or reads an unavailable backend.

@@ -37,10 +37,12 @@ public final class QueryLog {
       long planningNanos,
       long durabilityNanos,
       long rowCount,
-      @Nullable SqlState error, IncumbentTimes incumbent) {}
+      @Nullable SqlState error,
+      IncumbentTimes incumbent) {}
 
-/** What a run shows about its class's incumbent; {@link QueryRecord} describes the values. */
-public record IncumbentTimes(long planId, long discardedNanos, long lowerBoundNanos, long rivalNanos) {}
+  /** What a run shows about its class's incumbent; {@link QueryRecord} describes the values. */
+  public record IncumbentTimes(
+      long planId, long discardedNanos, long lowerBoundNanos, long rivalNanos) {}
 
   /** Holds no results, so its size is bounded by the text and the plan. */
   public record Entry(
@@ -140,13 +142,27 @@ public record IncumbentTimes(long planId, long discardedNanos, long lowerBoundNa
   }
 
   public void addExperiment(
-      QueryRequest request, Decision decision, RunTrace trace, long version, boolean isComplete, long rivalNanos) {
+      QueryRequest request,
+      Decision decision,
+      RunTrace trace,
+      long version,
+      boolean isComplete,
+      long rivalNanos) {
     SqlState error = isComplete ? null : SqlState.QUERY_CANCELED;
     addQuery(
         request,
         decision,
         trace,
-        new Completion("experiment", version, null, trace.getElapsedNanos(), 0, 0, 0, error, new IncumbentTimes(decision.plan().getPlanId(), 0, 0, rivalNanos)));
+        new Completion(
+            "experiment",
+            version,
+            null,
+            trace.getElapsedNanos(),
+            0,
+            0,
+            0,
+            error,
+            new IncumbentTimes(decision.plan().getPlanId(), 0, 0, rivalNanos)));
   }
 
   public void addUsage(RunTrace trace) {
@@ -214,8 +230,12 @@ public record IncumbentTimes(long planId, long discardedNanos, long lowerBoundNa
         entry.usage().transferredRows(),
         Math.max(0, entry.runCount() - 1),
         completion.error() == null ? null : completion.error().getCode(),
-        nodeName, formatId(completion.incumbent().planId()), completion.incumbent().discardedNanos() / NANOS_PER_MILLI,
-completion.incumbent().lowerBoundNanos() / NANOS_PER_MILLI, completion.incumbent().rivalNanos() / NANOS_PER_MILLI, entry.isPlanVisible(),
+        nodeName,
+        formatId(completion.incumbent().planId()),
+        completion.incumbent().discardedNanos() / NANOS_PER_MILLI,
+        completion.incumbent().lowerBoundNanos() / NANOS_PER_MILLI,
+        completion.incumbent().rivalNanos() / NANOS_PER_MILLI,
+        entry.isPlanVisible(),
         entry.accountId());
   }
 }

@@ -44,6 +44,10 @@ public record QueryRecord(
     long transferredRows,
     int replanCount,
     @Nullable String errorCode,
-    String node, @Nullable String incumbentPlanId, double discardedMs, double lowerBoundMs, double rivalMs,
+    String node,
+    @Nullable String incumbentPlanId,
+    double discardedMs,
+    double lowerBoundMs,
+    double rivalMs,
     @NoColumn boolean isPlanVisible,
     @NoColumn @Nullable String accountId) {}

@@ -1,20 +1,18 @@
 package dev.shunter.engine.run;
 
-import dev.shunter.engine.execution.ExperimentLimits;
 import dev.shunter.cluster.Permit;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.engine.execution.Attempt;
+import dev.shunter.engine.execution.ExperimentLimits;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.experiment.Experiment;
 import dev.shunter.planner.experiment.ExperimentSampler;
-import dev.shunter.scheduler.queue.QueryAdmission;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -119,7 +117,8 @@ final class ExperimentRunner implements AutoCloseable {
             decision,
             trace,
             recorder.cluster().getCurrentModel().version(),
-            end.rows() != null, experiment.getRivalNanos());
+            end.rows() != null,
+            experiment.getRivalNanos());
   }
 
   private static void cancelExperiment(CancellationToken cancellation) {

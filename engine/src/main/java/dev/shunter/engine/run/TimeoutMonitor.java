@@ -1,11 +1,11 @@
 package dev.shunter.engine.run;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.shunter.engine.execution.Attempt;
 import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.planner.fallback.PlanSequence;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -63,8 +63,8 @@ final class TimeoutMonitor implements AutoCloseable {
         statementNanos += sumExecutionNanos(fragment);
         waitNanos += fragment.slotWaitNanos();
         if (!fragment.isComplete()) {
-unfinished.add(running.plan().getStatement(fragment.fragmentId()));
-}
+          unfinished.add(running.plan().getStatement(fragment.fragmentId()));
+        }
         if (fragment.runningNanos() > 0
             && (slowest == null || sumExecutionNanos(fragment) > sumExecutionNanos(slowest))) {
           slowest = fragment;
@@ -76,7 +76,9 @@ unfinished.add(running.plan().getStatement(fragment.fragmentId()));
               running.plan(), unfinished.isEmpty() ? elapsedNanos - waitNanos : 0, unfinished, null)
           : new PlanSequence.Progress(
               running.plan(),
-              Math.min(elapsedNanos, statementNanos), unfinished, running.plan().getStatement(slowest.fragmentId()));
+              Math.min(elapsedNanos, statementNanos),
+              unfinished,
+              running.plan().getStatement(slowest.fragmentId()));
     }
   }
 

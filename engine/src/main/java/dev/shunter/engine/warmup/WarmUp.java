@@ -1,16 +1,14 @@
 package dev.shunter.engine.warmup;
 
-import dev.shunter.engine.execution.ExperimentLimits;
-import com.google.common.collect.Comparators;
 import static dev.shunter.engine.warmup.WarmUpQueries.chooseElement;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import dev.shunter.catalog.backend.BackendRegistry;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.NoQuorumException;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.function.FunctionRegistry;
@@ -19,6 +17,7 @@ import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.engine.ModelAdapter;
 import dev.shunter.engine.execution.Attempt;
+import dev.shunter.engine.execution.ExperimentLimits;
 import dev.shunter.engine.execution.PlanRunner;
 import dev.shunter.executor.CapExceededException;
 import dev.shunter.executor.QueryExecutor;
@@ -32,7 +31,6 @@ import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.planner.search.Policy;
-import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;
@@ -69,7 +67,7 @@ public final class WarmUp implements AutoCloseable {
   private static final int SEARCH_COUNT = 300;
   private static final Duration MAXIMUM_DURATION = Duration.ofSeconds(45);
   private static final Duration MAXIMUM_DELAY = Duration.ofSeconds(7);
-private static final int RECORDS_PER_TRAINING = 20;
+  private static final int RECORDS_PER_TRAINING = 20;
   private static final int JOIN_INPUT_COUNT = 3;
   private static final long ROW_CAP = 10_000;
   private static final long RESULT_BYTE_LIMIT = 16 << 20;
@@ -97,7 +95,7 @@ private static final int RECORDS_PER_TRAINING = 20;
   private volatile @Nullable BoundedTable<PlanHistory> initialHistories;
 
   private volatile boolean isClosed;
-private @Nullable Thread thread;
+  private @Nullable Thread thread;
 
   /** {@code timeout} limits {@link #awaitQueries}, and each query. */
   public WarmUp(
@@ -115,20 +113,21 @@ private @Nullable Thread thread;
   }
 
   /** Starts the queries, which go on while the cluster is idle. */
-public void startQueries() {
-  List<Table> tables = selectTables(backends.listTables());
-  if (timeout.isPositive() && !tables.isEmpty()) {
-    thread = Thread.ofVirtual().name("warm-up").start(() -> runThreads(tables));
+  public void startQueries() {
+    List<Table> tables = selectTables(backends.listTables());
+    if (timeout.isPositive() && !tables.isEmpty()) {
+      thread = Thread.ofVirtual().name("warm-up").start(() -> runThreads(tables));
+    }
   }
-}
 
-/** Returns when the queries have ended, or have delayed the node's start for long enough. */
-public void awaitQueries() throws InterruptedException {
-  if (thread != null && !isClosed) {
-    thread.join(Comparators.min(timeout, MAXIMUM_DELAY).minusNanos(System.nanoTime() - startNanos));
-    initialHistories = cluster.getCurrentModel().model().histories();
+  /** Returns when the queries have ended, or have delayed the node's start for long enough. */
+  public void awaitQueries() throws InterruptedException {
+    if (thread != null && !isClosed) {
+      thread.join(
+          Comparators.min(timeout, MAXIMUM_DELAY).minusNanos(System.nanoTime() - startNanos));
+      initialHistories = cluster.getCurrentModel().model().histories();
+    }
   }
-}
 
   /** Starts no further query. */
   @Override
@@ -283,9 +282,7 @@ public void awaitQueries() throws InterruptedException {
     Decision decision = query.decision();
     var limits =
         ExperimentLimits.createLimits(
-            System.nanoTime() + timeout.toNanos(),
-            new CancellationToken(),
-            ROW_CAP);
+            System.nanoTime() + timeout.toNanos(), new CancellationToken(), ROW_CAP);
     var attempt =
         new Attempt(
             runner, decision.subject(), decision.plan(), query.context(), Policy.LEARNED, limits);

@@ -31,7 +31,9 @@ final class PlanHistoryUpdate {
   /** This many runs of the incumbent pay off one lost experiment. */
   private static final double RUNS_PER_LOSS = 500;
 
-  /** No pause or cold start explains this difference, so one pair with a gain of 1.5 times decides. */
+  /**
+   * No pause or cold start explains this difference, so one pair with a gain of 1.5 times decides.
+   */
   private static final double DECISIVE_SAVING_NANOS = 10e9;
 
   private final List<PlanRecordBuilder> plans = new ArrayList<>();

@@ -41,10 +41,10 @@ public final class Experiment {
   }
 
   public long getRivalNanos() {
-return rival.elapsedNanos();
-}
+    return rival.elapsedNanos();
+  }
 
-/** Returns the duration after which the challenger has lost by enough to be rejected. */
+  /** Returns the duration after which the challenger has lost by enough to be rejected. */
   public long getCutOffNanos() {
     return (long) (PlanHistory.DRIFT_RATIO * rival.elapsedNanos())
         + NOISE_NANOS

@@ -1,6 +1,5 @@
 package dev.shunter.planner.fallback;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.model.PlanHistory;
@@ -15,6 +14,7 @@ import dev.shunter.planner.search.StallSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses a plan that avoids the statements in which a query has timed out. */

@@ -1,11 +1,10 @@
 package dev.shunter.planner.fallback;
 
-import dev.shunter.model.PlanRecord;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.model.PlanHistory;
+import dev.shunter.model.PlanRecord;
 import dev.shunter.model.PlanSample;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.QueryClass;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,12 +44,15 @@ public final class PlanSequence {
    * @param slowestStatement the unfinished statement with the longest execution time, if any
    */
   public record Progress(
-      PhysicalPlan plan, long executionNanos, List<Statement> unfinishedStatements, @Nullable Statement slowestStatement) {}
+      PhysicalPlan plan,
+      long executionNanos,
+      List<Statement> unfinishedStatements,
+      @Nullable Statement slowestStatement) {}
 
   /** How often a first run looks for the timeouts of other queries, within its shortest timeout. */
-private static final int CHECKS_PER_TIMEOUT = 8;
+  private static final int CHECKS_PER_TIMEOUT = 8;
 
-private final Decision decision;
+  private final Decision decision;
   private final StatementTimeouts timeouts;
   private final LongSupplier clock;
   private final long startNanos;
@@ -69,7 +72,7 @@ private final Decision decision;
   private @Nullable RunResult timedOutResult;
   private @Nullable Statement timedOutStatement;
   private int ownTimeoutCount;
-private boolean hasEnded;
+  private boolean hasEnded;
 
   /** {@code mayUseFallback} is false for a query that must not run twice, or has a forced plan. */
   public PlanSequence(
@@ -88,7 +91,9 @@ private boolean hasEnded;
             FallbackSchedule.computeTimeout(decision.getExpectedNanos(), history != null),
             history == null ? 1 : history.getLatencyRatio(),
             startNanos);
-    if (mayUseFallback && findEarlyFallback(decision.plan().getStatements(), startNanos) instanceof Fallback fallback) {
+    if (mayUseFallback
+        && findEarlyFallback(decision.plan().getStatements(), startNanos)
+            instanceof Fallback fallback) {
       schedule.skipPrimaryRun(startNanos);
       firstStep = createFallbackStep(fallback);
     } else {
@@ -138,10 +143,13 @@ private boolean hasEnded;
 
   /** Returns the time until {@link #checkTimeout} is due. */
   public synchronized long getCheckDelayNanos(Progress progress) {
-  return Math.min(getRemainingNanos(progress), FallbackSchedule.computeUnconfirmedTimeout(decision.getExpectedNanos()) / CHECKS_PER_TIMEOUT);
-}
+    return Math.min(
+        getRemainingNanos(progress),
+        FallbackSchedule.computeUnconfirmedTimeout(decision.getExpectedNanos())
+            / CHECKS_PER_TIMEOUT);
+  }
 
-private synchronized long getRemainingNanos(Progress progress) {
+  private synchronized long getRemainingNanos(Progress progress) {
     long remainingNanos =
         schedule.getRemainingNanos(
             nextStep == null ? progress.executionNanos : 0, clock.getAsLong());
@@ -156,15 +164,18 @@ private synchronized long getRemainingNanos(Progress progress) {
 
   /** Chooses the next step if the running one is due. May search for a plan. */
   public void checkTimeout(Progress progress) {
-shortenUnconfirmedTimeout(progress);
-if (getRemainingNanos(progress) > 0) {
-  if (getLowerBoundNanos() == 0 && progress.plan.equals(decision.plan())
-      && findEarlyFallback(progress.unfinishedStatements, clock.getAsLong()) instanceof Fallback fallback) {
-    scheduleEarlyFallback(progress, fallback);
-  }
-  return;
-}
-synchronized (this) { if (hasEnded) {
+    shortenUnconfirmedTimeout(progress);
+    if (getRemainingNanos(progress) > 0) {
+      if (getLowerBoundNanos() == 0
+          && progress.plan.equals(decision.plan())
+          && findEarlyFallback(progress.unfinishedStatements, clock.getAsLong())
+              instanceof Fallback fallback) {
+        scheduleEarlyFallback(progress, fallback);
+      }
+      return;
+    }
+    synchronized (this) {
+      if (hasEnded) {
         return;
       }
       if (schedule.isFallbackRunning()) {
@@ -173,7 +184,7 @@ synchronized (this) { if (hasEnded) {
       }
       finishRetry();
       ownTimeoutCount++;
-timedOutStatement = progress.slowestStatement;
+      timedOutStatement = progress.slowestStatement;
       if (timedOutStatement != null) {
 
         long nowNanos = clock.getAsLong();
@@ -181,7 +192,9 @@ timedOutStatement = progress.slowestStatement;
       }
     }
     Fallback fallback = findUntriedFallback(progress);
-    if ((fallback == null || fallback.expectedNanos() * FallbackSchedule.FALLBACK_RATIO > progress.executionNanos) && !triedFallbackIds.isEmpty()) {
+    if ((fallback == null
+            || fallback.expectedNanos() * FallbackSchedule.FALLBACK_RATIO > progress.executionNanos)
+        && !triedFallbackIds.isEmpty()) {
       clearTriedFallbacks();
       fallback = findUntriedFallback(progress);
     }
@@ -198,7 +211,8 @@ timedOutStatement = progress.slowestStatement;
 
   /** Requires {@link #hasNextStep}. {@code totalResult} is the sum over all steps so far. */
   public synchronized Step startNextStep(RunResult totalResult) {
-    if (!step.isFallback && ownTimeoutCount > 0) { timedOutResult = selectStepResult(totalResult);
+    if (!step.isFallback && ownTimeoutCount > 0) {
+      timedOutResult = selectStepResult(totalResult);
       primaryPlan = step.plan;
     }
     discardedResult = totalResult;
@@ -258,10 +272,11 @@ timedOutStatement = progress.slowestStatement;
   }
 
   /** Returns a fallback if other queries have timed out in one of {@code statements}. */
-private @Nullable Fallback findEarlyFallback(List<Statement> statements, long nowNanos) {
+  private @Nullable Fallback findEarlyFallback(List<Statement> statements, long nowNanos) {
     List<Statement> lateStatements = new ArrayList<>(0);
     int timeoutCount = 0;
-    for (Statement statement : statements) { int count = timeouts.countTimeouts(statement, nowNanos);
+    for (Statement statement : statements) {
+      int count = timeouts.countTimeouts(statement, nowNanos);
       if (count > 0) {
         lateStatements.add(statement);
         timedOutStatement = statement;
@@ -272,9 +287,7 @@ private @Nullable Fallback findEarlyFallback(List<Statement> statements, long no
       return null;
     }
     double limitNanos =
-        Math.min(
-            computeReplacementLimit(timeoutCount),
-            (double) schedule.getTimeoutNanos());
+        Math.min(computeReplacementLimit(timeoutCount), (double) schedule.getTimeoutNanos());
     Fallback fallback =
         findFallback(lateStatements, Set.of(decision.plan().getPlanId()), limitNanos);
     return fallback == null
@@ -287,41 +300,62 @@ private @Nullable Fallback findEarlyFallback(List<Statement> statements, long no
   private @Nullable Fallback findFallback(
       List<Statement> lateStatements, Set<Long> excludedPlanIds, double limitNanos) {
     // Several timeouts of other queries implicate the operator, so no plan with it is eligible.
-boolean isOperatorStalled = lateStatements.stream().anyMatch(each -> timeouts.countOperatorTimeouts(each, startNanos) > Math.max(1, ownTimeoutCount));
-// A statement without an operator may have waited for the workers that stalled operators hold.
-boolean hasLateOperator = lateStatements.stream().anyMatch(each -> timeouts.countOperatorTimeouts(each, startNanos) > 0);
-Predicate<PhysicalPlan> isEligible = plan -> !excludedPlanIds.contains(plan.getPlanId())
-    && (hasLateOperator || !timeouts.hasTimedOutOperator(plan, clock.getAsLong()))
-    && (ownTimeoutCount > 1 || !wasReplacedAfterTimeout(plan));
-try { return FallbackSelector.selectFallback(decision, lateStatements, isEligible, isOperatorStalled || ownTimeoutCount == 0 ? Double.POSITIVE_INFINITY : limitNanos);
+    boolean isOperatorStalled =
+        lateStatements.stream()
+            .anyMatch(
+                each ->
+                    timeouts.countOperatorTimeouts(each, startNanos)
+                        > Math.max(1, ownTimeoutCount));
+    // A statement without an operator may have waited for the workers that stalled operators hold.
+    boolean hasLateOperator =
+        lateStatements.stream()
+            .anyMatch(each -> timeouts.countOperatorTimeouts(each, startNanos) > 0);
+    Predicate<PhysicalPlan> isEligible =
+        plan ->
+            !excludedPlanIds.contains(plan.getPlanId())
+                && (hasLateOperator || !timeouts.hasTimedOutOperator(plan, clock.getAsLong()))
+                && (ownTimeoutCount > 1 || !wasReplacedAfterTimeout(plan));
+    try {
+      return FallbackSelector.selectFallback(
+          decision,
+          lateStatements,
+          isEligible,
+          isOperatorStalled || ownTimeoutCount == 0 ? Double.POSITIVE_INFINITY : limitNanos);
     } catch (SqlException _) {
       // The search exceeded its budget or lost a backend, which must not fail the primary plan.
       return null;
     }
   }
 
-  /** Under load an operator still completes other statements, so only a stall shortens the timeout. */
-private synchronized void shortenUnconfirmedTimeout(Progress progress) {
-  long timeoutNanos = FallbackSchedule.computeUnconfirmedTimeout(decision.getExpectedNanos());
-  if (ownTimeoutCount == 0 && schedule.getLowerBoundNanos() == 0
-      && decision.reason() == Decision.Reason.BEST_KNOWN
-      && progress.executionNanos >= timeoutNanos
-      && progress.slowestStatement != null
-      && timeouts.isOperatorUnconfirmed(progress.slowestStatement, startNanos)) {
-    schedule.shortenTimeout(timeoutNanos);
+  /**
+   * Under load an operator still completes other statements, so only a stall shortens the timeout.
+   */
+  private synchronized void shortenUnconfirmedTimeout(Progress progress) {
+    long timeoutNanos = FallbackSchedule.computeUnconfirmedTimeout(decision.getExpectedNanos());
+    if (ownTimeoutCount == 0
+        && schedule.getLowerBoundNanos() == 0
+        && decision.reason() == Decision.Reason.BEST_KNOWN
+        && progress.executionNanos >= timeoutNanos
+        && progress.slowestStatement != null
+        && timeouts.isOperatorUnconfirmed(progress.slowestStatement, startNanos)) {
+      schedule.shortenTimeout(timeoutNanos);
+    }
   }
-}
 
-private synchronized void scheduleEarlyFallback(Progress progress, Fallback fallback) {
-  if (!hasEnded) {
-    // Only the minimum timeout has kept such a run from timing out itself, so its class learns too.
-    ownTimeoutCount += progress.executionNanos > FallbackSchedule.TIMEOUT_RATIO * decision.getExpectedNanos() ? 1 : 0;
-    schedule.skipPrimaryRun(clock.getAsLong());
-    nextStep = createFallbackStep(fallback);
+  private synchronized void scheduleEarlyFallback(Progress progress, Fallback fallback) {
+    if (!hasEnded) {
+      // Only the minimum timeout has kept such a run from timing out itself, so its class learns
+      // too.
+      ownTimeoutCount +=
+          progress.executionNanos > FallbackSchedule.TIMEOUT_RATIO * decision.getExpectedNanos()
+              ? 1
+              : 0;
+      schedule.skipPrimaryRun(clock.getAsLong());
+      nextStep = createFallbackStep(fallback);
+    }
   }
-}
 
-private synchronized void scheduleFallback(Progress progress, @Nullable Fallback fallback) {
+  private synchronized void scheduleFallback(Progress progress, @Nullable Fallback fallback) {
     if (hasEnded) {
       return;
     }
@@ -350,28 +384,27 @@ private synchronized void scheduleFallback(Progress progress, @Nullable Fallback
     Set<Long> excludedPlanIds = new HashSet<>(triedFallbackIds);
     excludedPlanIds.add(getStep().plan.getPlanId());
     excludedPlanIds.add(progress.plan.getPlanId());
-    return findFallback(
-        lateStatements,
-        excludedPlanIds,
-        (double) progress.executionNanos);
+    return findFallback(lateStatements, excludedPlanIds, (double) progress.executionNanos);
   }
 
   private void endOverdueFallback(Progress progress) {
-if (primaryPlan.getBackends().containsAll(step.plan.getBackends())) {
-  // The best-known plan would have waited in the same queues.
-  schedule.raiseLowerBound(clock.getAsLong() - startNanos - schedule.getDiscardedNanos() - progress.executionNanos);
-}
-if (timedOutStatement != null) {
-  schedule.raiseLowerBound(timeouts.measureStall(timedOutStatement, startNanos));
-long nowNanos = clock.getAsLong();
-if (timeouts.countTimeouts(timedOutStatement, nowNanos) > 0 && timeouts.hasFallbackCompletedSince(step.plan, startNanos)) {
-  // Other queries have shown the fallback to be the best-known plan.
-  schedule.raiseLowerBound(nowNanos - startNanos);
-}
-}
-if (getRemainingNanos(progress) > 0) {
-  return;
-}
+    if (primaryPlan.getBackends().containsAll(step.plan.getBackends())) {
+      // The best-known plan would have waited in the same queues.
+      schedule.raiseLowerBound(
+          clock.getAsLong() - startNanos - schedule.getDiscardedNanos() - progress.executionNanos);
+    }
+    if (timedOutStatement != null) {
+      schedule.raiseLowerBound(timeouts.measureStall(timedOutStatement, startNanos));
+      long nowNanos = clock.getAsLong();
+      if (timeouts.countTimeouts(timedOutStatement, nowNanos) > 0
+          && timeouts.hasFallbackCompletedSince(step.plan, startNanos)) {
+        // Other queries have shown the fallback to be the best-known plan.
+        schedule.raiseLowerBound(nowNanos - startNanos);
+      }
+    }
+    if (getRemainingNanos(progress) > 0) {
+      return;
+    }
     OptionalLong retryAgeNanos =
         timedOutStatement == null
             ? OptionalLong.empty()
@@ -401,11 +434,12 @@ if (getRemainingNanos(progress) > 0) {
   }
 
   private boolean wasReplacedAfterTimeout(PhysicalPlan plan) {
-  return decision.subject().findHistory() instanceof PlanHistory history
-      && history.findPlan(plan.getPlanId()) instanceof PlanRecord record && record.hasTimedOut();
-}
+    return decision.subject().findHistory() instanceof PlanHistory history
+        && history.findPlan(plan.getPlanId()) instanceof PlanRecord record
+        && record.hasTimedOut();
+  }
 
-private PhysicalPlan findFastestPlan() {
+  private PhysicalPlan findFastestPlan() {
     return decision.subject().findHistory() instanceof PlanHistory history
             && history.getLatencyRatio() > 1
             && decision.queryClass() instanceof QueryClass queryClass

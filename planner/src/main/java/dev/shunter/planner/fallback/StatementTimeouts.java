@@ -32,24 +32,32 @@ public final class StatementTimeouts {
   }
 
   long measureStall(Statement statement, long startNanos) {
-  return listKeys(statement).stream().mapToLong(key -> timeouts.measureStall(key, startNanos)).max().orElseThrow();
-}
+    return listKeys(statement).stream()
+        .mapToLong(key -> timeouts.measureStall(key, startNanos))
+        .max()
+        .orElseThrow();
+  }
 
-/** Tests whether {@code statement} has a main operator that has completed nothing since {@code startNanos}. */
-boolean isOperatorUnconfirmed(Statement statement, long startNanos) {
-  List<Long> keys = listKeys(statement);
-  return keys.size() > 1 && !timeouts.hasCompletedSince(keys.getLast(), startNanos);
-}
+  /**
+   * Tests whether {@code statement} has a main operator that has completed nothing since {@code
+   * startNanos}.
+   */
+  boolean isOperatorUnconfirmed(Statement statement, long startNanos) {
+    List<Long> keys = listKeys(statement);
+    return keys.size() > 1 && !timeouts.hasCompletedSince(keys.getLast(), startNanos);
+  }
 
-int countOperatorTimeouts(Statement statement, long nowNanos) {
-  List<Long> keys = listKeys(statement);
-  return keys.size() == 1 ? 0 : timeouts.countTimeouts(keys.getLast(), nowNanos);
-}
+  int countOperatorTimeouts(Statement statement, long nowNanos) {
+    List<Long> keys = listKeys(statement);
+    return keys.size() == 1 ? 0 : timeouts.countTimeouts(keys.getLast(), nowNanos);
+  }
 
-OptionalLong tryStartRetry(Statement statement, Object owner, long nowNanos) {
+  OptionalLong tryStartRetry(Statement statement, Object owner, long nowNanos) {
     // Without an operator, the statement may only have waited behind stalled fallbacks.
-List<Long> keys = listKeys(statement);
-return keys.size() == 1 ? OptionalLong.empty() : timeouts.tryStartRetry(keys.getLast(), owner, nowNanos);
+    List<Long> keys = listKeys(statement);
+    return keys.size() == 1
+        ? OptionalLong.empty()
+        : timeouts.tryStartRetry(keys.getLast(), owner, nowNanos);
   }
 
   void finishRetry(Statement statement, Object owner) {
@@ -65,14 +73,15 @@ return keys.size() == 1 ? OptionalLong.empty() : timeouts.tryStartRetry(keys.get
   }
 
   boolean hasFallbackCompletedSince(PhysicalPlan plan, long startNanos) {
-  return timeouts.hasCompletedSince(plan.getCentralWork().shape(), startNanos);
-}
+    return timeouts.hasCompletedSince(plan.getCentralWork().shape(), startNanos);
+  }
 
-boolean hasTimedOutOperator(PhysicalPlan plan, long nowNanos) {
-  return plan.getStatements().stream().anyMatch(each -> countOperatorTimeouts(each, nowNanos) > 0);
-}
+  boolean hasTimedOutOperator(PhysicalPlan plan, long nowNanos) {
+    return plan.getStatements().stream()
+        .anyMatch(each -> countOperatorTimeouts(each, nowNanos) > 0);
+  }
 
-boolean hasFallbackFailed(PhysicalPlan plan, long nowNanos) {
+  boolean hasFallbackFailed(PhysicalPlan plan, long nowNanos) {
     return timeouts.countTimeouts(plan.getCentralWork().shape(), nowNanos) > 0;
   }
 

@@ -34,8 +34,8 @@ public record Policy(Kind kind, int candidateNumber) {
     PRIOR,
     /** The best-known plans of the model at the session's first query under this policy. */
     FROZEN,
-/** The fastest measured plan of the current model, without a timeout; the reference of P3. */
-PINNED,
+    /** The fastest measured plan of the current model, without a timeout; the reference of P3. */
+    PINNED,
     /** A random valid plan that is expected to stay within the row cap. */
     RANDOM,
     /** One plan of a wide enumeration, for finding the fastest plan by trying each. */
@@ -43,7 +43,11 @@ PINNED,
 
     /** Fixed policies measure the backends, so they read no table copies. */
     public boolean readsCopies() {
-      return this == LEARNED || this == FROZEN || this == PINNED || this == RANDOM || this == CANDIDATE;
+      return this == LEARNED
+          || this == FROZEN
+          || this == PINNED
+          || this == RANDOM
+          || this == CANDIDATE;
     }
   }
 

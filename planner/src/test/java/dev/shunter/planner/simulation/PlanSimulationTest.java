@@ -72,67 +72,81 @@ class PlanSimulationTest {
   }
 
   static LongStream listStallSeeds() {
-return listSeeds().filter(seed -> seed != 4);
-}
-
-@Test
-@KnownBug(id = "KC17", symptom = "JOIN files.invoices.*to be less than")
-void stalledOperatorDelaysNoQueryForLongWithSeed4() {
-stalledOperatorDelaysNoQueryForLong(4);
-}
-
-static LongStream listDailySeeds() {
-return listSeeds().filter(seed -> seed != 7);
-}
-
-@Test
-@KnownBug(id = "KC17", symptom = "to be less than")
-void dailyQueryOfTenMinutesIsFastByItsThirdRunWithSeed7() {
-dailyQueryOfTenMinutesIsFastByItsThirdRun(7);
-}
-
-static LongStream listConvergenceSeeds() {
-return listSeeds().filter(seed -> seed != 11);
-}
-
-@Test
-@KnownBug(id = "KC17", symptom = "regret")
-void plansConvergeAndExplorationEndsWithSeed11() {
-plansConvergeAndExplorationEnds(11);
-}
-
-static LongStream listTwinSeeds() {
-return listSeeds().filter(seed -> seed != 1 && seed != 4);
-}
-
-@Test
-@KnownBug(id = "KC5", symptom = "queries above the bound")
-void noQueryOfABurstTakesThreeTimesItsPinnedTwinWithSeed1() {
-noQueryOfABurstTakesThreeTimesItsPinnedTwin(1);
-}
-
-@Test
-@KnownBug(id = "KC5", symptom = "queries above the bound")
-void noQueryOfABurstTakesThreeTimesItsPinnedTwinWithSeed4() {
-noQueryOfABurstTakesThreeTimesItsPinnedTwin(4);
-}
-
-/** KC5. Twins with one and the same plan differ only by chance, as does any statement by up to 200 ms. */
-@ParameterizedTest
-@MethodSource("listTwinSeeds")
-void noQueryOfABurstTakesThreeTimesItsPinnedTwin(long seed) {
-  simulation = new Simulation(FIXTURE, seed);
-  runMix(60);
-  List<List<SimulatedQuery>> pairs = new ArrayList<>();
-  for (int index = 0; index < 700; index++) {
-    String text = MIX.get(index % MIX.size()).text();
-    simulation.loop.scheduleTask(index * 4e6, () -> pairs.add(simulation.startPair(text)));
+    return listSeeds().filter(seed -> seed != 4);
   }
-  drainBurst(runBurst());
-  assertThat(pairs).allMatch(pair -> pair.getFirst().isAnswered && pair.getLast().isAnswered);
-  assertThat(pairs.stream().filter(pair -> pair.getFirst().hasUsedFallback || pair.getFirst().decision.plan().getPlanId() != pair.getLast().decision.plan().getPlanId()).filter(pair -> pair.getFirst().latencyNanos > 3.0 * pair.getLast().latencyNanos + 200e6).count())
-      .as("queries above the bound").isZero();
-}
+
+  @Test
+  @KnownBug(id = "KC17", symptom = "JOIN files.invoices.*to be less than")
+  void stalledOperatorDelaysNoQueryForLongWithSeed4() {
+    stalledOperatorDelaysNoQueryForLong(4);
+  }
+
+  static LongStream listDailySeeds() {
+    return listSeeds().filter(seed -> seed != 7);
+  }
+
+  @Test
+  @KnownBug(id = "KC17", symptom = "to be less than")
+  void dailyQueryOfTenMinutesIsFastByItsThirdRunWithSeed7() {
+    dailyQueryOfTenMinutesIsFastByItsThirdRun(7);
+  }
+
+  static LongStream listConvergenceSeeds() {
+    return listSeeds().filter(seed -> seed != 11);
+  }
+
+  @Test
+  @KnownBug(id = "KC17", symptom = "regret")
+  void plansConvergeAndExplorationEndsWithSeed11() {
+    plansConvergeAndExplorationEnds(11);
+  }
+
+  static LongStream listTwinSeeds() {
+    return listSeeds().filter(seed -> seed != 1 && seed != 4);
+  }
+
+  @Test
+  @KnownBug(id = "KC5", symptom = "queries above the bound")
+  void noQueryOfABurstTakesThreeTimesItsPinnedTwinWithSeed1() {
+    noQueryOfABurstTakesThreeTimesItsPinnedTwin(1);
+  }
+
+  @Test
+  @KnownBug(id = "KC5", symptom = "queries above the bound")
+  void noQueryOfABurstTakesThreeTimesItsPinnedTwinWithSeed4() {
+    noQueryOfABurstTakesThreeTimesItsPinnedTwin(4);
+  }
+
+  /**
+   * KC5. Twins with one and the same plan differ only by chance, as does any statement by up to 200
+   * ms.
+   */
+  @ParameterizedTest
+  @MethodSource("listTwinSeeds")
+  void noQueryOfABurstTakesThreeTimesItsPinnedTwin(long seed) {
+    simulation = new Simulation(FIXTURE, seed);
+    runMix(60);
+    List<List<SimulatedQuery>> pairs = new ArrayList<>();
+    for (int index = 0; index < 700; index++) {
+      String text = MIX.get(index % MIX.size()).text();
+      simulation.loop.scheduleTask(index * 4e6, () -> pairs.add(simulation.startPair(text)));
+    }
+    drainBurst(runBurst());
+    assertThat(pairs).allMatch(pair -> pair.getFirst().isAnswered && pair.getLast().isAnswered);
+    assertThat(
+            pairs.stream()
+                .filter(
+                    pair ->
+                        pair.getFirst().hasUsedFallback
+                            || pair.getFirst().decision.plan().getPlanId()
+                                != pair.getLast().decision.plan().getPlanId())
+                .filter(
+                    pair ->
+                        pair.getFirst().latencyNanos > 3.0 * pair.getLast().latencyNanos + 200e6)
+                .count())
+        .as("queries above the bound")
+        .isZero();
+  }
 
   @ParameterizedTest
   @MethodSource("listConvergenceSeeds")
@@ -213,7 +227,8 @@ void noQueryOfABurstTakesThreeTimesItsPinnedTwin(long seed) {
     simulation = new Simulation(FIXTURE, seed);
     runMix(60);
     double regret = computeRegret(runMix(20));
-    List<SimulatedQuery> queries = runBurst(); drainBurst(queries);
+    List<SimulatedQuery> queries = runBurst();
+    drainBurst(queries);
     assertThat(queries.stream().allMatch(SimulatedQuery::hasEndedAllRuns))
         .as("all runs of the burst have ended")
         .isTrue();
@@ -279,12 +294,16 @@ void noQueryOfABurstTakesThreeTimesItsPinnedTwin(long seed) {
   }
 
   /** Long statements may run 12 at a time in the cluster, and the mix can need half of those. */
-private void drainBurst(List<SimulatedQuery> queries) {
-  double workNanos = queries.stream().mapToDouble(query -> simulation.computeNanos(query.decision, query.decision.plan())).filter(nanos -> nanos > 3e9).sum();
-  runMix(30 + (int) (workNanos / 6e9));
-}
+  private void drainBurst(List<SimulatedQuery> queries) {
+    double workNanos =
+        queries.stream()
+            .mapToDouble(query -> simulation.computeNanos(query.decision, query.decision.plan()))
+            .filter(nanos -> nanos > 3e9)
+            .sum();
+    runMix(30 + (int) (workNanos / 6e9));
+  }
 
-private List<SimulatedQuery> runMix(int seconds) {
+  private List<SimulatedQuery> runMix(int seconds) {
     return simulation.runTraffic(MIX, ofSeconds(seconds));
   }
 

@@ -34,7 +34,7 @@ final class SimulatedAttempt {
   private final String user;
   private Slot slot;
   private long workStartNanos = -1;
-  
+
   private boolean hasStatement;
   private boolean hasEnded;
 
@@ -74,7 +74,8 @@ final class SimulatedAttempt {
             : workSamples.stream().mapToLong(WorkSample::nanos).sum()
                 + simulation.loop.getNanoTime()
                 - workStartNanos,
-        plan.getStatements().stream().skip(workSamples.size()).toList(), hasStatement ? plan.getStatements().get(workSamples.size()) : null);
+        plan.getStatements().stream().skip(workSamples.size()).toList(),
+        hasStatement ? plan.getStatements().get(workSamples.size()) : null);
   }
 
   void cancelAttempt() {
@@ -95,7 +96,9 @@ final class SimulatedAttempt {
     CompletableFuture<Boolean> grant = new CompletableFuture<>();
     slot =
         getQueue()
-            .enqueue(new SlotRequest(user, 31L * works.get(index).shape() + index, estimateNanos, false), grant);
+            .enqueue(
+                new SlotRequest(user, 31L * works.get(index).shape() + index, estimateNanos, false),
+                grant);
     Runnable start =
         bindToSlot(
             () -> {
@@ -173,6 +176,4 @@ final class SimulatedAttempt {
   private SiteQueue getQueue() {
     return queues.apply(works.get(workSamples.size()).site());
   }
-
-  
 }

@@ -48,7 +48,8 @@ final class SimulatedQuery {
     this.decision = decision;
     this.node = node;
     startNanos = simulation.loop.getNanoTime();
-    isPlanFixed = decision.queryClass() == null || PlanProperties.isVolatile(decision.plan().getRoot());
+    isPlanFixed =
+        decision.queryClass() == null || PlanProperties.isVolatile(decision.plan().getRoot());
     sequence =
         new PlanSequence(decision, !isPlanFixed, node.timeouts(), simulation.loop::getNanoTime);
     startStep(sequence.getStep());

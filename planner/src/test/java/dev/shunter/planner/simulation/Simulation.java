@@ -106,17 +106,18 @@ final class Simulation {
 
   SimulatedQuery startQuery(String text) {
     return startQuery(text, nodes.get(random.nextInt(PLANNER_COUNT)), Policy.LEARNED);
-}
+  }
 
-/** Starts a query and a twin that is pinned to its best-known plan, on one node. */
-List<SimulatedQuery> startPair(String text) {
-  Node node = nodes.get(random.nextInt(PLANNER_COUNT));
-  return List.of(startQuery(text, node, Policy.LEARNED), startQuery(text, node, new Policy(Policy.Kind.PINNED, 0)));
-}
+  /** Starts a query and a twin that is pinned to its best-known plan, on one node. */
+  List<SimulatedQuery> startPair(String text) {
+    Node node = nodes.get(random.nextInt(PLANNER_COUNT));
+    return List.of(
+        startQuery(text, node, Policy.LEARNED),
+        startQuery(text, node, new Policy(Policy.Kind.PINNED, 0)));
+  }
 
-private SimulatedQuery startQuery(String text, Node node, Policy policy) {
-    Decision decision =
-        fixture.choosePlan(node.planner(), model, text, policy, loop.getNanoTime());
+  private SimulatedQuery startQuery(String text, Node node, Policy policy) {
+    Decision decision = fixture.choosePlan(node.planner(), model, text, policy, loop.getNanoTime());
     permitTokens = Math.min(QUERY_BURST, permitTokens + QUERY_SHARE);
     return new SimulatedQuery(this, text, decision, node);
   }

@@ -19,8 +19,11 @@ public final class FallbackSchedule {
   /** A run is stopped only for a fallback that is expected to be this many times shorter. */
   public static final int FALLBACK_RATIO = 2;
 
-/** Replaces {@link #TIMEOUT_RATIO} if no other statement shows that the run's operator still works. */
-private static final double UNCONFIRMED_TIMEOUT_RATIO = 2.5;
+  /**
+   * Replaces {@link #TIMEOUT_RATIO} if no other statement shows that the run's operator still
+   * works.
+   */
+  private static final double UNCONFIRMED_TIMEOUT_RATIO = 2.5;
 
   /** Shorter delays are common on a busy machine, and a cancellation can cost a connection. */
   private static final long MINIMUM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -61,17 +64,20 @@ private static final double UNCONFIRMED_TIMEOUT_RATIO = 2.5;
         MAXIMUM_TIMEOUT_NANOS);
   }
 
-  /** Returns the timeout of a measured plan whose operator has completed nothing since the run began. */
-public static long computeUnconfirmedTimeout(double expectedNanos) {
-  return computeTimeout(expectedNanos * UNCONFIRMED_TIMEOUT_RATIO / TIMEOUT_RATIO, true);
-}
+  /**
+   * Returns the timeout of a measured plan whose operator has completed nothing since the run
+   * began.
+   */
+  public static long computeUnconfirmedTimeout(double expectedNanos) {
+    return computeTimeout(expectedNanos * UNCONFIRMED_TIMEOUT_RATIO / TIMEOUT_RATIO, true);
+  }
 
-public void shortenTimeout(long newTimeoutNanos) {
-  checkState(lowerBoundNanos == 0, "a run of the query has already timed out");
-  timeoutNanos = Math.min(timeoutNanos, newTimeoutNanos);
-}
+  public void shortenTimeout(long newTimeoutNanos) {
+    checkState(lowerBoundNanos == 0, "a run of the query has already timed out");
+    timeoutNanos = Math.min(timeoutNanos, newTimeoutNanos);
+  }
 
-public boolean isFallbackRunning() {
+  public boolean isFallbackRunning() {
     return isFallbackRunning;
   }
 
@@ -101,13 +107,15 @@ public boolean isFallbackRunning() {
         : timeoutNanos - executionNanos;
   }
 
-  /** Replaces the first run by a fallback, because other queries have measured its plan's timeout. */
-public void skipPrimaryRun(long nowNanos) {
-checkState(lowerBoundNanos == 0, "a run of the query has already timed out");
-lowerBoundNanos = (long) (Math.max(timeoutNanos, nowNanos - startNanos) / latencyRatio);
-runStartNanos = nowNanos;
-isFallbackRunning = true;
-}
+  /**
+   * Replaces the first run by a fallback, because other queries have measured its plan's timeout.
+   */
+  public void skipPrimaryRun(long nowNanos) {
+    checkState(lowerBoundNanos == 0, "a run of the query has already timed out");
+    lowerBoundNanos = (long) (Math.max(timeoutNanos, nowNanos - startNanos) / latencyRatio);
+    runStartNanos = nowNanos;
+    isFallbackRunning = true;
+  }
 
   /**
    * Replaces a primary run that is due by a fallback, or else extends its timeout.
@@ -136,9 +144,7 @@ isFallbackRunning = true;
     return true;
   }
 
-  /**
-   * Records other evidence that the best-known plan would take over {@code ageNanos}.
-   */
+  /** Records other evidence that the best-known plan would take over {@code ageNanos}. */
   public void raiseLowerBound(long ageNanos) {
     lowerBoundNanos = Math.max(lowerBoundNanos, ageNanos);
   }

@@ -50,15 +50,15 @@ public final class RecentTimeouts {
     }
 
     synchronized long measureStall(long startNanos) {
-  long sinceNanos = hasCompletedSince(startNanos) ? completionNanos : startNanos;
-return timeoutCount == 0 ? 0 : timeoutNanos - sinceNanos;
-}
+      long sinceNanos = hasCompletedSince(startNanos) ? completionNanos : startNanos;
+      return timeoutCount == 0 ? 0 : timeoutNanos - sinceNanos;
+    }
 
-synchronized boolean hasCompletedSince(long startNanos) {
- return hasCompleted && completionNanos - startNanos >= 0;
-}
+    synchronized boolean hasCompletedSince(long startNanos) {
+      return hasCompleted && completionNanos - startNanos >= 0;
+    }
 
-synchronized int countTimeouts(long nowNanos) {
+    synchronized int countTimeouts(long nowNanos) {
       return nowNanos - timeoutNanos < LIFETIME_NANOS ? timeoutCount : 0;
     }
   }
@@ -87,16 +87,19 @@ synchronized int countTimeouts(long nowNanos) {
     entries.get(key, _ -> new Entry()).finishRetry(owner);
   }
 
-  /** Returns the time from {@code startNanos} or the last completion, whichever is later, to the last timeout. */
-public long measureStall(long key, long startNanos) {
-  return entries.getIfPresent(key) instanceof Entry entry ? entry.measureStall(startNanos) : 0;
-}
+  /**
+   * Returns the time from {@code startNanos} or the last completion, whichever is later, to the
+   * last timeout.
+   */
+  public long measureStall(long key, long startNanos) {
+    return entries.getIfPresent(key) instanceof Entry entry ? entry.measureStall(startNanos) : 0;
+  }
 
-public boolean hasCompletedSince(long key, long startNanos) {
-  return entries.getIfPresent(key) instanceof Entry entry && entry.hasCompletedSince(startNanos);
-}
+  public boolean hasCompletedSince(long key, long startNanos) {
+    return entries.getIfPresent(key) instanceof Entry entry && entry.hasCompletedSince(startNanos);
+  }
 
-/** Returns the consecutive timeouts, or 0 if the last one had expired by {@code nowNanos}. */
+  /** Returns the consecutive timeouts, or 0 if the last one had expired by {@code nowNanos}. */
   public int countTimeouts(long key, long nowNanos) {
     return entries.getIfPresent(key) instanceof Entry entry ? entry.countTimeouts(nowNanos) : 0;
   }

@@ -123,7 +123,7 @@ final class QueryHandle {
       session.analysis.updateViews();
     }
     wasExecuted = true;
-long startNanos = System.nanoTime();
+    long startNanos = System.nanoTime();
     long viewRevision = session.getViewRevision();
     updateQuery();
     // The lease depends on a clock, so the views and grants are checked again when the query
@@ -157,9 +157,21 @@ long startNanos = System.nanoTime();
       result = runQuery(parameters, cancellation);
     }
     session.recordResult(result);
-if (isRepeatable && result.observationId() != null && session.getRecorder().progress.isPlanVisible()) {
-  session.getServices().engine().getRecentQueries().recordQuery(query, searchPath, literalContext.timeZone(), declaredTypes, parameters, System.nanoTime() - startNanos);
-}
+    if (isRepeatable
+        && result.observationId() != null
+        && session.getRecorder().progress.isPlanVisible()) {
+      session
+          .getServices()
+          .engine()
+          .getRecentQueries()
+          .recordQuery(
+              query,
+              searchPath,
+              literalContext.timeZone(),
+              declaredTypes,
+              parameters,
+              System.nanoTime() - startNanos);
+    }
     return new StatementResult.Rows(publishColumns(), result.rows());
   }
 

@@ -1,11 +1,11 @@
 package dev.shunter.server.session;
 
-import dev.shunter.catalog.CatalogSnapshot;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.access.view.ViewStore;
+import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.configuration.Durations;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.PeriodicTask;
@@ -75,11 +75,11 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   }
 
   /** Returns the catalog of a session without temporary views. */
-public CatalogSnapshot getCatalog() {
-return viewStore.getCatalog();
-}
+  public CatalogSnapshot getCatalog() {
+    return viewStore.getCatalog();
+  }
 
-public int getSessionCount() {
+  public int getSessionCount() {
     return sessions.size();
   }
 

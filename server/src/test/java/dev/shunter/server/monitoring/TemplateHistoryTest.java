@@ -70,7 +70,12 @@ class TemplateHistoryTest {
         0,
         0,
         null,
-        "planner1", plan, 0, 0, 0, true,
+        "planner1",
+        plan,
+        0,
+        0,
+        0,
+        true,
         "ana");
   }
 }

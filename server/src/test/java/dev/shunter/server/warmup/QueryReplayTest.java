@@ -1,22 +1,23 @@
 package dev.shunter.server.warmup;
 
+import static dev.shunter.server.TestNode.runSql;
+import static dev.shunter.testing.ReservedPorts.reservePort;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.nio.file.Files;
 import java.util.concurrent.Future;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.shunter.testing.ReservedPorts.reservePort;
-import static dev.shunter.server.TestNode.runSql;
-import dev.shunter.server.TestNode;
-import dev.shunter.server.MemoryBackend;
-import java.sql.PreparedStatement;
+import org.junit.jupiter.api.io.TempDir;
 
 class QueryReplayTest {
   @TempDir private Path directory;
@@ -24,16 +25,21 @@ class QueryReplayTest {
   /** No table has an index, and nothing is probed, so only a replay reads a table. */
   @Test
   void restartedNodeReplaysFrequentQueriesAndRecordsNothing() throws Exception {
-    String configuration = TestNode.BASE_CONFIGURATION + """
+    String configuration =
+        TestNode.BASE_CONFIGURATION
+            + """
         exploration: {query_share: 0, query_burst: 0, busy_share: 0}
         cluster: {members: [{name: first, host: 127.0.0.1, port: %d}, {name: second, host: 127.0.0.1, port: %d}]}
-        """.formatted(reservePort(), reservePort());
+        """
+                .formatted(reservePort(), reservePort());
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      Future<TestNode> start = threads.submit(() -> startNode("second", configuration, Duration.ZERO));
+      Future<TestNode> start =
+          threads.submit(() -> startNode("second", configuration, Duration.ZERO));
       try (TestNode first = startNode("first", configuration, Duration.ZERO)) {
         try (TestNode _ = start.get();
             Connection connection = first.connect("admin");
-            PreparedStatement frequent = connection.prepareStatement("SELECT id FROM sales.orders WHERE id::text <> ?")) {
+            PreparedStatement frequent =
+                connection.prepareStatement("SELECT id FROM sales.orders WHERE id::text <> ?")) {
           for (int index = 0; index < 20; index++) {
             frequent.setString(1, "secret-value");
             frequent.execute();
@@ -45,18 +51,26 @@ class QueryReplayTest {
             Connection connection = second.connect("admin")) {
           assertThat(second.backend.scannedTableNames).containsOnly("sales.orders");
           assertThat(runSql(connection, "TABLE shunter.local_queries")).isEmpty();
-          assertThat(runSql(connection, "SELECT max(run_count) FROM shunter.plans")).containsExactly("20");
+          assertThat(runSql(connection, "SELECT max(run_count) FROM shunter.plans"))
+              .containsExactly("20");
         }
       }
     }
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains("secret-value")).as("%s has the value", file).isFalse();
+        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains("secret-value"))
+            .as("%s has the value", file)
+            .isFalse();
       }
     }
   }
 
-  private TestNode startNode(String name, String configuration, Duration warmUpTimeout) throws Exception {
-    return new TestNode(directory.resolve(name), configuration + "log: {history_retention: 0s}\nnode: {name: " + name + "}", warmUpTimeout, new MemoryBackend());
+  private TestNode startNode(String name, String configuration, Duration warmUpTimeout)
+      throws Exception {
+    return new TestNode(
+        directory.resolve(name),
+        configuration + "log: {history_retention: 0s}\nnode: {name: " + name + "}",
+        warmUpTimeout,
+        new MemoryBackend());
   }
 }

@@ -6,25 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** A short {@code bench faults}; its output names each violation, and its logs are kept. */
 class FaultHistoryTest {
   @Test
-void historyKeepsEveryPromise() throws Exception {
-  assertAllChecksPass(List.of());
-}
+  void historyKeepsEveryPromise() throws Exception {
+    assertAllChecksPass(List.of());
+  }
 
-@Test
-void historyKeepsEveryPromiseOnTwoCores() throws Exception {
-  assertAllChecksPass(List.of("taskset", "--cpu-list", "0,1"));
-}
+  @Test
+  void historyKeepsEveryPromiseOnTwoCores() throws Exception {
+    assertAllChecksPass(List.of("taskset", "--cpu-list", "0,1"));
+  }
 
-private static void assertAllChecksPass(List<String> commandPrefix) throws Exception {
+  private static void assertAllChecksPass(List<String> commandPrefix) throws Exception {
     Path launcher = LocalFiles.getHomeDirectory().resolve("bin/shunter");
     Process process =
         new ProcessBuilder(
@@ -35,8 +33,8 @@ private static void assertAllChecksPass(List<String> commandPrefix) throws Excep
     int exitCode = process.waitFor();
     System.out.println(output);
     assertThat(listFailedChecks(output)).isEmpty();
-assertThat(output).contains("P3: pinned twins");
-assertThat(exitCode).isZero();
+    assertThat(output).contains("P3: pinned twins");
+    assertThat(exitCode).isZero();
   }
 
   private static List<String> listFailedChecks(String output) {

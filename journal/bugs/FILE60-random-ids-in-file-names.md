@@ -12,4 +12,4 @@ With 40 files `t/ev_ID.parquet` and ids of 27 letters and digits, the table `t_e
 **Fix.** That test no longer decides a file's stem. One evidently random token shows the directory's scheme, and any token of its length and alphabet is an id if the rest of the name has the same stem.
 If several datasets with such ids share a directory, each file is a table, and no table has a dataset's name. A UUID needs no separators.
 
-**Tests.** `FileNamingTest.keepsFilesWithRandomIdsInOneTable`, `readsANewFileWithARandomIdWithoutADiscovery` and `servesNoSubsetOfADatasetWithRandomIds`. [FILE61](FILE61-short-ids-in-file-names.md) remains.
+**Tests.** `FileNamingTest.keepsFilesWithRandomIdsInOneTable`, `readsANewFileWithARandomIdWithoutADiscovery` and `servesNoSubsetOfADatasetWithRandomIds`. [FILE61](FILE61-short-ids-in-file-names.md) concerns shorter ids.

@@ -6,6 +6,9 @@
 
 **Cause.** `events_0957` and `events_feed` can be one dataset or two, and their names do not show which. Refusing each stem that is a prefix of another would refuse `store` beside `store_sales`.
 
-**Test.** `FileNamingTest.keepsFilesWithShortIdsInOneTable` is an expected failure.
+**Fix.** A generator's ids have one position and one length. So a query of a stem's table fails if another file has a word where one of its own has a number or an id of that length.
+`store` and `store_2024` beside `store_sales` stay served. If hexadecimal ids of 4 to 7 digits explain all the names, the directory is one table, as in 38670cd3.
 
-**Verdict.** Open. A declared path has all its files.
+**Cost.** `orders_2024` beside `orders_late` is refused, and `sales_2024` beside `sales_feed` is one table, even if they are two datasets.
+
+**Tests.** `FileNamingTest.keepsFilesWithShortIdsInOneTable` and `refusesAStemWhileAnotherFileMayHaveItsId`.

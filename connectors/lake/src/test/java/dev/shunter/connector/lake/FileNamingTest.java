@@ -12,7 +12,6 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.plan.PlanNode.Scan;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -107,14 +106,29 @@ final class FileNamingTest {
     assertThat(listTableNames(RelationFilter.ALL)).hasSize(3).doesNotContain("t", "t_pageevents");
   }
 
-  /** The first id is a number, and the second a word. */
+  /** FILE61. The first id is a number, and the second a word. */
   @Test
-  @KnownBug(id = "FILE61", symptom = "the tables of one dataset")
   void keepsFilesWithShortIdsInOneTable() throws Exception {
     writeFiles("events_0957.parquet events_feed.parquet");
     assertThat(listTableNames(RelationFilter.ALL))
         .as("the tables of one dataset")
         .containsExactly("t");
+    assertThat(readValues("t")).hasSize(2);
+  }
+
+  /** FILE61. A word of another length, or before the number, is no id. */
+  @Test
+  void refusesAStemWhileAnotherFileMayHaveItsId() throws Exception {
+    writeFiles("events_0957.parquet events_archive.parquet events_late_0957.parquet");
+    Scan scan = createScan(connector, "t_events");
+    assertThat(readRows(connector, scan)).hasSize(1);
+
+    writeFiles("events_kqzx.parquet");
+
+    assertThatThrownBy(() -> readRows(connector, scan))
+        .hasMessageContainingAll("t/events_kqzx.parquet", "declare \"t/\"");
+    assertThatThrownBy(() -> readValues("t_events")).hasMessageContaining("t/events_kqzx.parquet");
+    assertThat(readValues("t_events_archive")).containsExactly("1");
   }
 
   @ParameterizedTest

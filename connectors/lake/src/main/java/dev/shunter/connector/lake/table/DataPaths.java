@@ -2,10 +2,12 @@ package dev.shunter.connector.lake.table;
 
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -106,12 +108,23 @@ public final class DataPaths {
         : Optional.of(FileStems.computeStem(path));
   }
 
-  /** Lists the objects that {@code prefix} covers. */
+  /** Lists the objects that {@code prefix} covers, and those that may belong to its stem. */
   public static List<StoredObject> listCoveredObjects(
       ObjectStore store, String prefix, boolean isRecursive) {
-    return store.listObjects(removeStem(prefix), isRecursive).stream()
-        .filter(object -> isCovered(object.path(), prefix))
-        .toList();
+    List<StoredObject> covered = new ArrayList<>();
+    List<StoredObject> others = new ArrayList<>();
+    for (StoredObject object : store.listObjects(removeStem(prefix), isRecursive)) {
+      (isCovered(object.path(), prefix) ? covered : others).add(object);
+    }
+    if (findStem(prefix) instanceof String stem) {
+      Predicate<String> isAmbiguous =
+          FileStems.createAmbiguityTest(
+              stem, covered.stream().map(StoredObject::getFileName).toList());
+      others.stream()
+          .filter(object -> hasDataName(object) && isAmbiguous.test(object.getFileName()))
+          .forEach(covered::add);
+    }
+    return List.copyOf(covered);
   }
 
   static boolean hasParquetExtension(StoredObject object) {

@@ -1,11 +1,16 @@
 package dev.shunter.connector.lake.table;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +58,9 @@ final class FileStems {
           | [a-zA-Z]*+(\\d++[a-zA-Z]++){3,}+\\d*+
           | (?=(.*[a-z][A-Z]){2})(?!.*[a-zA-Z][a-z]{4})\\p{Alnum}{16,}""");
 
+  /** A number that can also be a short hexadecimal id. */
+  private static final Pattern SHORT_NUMBER = Pattern.compile("\\d{4,7}");
+
   private static final String HEXADECIMAL_DIGIT = "\\p{XDigit}";
 
   /** Separates a common stem from the regular expression of the random id in its files' names. */
@@ -90,20 +98,49 @@ final class FileStems {
   /** The common stem of a partitioned table, to which any file in its partitions belongs. */
   private static final String ANY_PARTITIONED_STEM = "*/";
 
+  /** A token's position and length in a name, and the name's stem if that token is an id. */
+  private record IdSlot(int tokenIndex, int tokenCount, int length, String stem) {}
+
   private FileStems() {}
 
   /** Returns the stem of the file at {@code path}, which is empty if its name has no word. */
   static String computeStem(String path) {
-    String fileName = path.substring(path.lastIndexOf('/') + 1);
-    Matcher extensions = EXTENSIONS.matcher(fileName);
-    String name =
-        fileName.substring(
-            0, extensions.find() ? extensions.start() : (fileName + ".").indexOf('.'));
+    String name = getBaseName(path);
     for (Pattern variablePart : List.of(UUID_TEXT, GENERATED_ID, CALENDAR_WORD, NUMBER_LABEL)) {
       name = variablePart.matcher(name).replaceAll("0");
     }
     String stem = OUTER_SEPARATORS.matcher(NUMBER.matcher(name).replaceAll("")).replaceAll("");
     return stem.length() == 1 && stem.charAt(0) < 0x80 ? "" : stem;
+  }
+
+  private static String getBaseName(String path) {
+    String fileName = path.substring(path.lastIndexOf('/') + 1);
+    Matcher extensions = EXTENSIONS.matcher(fileName);
+    return fileName.substring(
+        0, extensions.find() ? extensions.start() : (fileName + ".").indexOf('.'));
+  }
+
+  /**
+   * Returns a test for the file names of other stems that may belong to {@code stem}: they have a
+   * word where one of {@code ownNames} has a number or an id of the same length.
+   */
+  static Predicate<String> createAmbiguityTest(String stem, List<String> ownNames) {
+    String firstWord = TOKEN.matcher(stem).results().findFirst().map(MatchResult::group).orElse("");
+    Supplier<Set<IdSlot>> ownSlots =
+        Suppliers.memoize(
+            () -> ownNames.stream().flatMap(FileStems::streamIdSlots).collect(Collectors.toSet()));
+    return name ->
+        name.contains(firstWord)
+            && streamIdSlots(name)
+                .anyMatch(slot -> slot.stem().equals(stem) && ownSlots.get().contains(slot));
+  }
+
+  private static Stream<IdSlot> streamIdSlots(String name) {
+    List<MatchResult> tokens = TOKEN.matcher(getBaseName(name)).results().toList();
+    return Streams.mapWithIndex(
+        tokens.stream(),
+        (token, index) ->
+            new IdSlot((int) index, tokens.size(), token.group().length(), computeStemWithout(name, token)));
   }
 
   /** Returns the stem for which all {@code files} under {@code directory} pass {@link #hasStem}. */
@@ -118,9 +155,10 @@ final class FileStems {
     }
     return files.isEmpty()
         ? ""
-        : Stream.concat(
-                files.stream().flatMap(FileStems::streamRandomIdStems).distinct(),
-                streamStems(directory, files.iterator().next()))
+        : Streams.concat(
+                files.stream().flatMap(file -> streamIdStems(file, RANDOM_TOKEN)).distinct(),
+                streamStems(directory, files.iterator().next()),
+                files.stream().flatMap(file -> streamIdStems(file, SHORT_NUMBER)).distinct())
             .filter(stem -> files.stream().allMatch(file -> hasStem(directory, file, stem)))
             .findFirst()
             .orElse(null);
@@ -145,11 +183,11 @@ final class FileStems {
             .anyMatch(token -> computeStemWithout(name, token).equals(baseStem));
   }
 
-  /** Returns stems that accept any id with the length and alphabet of a random token of a name. */
-  private static Stream<String> streamRandomIdStems(DataFile file) {
+  /** Returns stems that accept any id with the length and alphabet of a token that matches {@code idPattern}. */
+  private static Stream<String> streamIdStems(DataFile file, Pattern idPattern) {
     String name = file.object().getFileName();
     // A token with a word and the start of a UUID is not random as a whole.
-    return streamTokens(UUID_TEXT.matcher(name).find() ? "" : name, RANDOM_TOKEN)
+    return streamTokens(UUID_TEXT.matcher(name).find() ? "" : name, idPattern)
         .map(
             token ->
                 "%s%s%s{%d}"

@@ -302,6 +302,12 @@ public final class TableFiles {
 
   private static void rejectOtherStems(TableHandle handle, Set<DataFile> files) {
     for (DataFile file : files) {
+      if (DataPaths.findStem(handle.prefix()) != null
+          && !DataPaths.isCovered(file.object().path(), handle.prefix())) {
+        throw new UnservedTableException(
+            "\"%s\" may be one of its files with a random id, or another dataset; move that file to another directory, or declare \"%s\" as a path under tables to read all its files as one table"
+                .formatted(file.object().path(), DataPaths.removeStem(handle.prefix())));
+      }
       if (handle.stem() instanceof String stem && !FileStems.hasStem(handle.prefix(), file, stem)) {
         throw new UnservedTableException(
             "the name of \"%s\" differs from those of its other files, so it may be another dataset; %s"

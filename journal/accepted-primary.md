@@ -39,8 +39,8 @@ A change rests on a second reading of the hosts, made after the record was read,
 - **Before the section is writable**, the same rules run on a record in memory, which is merged into the catalog afterwards. Refusing every failover instead would protect nothing, since a restarted planner has no record either.
   An upgrade of three planners from 38670cd3, with a failover and a brief return of the former primary while two were upgraded, ended with the conflict on all three.
 
-ClickHouse and Neo4j Community show nothing that proves a copy current. So `failover_hosts` needs `allow_stale_reads` there, and a planner always returns to `host`.
-That gives up the protection of [REL40](bugs/REL40-failback-to-a-stale-host.md): an operator must keep a host unreachable while it is rebuilt.
+ClickHouse and Neo4j Community show nothing that proves a copy current. So `failover_hosts` needs `allow_stale_reads` there.
+At first a planner always returned to `host`. That reopened [REL40](bugs/REL40-failback-to-a-stale-host.md), and was undone.
 
 ## Cost
 

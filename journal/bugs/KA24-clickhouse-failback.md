@@ -12,6 +12,6 @@ That also [left current servers for a stale one](REL40-failback-to-a-stale-host.
 The answers while `host` is down cannot be fixed. Replication is asynchronous, so rows that only `host` has are unreachable, and a server without Keeper cannot know of them.
 Refusing every replica that may lack such rows would refuse every failover.
 
-**Test.** `ClickHouseReplicaTest.returnsToTheFirstHostIfTheFailoverHostLags` is expected to fail.
+**Test.** `ClickHouseReplicaTest.returnsToTheFirstHostIfTheFailoverHostStops`.
 
-**Verdict.** Refused unless the configuration has `allow_stale_reads: true`. A planner then always returns to `host`; see [the accepted primary](../accepted-primary.md). The expected failure is now an assertion.
+**Verdict.** Refused unless the configuration has `allow_stale_reads: true`; see [the accepted primary](../accepted-primary.md). A planner then keeps the replica until that stops.

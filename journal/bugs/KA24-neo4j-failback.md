@@ -14,4 +14,4 @@ to the copy's documented answers is a refusal. Cost: running queries restart onc
 
 **Test.** `Neo4jFailbackTest`.
 
-**Verdict.** Refused unless the configuration has `allow_stale_reads: true`. A planner then always returns to `host`, and the policy above is deleted; see [the accepted primary](../accepted-primary.md).
+**Verdict.** Refused unless the configuration has `allow_stale_reads: true`; see [the accepted primary](../accepted-primary.md). The policy above then applies.

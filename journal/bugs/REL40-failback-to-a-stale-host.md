@@ -16,4 +16,5 @@ They do not order databases that were filled separately; there the planner trust
 
 **Test.** `ClickHouseClusterTest.keepsTheFailoverHostWhileTheFirstHostLags` and `Neo4jFailbackTest.keepsTheCopyWhileTheFirstHostLacksItsCommits`.
 
-**Verdict.** Superseded by [the accepted primary](../accepted-primary.md): `allow_stale_reads` now permits this answer, and the manual says so. It is still a stale answer that 38670cd3 did not give, so it [stays a known issue](../verdict-review.md#failover). `ClickHouseReplicaTest.keepsTheFailoverHostWhileTheFirstHostLags` is an expected failure; the test of Neo4j, which shares that code, is deleted.
+**Verdict.** Fixed as above. [The accepted primary](../accepted-primary.md) had replaced this with an unconditional return to `host`, which [the review](../verdict-review.md#failover) overturned.
+Either host can lag, but only a change of host can take back rows that a client has seen. So a planner leaves a responding server only on evidence, which ClickHouse does not give.

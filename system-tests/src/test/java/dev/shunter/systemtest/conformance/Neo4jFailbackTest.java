@@ -6,27 +6,80 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.engine.Neo4jServer;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.neo4j.driver.Driver;
 
-/** KA24. The second server is a writable copy that lacks a node of the first one. */
+/** KA24. The second server is a read-only copy of the first one. */
 final class Neo4jFailbackTest extends Neo4jFixture {
   private static final String QUERY = "SELECT count(*) FROM parcel";
 
   @Test
-  void returnsFromALaggingCopyToTheFirstHost() throws Exception {
+  void returnsFromAReadOnlyCopyToTheFirstHost() throws Exception {
     runCypher("CREATE (:parcel), (:parcel)");
+    checkFailback(
+        1,
+        failover ->
+            waitUntil(
+                "the first host answers",
+                Duration.ofSeconds(30),
+                () -> readAfterHealthCheck(failover).equals(List.of("2"))));
+  }
+
+  /** REL40: the first host is being rebuilt, and lacks the copy's commits. */
+  @Test
+  void keepsTheCopyWhileTheFirstHostLacksItsCommits() throws Exception {
+    runCypher("CREATE (:parcel)");
+    checkFailback(
+        50,
+        failover -> {
+          for (int index = 0; index < 25; index++) {
+            Thread.sleep(200);
+            assertThat(readAfterHealthCheck(failover))
+                .as("the count on the copy")
+                .containsExactly("50");
+          }
+        });
+  }
+
+  @AfterEach
+  void deleteNodes() {
+    runCypher("MATCH (node) DELETE node");
+  }
+
+  private static List<String> readAfterHealthCheck(ConnectorHarness failover) {
+    var _ = catchThrowable(failover.getConnector()::checkHealth);
+    return failover.runPushed(QUERY, ZoneOffset.UTC).outcome().rows();
+  }
+
+  /**
+   * Runs {@code check} after a failover to a copy with one commit per node, once the first host
+   * responds again.
+   */
+  private void checkFailback(int copiedNodeCount, ThrowingConsumer<ConnectorHarness> check)
+      throws Exception {
     try (Sandbox copy = startSandbox();
         DroppingProxy proxy = new DroppingProxy((Integer) copyConfiguration().get("port"))) {
       Neo4jServer server = (Neo4jServer) copy.getBackendServer("store");
       try (Driver driver = server.openDriver()) {
-        driver.executableQuery("CREATE (:parcel)").execute();
+        for (int index = 0; index < copiedNodeCount; index++) {
+          driver.executableQuery("CREATE (:parcel)").execute();
+        }
       }
+      Files.writeString(
+          server.getConfigurationFile(),
+          "server.databases.default_to_read_only=true\n",
+          StandardOpenOption.APPEND);
+      copy.stop("store");
+      copy.start("store");
       Map<String, Object> configuration = copyConfiguration();
       configuration.put("port", proxy.getPort());
       configuration.put("allow_stale_reads", true);
@@ -39,22 +92,14 @@ final class Neo4jFailbackTest extends Neo4jFixture {
       var _ = proxy.delayRequests("", recovery::join);
       try (ConnectorHarness failover = new ConnectorHarness("store", configuration)) {
         MongoDeployment.waitUntilServed(failover::discoverTables);
-        assertThat(failover.readRows(QUERY)).containsExactly("1");
+        assertThat(failover.readRows(QUERY)).containsExactly(Integer.toString(copiedNodeCount));
 
         recovery.complete(true);
 
-        waitUntil(
-            "the first host answers",
-            Duration.ofSeconds(30),
-            () -> readAfterHealthCheck(failover).equals(List.of("2")));
+        check.accept(failover);
       } finally {
         recovery.complete(true);
       }
     }
-  }
-
-  private static List<String> readAfterHealthCheck(ConnectorHarness failover) {
-    var _ = catchThrowable(failover.getConnector()::checkHealth);
-    return failover.runPushed(QUERY, ZoneOffset.UTC).outcome().rows();
   }
 }

@@ -40,6 +40,10 @@ final class Neo4jConnector implements Connector {
     droppedConnections = new DroppedConnections(backend);
   }
 
+  Neo4jBackend getBackend() {
+    return backend;
+  }
+
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
     checkHealth();

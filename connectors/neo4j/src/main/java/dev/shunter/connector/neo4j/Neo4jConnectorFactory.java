@@ -21,6 +21,7 @@ public final class Neo4jConnectorFactory implements ConnectorFactory<Neo4jConfig
     return PreferredHostConnector.createConnector(
         backendName,
         configuration.createEndpoints(),
-        endpoint -> new Neo4jConnector(backendName, endpoint, configuration));
+        endpoint -> new Neo4jConnector(backendName, endpoint, configuration),
+        new Neo4jFailbackPolicy(configuration.database()));
   }
 }

@@ -37,6 +37,14 @@ final class PackStreamReader {
     input = new DataInputStream(new BufferedInputStream(stream, BUFFER_BYTE_COUNT));
   }
 
+  /** Decodes the first {@code valueCount} values of {@code bytes}, which are no Bolt message. */
+  static List<@Nullable Object> decodeValues(byte[] bytes, int valueCount)
+      throws ProtocolException {
+    PackStreamReader reader = new PackStreamReader(InputStream.nullInputStream());
+    reader.message = ByteBuffer.wrap(bytes);
+    return reader.readList(valueCount, 0);
+  }
+
   Structure readMessage() throws IOException {
     byte[] bytes = message.capacity() > MAXIMUM_RETAINED_BYTE_COUNT ? new byte[0] : message.array();
     int size = 0;

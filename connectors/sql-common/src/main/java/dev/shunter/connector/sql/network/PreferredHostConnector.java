@@ -19,14 +19,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the first host whenever that responds, and otherwise any other. It serves engines whose
- * copies cannot be proved current, so the configuration must allow stale reads.
+ * Starts with the first host, and keeps a host until it fails or a {@link FailbackPolicy} allows a
+ * return. It serves engines whose copies cannot be proved current, so the configuration must allow
+ * stale reads.
  */
 public final class PreferredHostConnector extends FailoverConnector {
+  /** Decides whether a planner can leave a responding host without losing any of its writes. */
+  public interface FailbackPolicy {
+    boolean allowsFailback(Connector current, Connector first, List<Connector> others);
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(PreferredHostConnector.class);
   private static final Duration SLOW_CHECK_DURATION = Duration.ofSeconds(1);
   private static final Duration FAILBACK_INTERVAL = Duration.ofSeconds(2);
 
+  private final @Nullable FailbackPolicy failbackPolicy;
   private CompletableFuture<?> latestCheck = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> latestFailback = CompletableFuture.completedFuture(null);
   private boolean hasPreviousCheckFailed;
@@ -34,8 +41,17 @@ public final class PreferredHostConnector extends FailoverConnector {
   private PreferredHostConnector(
       String backendName,
       List<Endpoint> endpoints,
-      Function<Endpoint, Connector> connectorFactory) {
+      Function<Endpoint, Connector> connectorFactory, @Nullable FailbackPolicy failbackPolicy) {
     super(backendName, endpoints, connectorFactory);
+    this.failbackPolicy = failbackPolicy;
+  }
+
+  /** Creates a connector that never leaves a responding host. */
+  public static Connector createConnector(
+      String backendName,
+      List<Endpoint> endpoints,
+      Function<Endpoint, Connector> connectorFactory) {
+    return createConnector(backendName, endpoints, connectorFactory, null);
   }
 
   /**
@@ -44,10 +60,10 @@ public final class PreferredHostConnector extends FailoverConnector {
   public static Connector createConnector(
       String backendName,
       List<Endpoint> endpoints,
-      Function<Endpoint, Connector> connectorFactory) {
+      Function<Endpoint, Connector> connectorFactory, @Nullable FailbackPolicy failbackPolicy) {
     return endpoints.size() == 1
         ? connectorFactory.apply(endpoints.getFirst())
-        : new PreferredHostConnector(backendName, endpoints, connectorFactory);
+        : new PreferredHostConnector(backendName, endpoints, connectorFactory, failbackPolicy);
   }
 
   /**
@@ -79,9 +95,9 @@ public final class PreferredHostConnector extends FailoverConnector {
             CompletableFuture.runAsync(
                 () -> replaceHostIfDown(Connector::checkHealth), Thread::startVirtualThread);
       }
-      if (latestFailback.isDone() && !getHost().equals(hosts.getFirst())) {
+      if (failbackPolicy instanceof FailbackPolicy policy && latestFailback.isDone() && !getHost().equals(hosts.getFirst())) {
         latestFailback =
-            CompletableFuture.runAsync(this::returnToFirstHost, createExecutor(FAILBACK_INTERVAL));
+            CompletableFuture.runAsync(() -> returnToFirstHost(policy), createExecutor(FAILBACK_INTERVAL));
       }
       check = latestCheck;
       acceptsOtherHosts = !hasPreviousCheckFailed;
@@ -125,9 +141,15 @@ public final class PreferredHostConnector extends FailoverConnector {
   }
 
   /** Throws {@link SqlException} while the first host is down. */
-  private void returnToFirstHost() {
-    prepareHost(hosts.getFirst());
-    replaceHost(getHost(), hosts.getFirst(), "it responds again");
+  private void returnToFirstHost(FailbackPolicy policy) {
+    Host current = getHost();
+    Host first = hosts.getFirst();
+    prepareHost(first);
+    List<Connector> others =
+        hosts.stream().skip(1).filter(host -> !host.equals(current)).map(Host::connector).toList();
+    if (policy.allowsFailback(current.connector(), first.connector(), others)) {
+      replaceHost(current, first, "it responds again, and has caught up");
+    }
   }
 
   /** Returns the first other host to respond, or throws {@code failure}. */

@@ -62,6 +62,8 @@ Marking the log of a process that has never joined was tried too. A stale uptime
 | 4 | Schedule 3 for 4, 6 and 8 members |
 | 5 | Seed 1803 of the random schedule, for 3 members |
 
+With all steps, 20,000 runs of these schedules pass. Of 15,000 seeds of the general simulation, one stalls ([CORE141](CORE141-late-conflict.md)) and none violates another invariant.
+Three planners of 38670cd3 were upgraded one at a time, without load, and kept the views that were created between the steps.
 `SplitBrainTest.stopsTheOldProcessAfterEveryPeerHasRestarted` uses Ratis, sockets and files.
 The latency of a claim's write changes every later random draw, so `SimulationTest` replays the seeds of earlier bugs without it. Stored claims still change most of those runs.
 

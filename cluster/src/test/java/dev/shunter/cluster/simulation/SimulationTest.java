@@ -73,6 +73,12 @@ class SimulationTest {
     assertThat(runSeed(215_503).committedCount()).isPositive();
   }
 
+  @Test
+  @KnownBug(id = "CORE141", symptom = "has left two clusters")
+  void reportsNoConflictAfterEveryMemberHasServed() {
+    assertThat(runSeed(300_781).committedCount()).isPositive();
+  }
+
   /** CORE114 */
   @Test
   void countsNoVoteOfAReplacedProcessAfterEveryPeerHasRestarted() {

@@ -6,7 +6,6 @@ import dev.shunter.core.datetime.TimeZones;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Identifiers;
-import dev.shunter.core.text.Quoting;
 import dev.shunter.pgwire.ClientEncoding;
 import dev.shunter.planner.search.Policy;
 import java.time.ZoneId;
@@ -18,7 +17,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,7 +96,7 @@ public final class SettingDefinitions {
         SEARCH_PATH,
         "\"$user\", public",
         false,
-        SettingDefinitions::normalizeSearchPath,
+        SettingDefinitions::validateSearchPath,
         "The schemas of unqualified names.");
     define(
         STATEMENT_TIMEOUT,
@@ -229,10 +227,9 @@ public final class SettingDefinitions {
     return zone.getId().equalsIgnoreCase(value) ? zone.getId() : value;
   }
 
-  private static String normalizeSearchPath(String value) {
-    return Identifiers.parseList(value, ',').stream()
-        .map(Quoting::quoteIdentifier)
-        .collect(Collectors.joining(", "));
+  private static String validateSearchPath(String value) {
+    var _ = Identifiers.parseList(value, ',');
+    return value;
   }
 
   private static String normalizeDuration(String value) {

@@ -184,6 +184,11 @@ final class QueryRetries implements RequestSource {
       needed = Laziness.COLLATIONS;
     } else if (error.getState().isDataError()) {
       needed = isBound ? Laziness.selectFor(error.getState()) : Laziness.CONSTANTS;
+    } else if (!isBound
+        && error.getState() == SqlState.UNDEFINED_OBJECT
+        && !handle.readsUngrantedTable()) {
+      // No row may need the setting that current_setting did not find.
+      needed = Laziness.CONSTANTS;
     } else {
       return null;
     }

@@ -35,32 +35,43 @@ import java.util.function.UnaryOperator;
  * function that can fail stays in a CASE or COALESCE arm, because PostgreSQL does not fold it.
  */
 final class ConstantHoister {
+  /** The operands in which a stable function that can fail stays. */
+  private enum LazyOperands {
+    NONE,
+    /** Those of CASE and COALESCE. */
+    ARMS,
+    /** Also those of AND and OR, which can keep a filter from being pushed into a backend. */
+    ARMS_AND_BOOLEANS
+  }
+
   private final ParameterTable parameters;
 
   private final boolean defersFailures;
-  private final boolean hoistsFromArms;
+  private final LazyOperands lazyOperands;
 
   private ConstantHoister(
-      ParameterTable parameters, boolean defersFailures, boolean hoistsFromArms) {
-    this.hoistsFromArms = hoistsFromArms;
+      ParameterTable parameters, boolean defersFailures, LazyOperands lazyOperands) {
+    this.lazyOperands = lazyOperands;
     this.parameters = parameters;
     this.defersFailures = defersFailures;
   }
 
   /** Hoists the constants of the query as it was written. */
-  static PlanNode hoistConstants(PlanNode plan, ParameterTable parameters) {
-    return new ConstantHoister(parameters, false, false).hoistInPlan(plan);
+  static PlanNode hoistConstants(PlanNode plan, PlanFactory factory) {
+    LazyOperands lazyOperands =
+        factory.getLaziness() == Laziness.CONSTANTS ? LazyOperands.ARMS_AND_BOOLEANS : LazyOperands.ARMS;
+    return new ConstantHoister(factory.getParameters(), false, lazyOperands).hoistInPlan(plan);
   }
 
   /** Hoists the constants that rewrites have formed, which PostgreSQL may not evaluate. */
   static PlanNode hoistMergedConstants(PlanNode plan, PlanFactory factory) {
     boolean defersFailures = factory.getLaziness().includes(Laziness.CONSTANTS);
-    return new ConstantHoister(factory.getParameters(), defersFailures, false).hoistInPlan(plan);
+    return new ConstantHoister(factory.getParameters(), defersFailures, LazyOperands.ARMS).hoistInPlan(plan);
   }
 
   /** Also hoists the stable functions in arms, so that no row decides whether they fail. */
   static PlanNode hoistFromArms(PlanNode plan, ParameterTable parameters) {
-    return new ConstantHoister(parameters, false, true).hoistInPlan(plan);
+    return new ConstantHoister(parameters, false, LazyOperands.NONE).hoistInPlan(plan);
   }
 
   private PlanNode hoistInPlan(PlanNode plan) {
@@ -87,7 +98,7 @@ final class ConstantHoister {
         return LazyEvaluation.deferConstant(folded);
       }
       if (!isInArm
-          || hoistsFromArms
+          || lazyOperands == LazyOperands.NONE
           || failureMode != FailureMode.DOMAIN
           || ExpressionProperties.getVolatility(folded) == Volatility.IMMUTABLE) {
         return parameters.deriveValue(Predicates.createGuarded(guard, folded));
@@ -122,7 +133,7 @@ final class ConstantHoister {
     List<Expression> hoisted = new ArrayList<>();
     Expression remaining = guard;
     for (Expression operand : operands) {
-      hoisted.add(hoist(operand, remaining, isInArm));
+      hoisted.add(hoist(operand, remaining, isInArm || lazyOperands == LazyOperands.ARMS_AND_BOOLEANS));
       remaining = narrowGuard(remaining, hoisted.getLast(), continuation);
     }
     return hoisted;

@@ -54,7 +54,7 @@ public final class PlanNormalizer {
    */
   public static NormalForms normalizePlan(
       PlanNode bound, PlanFactory factory, boolean hasFixedOffset, boolean isUtc) {
-    PlanNode plan = ConstantHoister.hoistConstants(bound, factory.getParameters());
+    PlanNode plan = ConstantHoister.hoistConstants(bound, factory);
     if (factory.getLaziness().includes(Laziness.OVERFLOWS)) {
       plan = AggregateOverflows.deferOverflows(plan, factory);
       plan = PlanExpressions.mapAll(plan, LazyEvaluation::holdOverflows);

@@ -60,6 +60,28 @@ class ErrorDifferencesTest {
         "t");
   }
 
+  /** QRY140. */
+  @Test
+  void readsAnUndefinedSettingOnlyIfARowNeedsIt() throws SQLException {
+    String text =
+        "SELECT count(*) > 0 FROM sales.orders WHERE order_id %s 0 OR current_setting('undefined.name') = 'x'";
+    assertOutcomes(text.formatted(">="), "t", "t");
+    assertOutcomes(text.formatted("<"), "42704", "42704");
+    assertOutcomes("SELECT current_setting('undefined.name')", "42704", "42704");
+  }
+
+  @Test
+  @KnownBug(id = "QRY141", symptom = "the outcome in Shunter")
+  void skipsConflictingCollationsBesideAFalseConstant() throws SQLException {
+    assertOutcomes("SELECT bool_or((posix, 'x') = (code, 'a')) FROM sales.words", "f", "f");
+  }
+
+  /** QRY142. */
+  @Test
+  void keepsTheTextOfASearchPath() throws SQLException {
+    assertOutcomes("SELECT set_config('search_path', 'a,B', false)", "a,B", "a,B");
+  }
+
   private static void assertOutcomes(String text, String referenceOutcome, String shunterOutcome)
       throws SQLException {
     assertThat(readOutcome(reference.openConnection(), text))

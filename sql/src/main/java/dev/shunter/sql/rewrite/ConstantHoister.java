@@ -59,14 +59,17 @@ final class ConstantHoister {
   /** Hoists the constants of the query as it was written. */
   static PlanNode hoistConstants(PlanNode plan, PlanFactory factory) {
     LazyOperands lazyOperands =
-        factory.getLaziness() == Laziness.CONSTANTS ? LazyOperands.ARMS_AND_BOOLEANS : LazyOperands.ARMS;
+        factory.getLaziness() == Laziness.CONSTANTS
+            ? LazyOperands.ARMS_AND_BOOLEANS
+            : LazyOperands.ARMS;
     return new ConstantHoister(factory.getParameters(), false, lazyOperands).hoistInPlan(plan);
   }
 
   /** Hoists the constants that rewrites have formed, which PostgreSQL may not evaluate. */
   static PlanNode hoistMergedConstants(PlanNode plan, PlanFactory factory) {
     boolean defersFailures = factory.getLaziness().includes(Laziness.CONSTANTS);
-    return new ConstantHoister(factory.getParameters(), defersFailures, LazyOperands.ARMS).hoistInPlan(plan);
+    return new ConstantHoister(factory.getParameters(), defersFailures, LazyOperands.ARMS)
+        .hoistInPlan(plan);
   }
 
   /** Also hoists the stable functions in arms, so that no row decides whether they fail. */
@@ -133,7 +136,8 @@ final class ConstantHoister {
     List<Expression> hoisted = new ArrayList<>();
     Expression remaining = guard;
     for (Expression operand : operands) {
-      hoisted.add(hoist(operand, remaining, isInArm || lazyOperands == LazyOperands.ARMS_AND_BOOLEANS));
+      hoisted.add(
+          hoist(operand, remaining, isInArm || lazyOperands == LazyOperands.ARMS_AND_BOOLEANS));
       remaining = narrowGuard(remaining, hoisted.getLast(), continuation);
     }
     return hoisted;

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * @param database null for the user's home database
  */
-record Neo4jFailbackPolicy(@Nullable String database) implements PreferredHostConnector.FailbackPolicy {
+record Neo4jFailbackPolicy(@Nullable String database)
+    implements PreferredHostConnector.FailbackPolicy {
   private static final Logger LOGGER = LoggerFactory.getLogger(Neo4jFailbackPolicy.class);
   private static final int TIMEOUT_MILLIS = (int) Connector.HEALTH_TIMEOUT.toMillis();
 

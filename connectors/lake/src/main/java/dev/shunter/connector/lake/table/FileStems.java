@@ -140,7 +140,11 @@ final class FileStems {
     return Streams.mapWithIndex(
         tokens.stream(),
         (token, index) ->
-            new IdSlot((int) index, tokens.size(), token.group().length(), computeStemWithout(name, token)));
+            new IdSlot(
+                (int) index,
+                tokens.size(),
+                token.group().length(),
+                computeStemWithout(name, token)));
   }
 
   /** Returns the stem for which all {@code files} under {@code directory} pass {@link #hasStem}. */
@@ -183,7 +187,10 @@ final class FileStems {
             .anyMatch(token -> computeStemWithout(name, token).equals(baseStem));
   }
 
-  /** Returns stems that accept any id with the length and alphabet of a token that matches {@code idPattern}. */
+  /**
+   * Returns stems that accept any id with the length and alphabet of a token that matches {@code
+   * idPattern}.
+   */
   private static Stream<String> streamIdStems(DataFile file, Pattern idPattern) {
     String name = file.object().getFileName();
     // A token with a word and the start of a UUID is not random as a whole.

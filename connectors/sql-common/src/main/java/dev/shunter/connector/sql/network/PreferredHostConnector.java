@@ -41,7 +41,8 @@ public final class PreferredHostConnector extends FailoverConnector {
   private PreferredHostConnector(
       String backendName,
       List<Endpoint> endpoints,
-      Function<Endpoint, Connector> connectorFactory, @Nullable FailbackPolicy failbackPolicy) {
+      Function<Endpoint, Connector> connectorFactory,
+      @Nullable FailbackPolicy failbackPolicy) {
     super(backendName, endpoints, connectorFactory);
     this.failbackPolicy = failbackPolicy;
   }
@@ -60,7 +61,8 @@ public final class PreferredHostConnector extends FailoverConnector {
   public static Connector createConnector(
       String backendName,
       List<Endpoint> endpoints,
-      Function<Endpoint, Connector> connectorFactory, @Nullable FailbackPolicy failbackPolicy) {
+      Function<Endpoint, Connector> connectorFactory,
+      @Nullable FailbackPolicy failbackPolicy) {
     return endpoints.size() == 1
         ? connectorFactory.apply(endpoints.getFirst())
         : new PreferredHostConnector(backendName, endpoints, connectorFactory, failbackPolicy);
@@ -95,9 +97,12 @@ public final class PreferredHostConnector extends FailoverConnector {
             CompletableFuture.runAsync(
                 () -> replaceHostIfDown(Connector::checkHealth), Thread::startVirtualThread);
       }
-      if (failbackPolicy instanceof FailbackPolicy policy && latestFailback.isDone() && !getHost().equals(hosts.getFirst())) {
+      if (failbackPolicy instanceof FailbackPolicy policy
+          && latestFailback.isDone()
+          && !getHost().equals(hosts.getFirst())) {
         latestFailback =
-            CompletableFuture.runAsync(() -> returnToFirstHost(policy), createExecutor(FAILBACK_INTERVAL));
+            CompletableFuture.runAsync(
+                () -> returnToFirstHost(policy), createExecutor(FAILBACK_INTERVAL));
       }
       check = latestCheck;
       acceptsOtherHosts = !hasPreviousCheckFailed;

@@ -11,6 +11,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,14 +138,7 @@ final class FileStems {
 
   private static Stream<IdSlot> streamIdSlots(String name) {
     List<MatchResult> tokens = TOKEN.matcher(getBaseName(name)).results().toList();
-    return Streams.mapWithIndex(
-        tokens.stream(),
-        (token, index) ->
-            new IdSlot(
-                (int) index,
-                tokens.size(),
-                token.group().length(),
-                computeStemWithout(name, token)));
+    return IntStream.range(0, tokens.size()).mapToObj(index -> new IdSlot(index, tokens.size(), tokens.get(index).group().length(), computeStemWithout(name, tokens.get(index))));
   }
 
   /** Returns the stem for which all {@code files} under {@code directory} pass {@link #hasStem}. */

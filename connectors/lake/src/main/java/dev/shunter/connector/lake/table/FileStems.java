@@ -138,7 +138,14 @@ final class FileStems {
 
   private static Stream<IdSlot> streamIdSlots(String name) {
     List<MatchResult> tokens = TOKEN.matcher(getBaseName(name)).results().toList();
-    return IntStream.range(0, tokens.size()).mapToObj(index -> new IdSlot(index, tokens.size(), tokens.get(index).group().length(), computeStemWithout(name, tokens.get(index))));
+    return IntStream.range(0, tokens.size())
+        .mapToObj(
+            index ->
+                new IdSlot(
+                    index,
+                    tokens.size(),
+                    tokens.get(index).group().length(),
+                    computeStemWithout(name, tokens.get(index))));
   }
 
   /** Returns the stem for which all {@code files} under {@code directory} pass {@link #hasStem}. */

@@ -200,7 +200,7 @@ final class BackendLease {
             shape,
             context,
             request.deadlineNanos(),
-            request.repeatBudget(),
+            
             slotRequest,
             fragment.getSplitCount(),
             () -> acquireSlots(slotRequest, fragment.getSplitCount(), null),
@@ -278,7 +278,7 @@ final class BackendLease {
                   ? SpareConnections.NONE
                   : backend.getQueue().getSpareConnections(getSlot()),
               plannedFragments,
-              request.repeatBudget());
+              backend.getQueue().isServingShortWork());
       RetainedSnapshot retained = request.retainedSnapshots().get(backend.getName());
       BackendSession opened =
           copyReads instanceof CopyReads reads

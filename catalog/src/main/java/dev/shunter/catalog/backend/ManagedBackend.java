@@ -110,7 +110,7 @@ final class ManagedBackend implements AutoCloseable {
     OptionalInt coreCount = discovery.getCoreCount();
     // A statement also spends time in the network, on disk and in this planner.
     return coreCount.isPresent()
-        ? Math.ceilDiv(3 * coreCount.getAsInt(), 2)
+        ? Math.ceilDiv(4 * coreCount.getAsInt(), 3)
         : Math.ceilDiv(getMaxConnections(), 2);
   }
 

@@ -14,7 +14,7 @@ import java.util.List;
  *     session's statements, even if this process is paused or dead
  * @param plannedFragments those that the plan has for this session, which name the tables that the
  *     snapshot must cover; empty if there is only one. A changed plan may execute others
- * @param repeatBudget shared by all sessions of the query
+ * @param isBackendBusy whether the engine should add no parallel workers of its own, so that a statement uses about one core per connection
  */
 public record SessionOptions(
     boolean isMultiStatement,
@@ -22,8 +22,8 @@ public record SessionOptions(
     long deadlineNanos,
     SpareConnections spareConnections,
     List<PlanNode> plannedFragments,
-    RepeatTimeBudget repeatBudget) {
-  /** Creates the options of a session that has a repeat budget of its own. */
+    boolean isBackendBusy) {
+  
   public SessionOptions(
       boolean isMultiStatement,
       int connectionCount,
@@ -36,7 +36,7 @@ public record SessionOptions(
         deadlineNanos,
         spareConnections,
         plannedFragments,
-        new RepeatTimeBudget());
+        false);
   }
 
   public SessionOptions(

@@ -47,7 +47,7 @@ final class SharedStatement {
   record Member(
       Lookup lookup,
       long deadlineNanos,
-      RepeatTimeBudget repeatBudget,
+      
       Runnable startListener,
       CompletableFuture<@Nullable SharedResult> result) {}
 
@@ -93,13 +93,11 @@ final class SharedStatement {
   }
 
   /** Runs the statement, which holds a slot and which no member can join any more. */
-  @Nullable SharedResult execute(int connectionCount, SpareConnections spareConnections) {
+  @Nullable SharedResult execute(int connectionCount, SpareConnections spareConnections, boolean isBackendBusy) {
     Map<StatementShape.Key, Lookup> distinctLookups = new LinkedHashMap<>();
     long deadlineNanos = System.nanoTime();
-    List<RepeatTimeBudget> repeatBudgets = new ArrayList<>();
     for (Member member : copyMembers()) {
       member.startListener.run();
-      repeatBudgets.add(member.repeatBudget);
       Lookup lookup = member.lookup;
       distinctLookups.putIfAbsent(lookup.shape().createExactKey(lookup.context()), lookup);
       deadlineNanos =
@@ -128,7 +126,7 @@ final class SharedStatement {
                     deadlineNanos,
                     spareConnections,
                     List.of(),
-                    RepeatTimeBudget.createShared(repeatBudgets)),
+                    isBackendBusy),
                 batches);
     long nanos = System.nanoTime() - startNanos;
     boolean hasLargeLookup =

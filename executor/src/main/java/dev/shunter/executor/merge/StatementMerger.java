@@ -65,7 +65,7 @@ public final class StatementMerger {
       StatementShape shape,
       EvaluationContext context,
       long deadlineNanos,
-      RepeatTimeBudget repeatBudget,
+      
       SlotRequest slotRequest,
       int splitCount,
       BooleanSupplier tryRunAlone,
@@ -80,7 +80,7 @@ public final class StatementMerger {
       return false;
     }
     Member member =
-        new Member(new Lookup(shape, context), deadlineNanos, repeatBudget, startListener, result);
+        new Member(new Lookup(shape, context), deadlineNanos,  startListener, result);
     WaitingStatement created;
     synchronized (this) {
       if (waitingStatements.get(key) instanceof WaitingStatement waiting
@@ -116,7 +116,7 @@ public final class StatementMerger {
             splitCount > 1 && connector.allowsConcurrentStatements()
                 ? queue.acquireExtraConnections(slot, splitCount - 1)
                 : 0;
-        result = statement.execute(1 + addedCount, queue.getSpareConnections(slot));
+        result = statement.execute(1 + addedCount, queue.getSpareConnections(slot), queue.isServingShortWork());
         queue.finishStatement(slot, statement.isComplete());
       }
     } catch (BackendUnavailableException | SnapshotChangedException exception) {

@@ -1,5 +1,6 @@
 package dev.shunter.sandbox.standin;
 
+import dev.shunter.sandbox.profile.Profile;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.sandbox.data.BackendKind;
@@ -86,6 +87,7 @@ public final class StandinDatabase {
           CREATE SCHEMA %s;
           CREATE SCHEMA standin;
           CREATE TABLE standin.capabilities (operator TEXT);
+          CREATE TABLE standin.workers (worker_count BIGINT);
           CREATE TABLE standin.access_paths (table_name TEXT, column_names TEXT[], is_primary_key BOOLEAN);
           """
               .formatted(Sql.quoteIdentifier(getBackend(dataset.schema()))));
@@ -128,9 +130,8 @@ public final class StandinDatabase {
     return matchCount;
   }
 
-  synchronized void publishCapabilities(Set<Capability> capabilities) throws SQLException {
-    String names =
-        capabilities.stream()
+  synchronized void publishCapabilities(Profile profile) throws SQLException {
+    String names = profile.capabilities().stream()
             .sorted()
             .map(capability -> Sql.quoteLiteral(capability.getSqlName()))
             .collect(Collectors.joining(", "));
@@ -139,7 +140,7 @@ public final class StandinDatabase {
         "BEGIN; DELETE FROM standin.capabilities;"
             + " INSERT INTO standin.capabilities SELECT unnest(["
             + names
-            + "]::TEXT[]); COMMIT");
+            + "]::TEXT[]); DELETE FROM standin.workers; INSERT INTO standin.workers VALUES (" + profile.workerCount() + "); COMMIT");
   }
 
   /** Appends, in one transaction, the rows of every table that has a file in {@code directory}. */

@@ -18,14 +18,14 @@ public final class StandinMain {
     int port = Integer.parseInt(arguments[2]);
     StandinRuntime runtime = new StandinRuntime(directory);
     StandinDatabase database = new StandinDatabase(directory);
-    database.publishCapabilities(runtime.getProfile().capabilities());
+    database.publishCapabilities(runtime.getProfile());
     StatementClassifier classifier = new StatementClassifier(database);
     PgServer.start(
         new PgServerOptions(new InetSocketAddress(arguments[1], port)),
         _ -> _ -> new StandinSession(database, classifier, runtime));
     runtime.startControlServer(
         new InetSocketAddress(arguments[1], port + 1),
-        () -> database.publishCapabilities(runtime.getProfile().capabilities()),
+        () -> database.publishCapabilities(runtime.getProfile()),
         database::addRows,
         request ->
             database.executeTransaction(

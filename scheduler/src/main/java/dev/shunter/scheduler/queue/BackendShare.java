@@ -1,5 +1,6 @@
 package dev.shunter.scheduler.queue;
 
+import java.util.function.ToIntFunction;
 import dev.shunter.scheduler.queue.LeaseAllocation.Report;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,11 +55,12 @@ final class BackendShare {
           LeaseAllocation.computeLimits(demand, reports, memberCount, connectionLimit, concurrency);
     }
     queue.setLimits(
-        fairLimits.withConnectionCount(
-            Math.clamp(
-                getLowestClaim(),
+        new QueueLimits(Math.clamp(
+                getLowestReported(SlotDemand::claimedCount),
                 LeaseAllocation.getGuaranteedCount(memberCount, connectionLimit),
-                fairLimits.connectionCount())));
+                fairLimits.connectionCount()),
+// A start cannot be undone, so demand that some peer does not know yet gains nothing.
+Math.clamp(getLowestReported(SlotDemand::desiredCount), Math.ceilDiv(concurrency, memberCount), fairLimits.concurrency()), fairLimits.hasReserve()));
     int claimedCount = Math.max(fairLimits.connectionCount(), queue.getCommittedCount());
     return Report.create(member, claimedCount, desiredCount);
   }
@@ -74,9 +76,9 @@ final class BackendShare {
     }
   }
 
-  private int getLowestClaim() {
+  private int getLowestReported(ToIntFunction<SlotDemand> getCount) {
     return reportsByVersion.values().stream()
-        .mapToInt(report -> report.connections().claimedCount())
+        .map(Report::connections).mapToInt(getCount)
         .min()
         .orElseThrow();
   }

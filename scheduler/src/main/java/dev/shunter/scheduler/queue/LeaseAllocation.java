@@ -42,12 +42,8 @@ public final class LeaseAllocation {
     int connectionCount =
         Math.min(
             computeShares(byName, guaranteedCount, sharedCount)[ownIndex],
-            sharedCount - sumOthers(own, reports, SlotDemand::claimedCount));
-    // The concurrency is no hard limit, so each member may use what no other one has asked for.
-    int ownConcurrency =
-        Math.max(
-            computeShares(byName, 0, concurrency)[ownIndex],
-            concurrency - sumOthers(own, reports, SlotDemand::desiredCount));
+            sharedCount - sumOtherClaims(own, reports));
+    int ownConcurrency = computeShares(byName, 0, concurrency)[ownIndex];
     return new QueueLimits(
         Math.max(guaranteedCount, connectionCount),
         Math.max(Math.ceilDiv(concurrency, memberCount), ownConcurrency),
@@ -59,10 +55,8 @@ public final class LeaseAllocation {
     return Math.clamp(connectionLimit / memberCount, 1, 2);
   }
 
-  private static int sumOthers(
-      Report own, List<Report> reports, ToIntFunction<SlotDemand> getCount) {
-    return reports.stream().map(Report::connections).mapToInt(getCount).sum()
-        - getCount.applyAsInt(own.connections());
+  private static int sumOtherClaims(Report own, List<Report> reports) {
+    return reports.stream().mapToInt(report -> report.connections().claimedCount()).sum() - own.connections().claimedCount();
   }
 
   /**

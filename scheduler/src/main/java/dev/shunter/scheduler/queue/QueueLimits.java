@@ -27,7 +27,4 @@ public record QueueLimits(int connectionCount, int concurrency, boolean hasReser
     return Math.max(1, connectionCount - Math.ceilDiv(connectionCount, 4));
   }
 
-  QueueLimits withConnectionCount(int newConnectionCount) {
-    return new QueueLimits(newConnectionCount, concurrency, hasReserve);
-  }
 }

@@ -102,9 +102,17 @@ public final class SiteQueue {
     return queuedCount;
   }
 
-  /** Returns the most connections that were needed at once since the last call. */
+  /** Returns the present weighted demand, or the most connections that were needed at once since the last call if that is more. */
   synchronized int takePeakDemand() {
-    int demand = Math.max(peakDesiredCount, activeCount + queuedCount);
+    long nowNanos = clock.getAsLong();
+    int load = 0;
+    for (Slot slot : grantedSlots) {
+      load += slot.connectionCount * StartRule.getWeight(slot.getSizeNanos(nowNanos));
+    }
+    for (UserQueue user : users.values()) {
+      load += user.sumWaitingLoad(nowNanos);
+    }
+    int demand = Math.max(peakDesiredCount, load);
     peakDesiredCount = activeCount + queuedCount;
     return demand;
   }

@@ -14,7 +14,10 @@ final class StartRule {
   static final int SIZE_RATIO = 4;
 
   /** What a long statement counts as, so that short ones find idle cores. */
-  private static final int LONG_WEIGHT = 4;
+  private static final int LONG_WEIGHT = 5;
+
+/** A statement of this size counts as two, since it uses a core for nearly all of its time. */
+private static final long MEDIUM_NANOS = LONG_NANOS / 10;
 
   /**
    * The short statements per {@link SlotRequest#LONG_NANOS} up to which ranges may use all cores.
@@ -104,22 +107,22 @@ final class StartRule {
             || waiter.isShort(waiter.getSizeNanos(nowNanos)));
   }
 
-  /** Returns how many parallel ranges of {@code owner} fit into the unused concurrency. */
+  /**
+   * Returns how many parallel ranges of {@code owner} fit into the unused concurrency. Without short work, any unused concurrency permits as many ranges as there are connections.
+   */
   int countSpareRanges(Slot owner, Collection<Slot> grantedSlots, int concurrency, long nowNanos) {
     int spareLoad = concurrency;
     for (Slot slot : grantedSlots) {
-      spareLoad -= slot.connectionCount * getWeight(slot.getSizeNanos(nowNanos));
+      spareLoad -= slot.equals(owner) ? 0 : slot.connectionCount * getWeight(slot.getSizeNanos(nowNanos));
     }
-    return isServingShortWork(nowNanos)
-        ? spareLoad / getWeight(owner.getSizeNanos(nowNanos))
-        : spareLoad;
+    return spareLoad > 0 && !isServingShortWork(nowNanos) ? Integer.MAX_VALUE : spareLoad / getWeight(owner.getSizeNanos(nowNanos)) - owner.connectionCount;
   }
 
   boolean isServingShortWork(long nowNanos) {
     return nowNanos - shortWorkNanos[shortWorkIndex] < LONG_NANOS;
   }
 
-  private static int getWeight(long sizeNanos) {
-    return sizeNanos >= LONG_NANOS ? LONG_WEIGHT : 1;
+  static int getWeight(long sizeNanos) {
+    return sizeNanos >= LONG_NANOS ? LONG_WEIGHT : sizeNanos >= MEDIUM_NANOS ? 2 : 1;
   }
 }

@@ -34,7 +34,11 @@ final class UserQueue {
     return waiters == null ? List.of() : waiters;
   }
 
-  void addWaiter(Slot slot) {
+  int sumWaitingLoad(long nowNanos) {
+ return waitersByFlow.values().stream().mapToInt(waiters -> waiters.size() * StartRule.getWeight(waiters.getFirst().getSizeNanos(nowNanos))).sum();
+}
+
+void addWaiter(Slot slot) {
     waitersByFlow.computeIfAbsent(new Key(slot.request), _ -> new ArrayDeque<>(1)).add(slot);
   }
 

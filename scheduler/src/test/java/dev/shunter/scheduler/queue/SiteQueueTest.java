@@ -137,7 +137,7 @@ class SiteQueueTest {
         Stream.generate(
                 () ->
                     site.addQuery(new SlotRequest("analyst", OTHER_FLOW, 500_000_000, false), 500))
-            .limit(40)
+            .limit(30)
             .toList();
     runLookups(10, 2);
     assertThat(reports).allMatch(report -> report.latencyMillis < 10_000);

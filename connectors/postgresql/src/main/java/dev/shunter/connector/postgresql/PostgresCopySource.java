@@ -82,7 +82,7 @@ final class PostgresCopySource implements CopySource, AutoCloseable {
                 options.deadlineNanos(),
                 options.spareConnections(),
                 options.plannedFragments(),
-                options.repeatBudget()));
+                options.isBackendBusy()));
     return new StateSession() {
       @Override
       public void executeFragment(

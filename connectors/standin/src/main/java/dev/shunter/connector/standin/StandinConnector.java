@@ -1,5 +1,7 @@
 package dev.shunter.connector.standin;
 
+import dev.shunter.core.type.Type;
+import java.util.OptionalInt;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
@@ -69,7 +71,12 @@ final class StandinConnector extends WireConnector {
     return new StandinCopySource(backend);
   }
 
-  /** DuckDB cannot share a snapshot between connections. */
+  @Override
+public OptionalInt readCoreCount() {
+  return backend.queryRows(WireStatement.createPrepared("SELECT worker_count FROM standin.workers", Type.BIGINT)).stream().mapToInt(row -> (int) row.getLong(0)).findFirst();
+}
+
+/** DuckDB cannot share a snapshot between connections. */
   @Override
   public boolean allowsConcurrentStatements() {
     return false;

@@ -316,7 +316,7 @@ public final class WireBackend implements AutoCloseable {
           connection.readResults();
         }
         if (!statements.isEmpty()) {
-          connection.queueContext(engine.getBeginCommand(), timeoutMillis, null);
+          connection.queueContext(engine.getBeginCommand(), timeoutMillis, null, false);
           for (WireStatement statement : statements) {
             results.add(new RowCollector());
             connection.queueStatement(

@@ -259,7 +259,7 @@ public final class WireSession implements BackendSession {
     connection.queueContext(
         isBeginning ? engine.getBeginCommand() : hasOwnTransaction ? BEGIN_SINGLE_STATEMENT : null,
         getRemainingMillis(),
-        runOptions.timeZone());
+        runOptions.timeZone(), options.isBackendBusy());
     if (isBeginning) {
       member.isInTransaction = true;
       queueSnapshotImport(member);

@@ -78,7 +78,10 @@ public final class SiteQueue {
     queuedLimit = newLimit;
   }
 
-  /** Changes the lease. Slots in use above it end with their work. */
+  /** Sets the least time that the site takes to answer a request. */
+public synchronized void setRoundTripNanos(long roundTripNanos) { rule.setRoundTripNanos(roundTripNanos); }
+
+/** Changes the lease. Slots in use above it end with their work. */
   public synchronized void setLimits(QueueLimits newLimits) {
     limits = newLimits;
     grantWaiters();

@@ -29,11 +29,16 @@ private static final long MEDIUM_NANOS = LONG_NANOS / 10;
 
   private int shortWorkIndex;
 
+/** A smaller statement spends most of its time in the network, so only connections limit it. */
+private long networkBoundNanos;
+
   StartRule(long nowNanos) {
     Arrays.fill(shortWorkNanos, nowNanos - LONG_NANOS);
   }
 
-  void recordShortWork(long nowNanos) {
+  void setRoundTripNanos(long roundTripNanos) { networkBoundNanos = 2 * roundTripNanos; }
+
+void recordShortWork(long nowNanos) {
     shortWorkNanos[shortWorkIndex] = nowNanos;
     shortWorkIndex = (shortWorkIndex + 1) % SHORT_RATE;
   }
@@ -54,7 +59,7 @@ private static final long MEDIUM_NANOS = LONG_NANOS / 10;
     for (Slot slot : grantedSlots) {
       long slotSizeNanos = slot.getSizeNanos(nowNanos);
       // The owner of an idle slot may be waiting for a request that is not held.
-      if (slotSizeNanos > SIZE_RATIO * sizeNanos
+      if (slotSizeNanos < networkBoundNanos || slotSizeNanos > SIZE_RATIO * sizeNanos
           || !(slot.isRunning() || waiter.request.isHeld())) {
         continue;
       }

@@ -143,6 +143,16 @@ class SiteQueueTest {
     assertThat(reports).allMatch(report -> report.latencyMillis < 10_000);
   }
 
+  @Test
+  void lookupsOfADistantSiteAreLimitedOnlyByConnections() {
+    SiteQueue queue = new SimulatedTimer().createQueue(new QueueLimits(16, 2, true));
+    queue.setRoundTripNanos(30_000_000);
+    for (int flow = 0; flow < 100; flow++) {
+      queue.enqueue(new SlotRequest("pool", flow, 32_000_000, false), new CompletableFuture<>());
+    }
+    assertThat(queue.getActiveCount()).isEqualTo(16);
+  }
+
   /** KC10. */
   @Test
   void overloadIsRefusedBeforeQueriesTimeOut() {

@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.connector.SpareConnections;
+import dev.shunter.core.connector.SessionOptions;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,6 +44,7 @@ final class PostgresConnectionTest {
         CREATE TABLE notes AS SELECT repeat('x', 3000000) || id AS note FROM generate_series(1, 20) id;
         CREATE TABLE labels AS SELECT text 'a' AS label;
         CREATE VIEW process AS SELECT pg_backend_pid() AS id;
+        CREATE VIEW worker_limit AS SELECT current_setting('max_parallel_workers') AS value;
         CREATE VIEW connector_processes AS
           SELECT pid FROM pg_stat_activity WHERE application_name = 'shunter';
         CREATE VIEW blocked AS SELECT 1 AS id FROM pg_advisory_xact_lock_shared(1)
@@ -51,6 +54,19 @@ final class PostgresConnectionTest {
   @AfterAll
   static void stopServer() throws SQLException {
     server.close();
+  }
+
+  @Test
+  void usesParallelWorkersOnlyWhileTheBackendIsNotBusy() {
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
+      assertThat(harness.getConnector().readCoreCount()).hasValue(Runtime.getRuntime().availableProcessors());
+      for (boolean isBusy : List.of(false, true, true, false)) {
+        var options = new SessionOptions(false, 1, System.nanoTime() + TIMEOUT.toNanos(), SpareConnections.NONE, List.of(), isBusy);
+        try (BackendSession session = harness.getConnector().openSession(options)) {
+          assertThat(harness.prepareQuery("TABLE worker_limit").readRows(session)).containsExactly(isBusy ? "0" : "8");
+        }
+      }
+    }
   }
 
   /** STR14. The parameter of the wrong class fails in the middle of the Bind message. */

@@ -200,7 +200,6 @@ final class BackendLease {
             shape,
             context,
             request.deadlineNanos(),
-            
             slotRequest,
             fragment.getSplitCount(),
             () -> acquireSlots(slotRequest, fragment.getSplitCount(), null),

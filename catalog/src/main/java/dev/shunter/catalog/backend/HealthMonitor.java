@@ -49,12 +49,13 @@ final class HealthMonitor implements AutoCloseable {
 
   private void runChecks() {
     long roundTripNanos = Long.MAX_VALUE;
-while (!isClosed) { long startNanos = System.nanoTime();
+    while (!isClosed) {
+      long startNanos = System.nanoTime();
       try {
         backend.getConnector().checkHealth();
         policy.recordSuccess(startNanos, System.nanoTime());
-roundTripNanos = Math.min(roundTripNanos, System.nanoTime() - startNanos);
-backend.getQueue().setRoundTripNanos(roundTripNanos);
+        roundTripNanos = Math.min(roundTripNanos, System.nanoTime() - startNanos);
+        backend.getQueue().setRoundTripNanos(roundTripNanos);
       } catch (RuntimeException | Error exception) {
         policy.recordFailure(
             ManagedBackend.describeFailure(exception), startNanos, System.nanoTime());

@@ -14,7 +14,8 @@ import java.util.List;
  *     session's statements, even if this process is paused or dead
  * @param plannedFragments those that the plan has for this session, which name the tables that the
  *     snapshot must cover; empty if there is only one. A changed plan may execute others
- * @param isBackendBusy whether the engine should add no parallel workers of its own, so that a statement uses about one core per connection
+ * @param isBackendBusy whether the engine should add no parallel workers of its own, so that a
+ *     statement uses about one core per connection
  */
 public record SessionOptions(
     boolean isMultiStatement,
@@ -23,7 +24,7 @@ public record SessionOptions(
     SpareConnections spareConnections,
     List<PlanNode> plannedFragments,
     boolean isBackendBusy) {
-  
+
   public SessionOptions(
       boolean isMultiStatement,
       int connectionCount,

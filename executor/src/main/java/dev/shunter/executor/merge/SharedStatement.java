@@ -7,7 +7,6 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
@@ -47,7 +46,6 @@ final class SharedStatement {
   record Member(
       Lookup lookup,
       long deadlineNanos,
-      
       Runnable startListener,
       CompletableFuture<@Nullable SharedResult> result) {}
 
@@ -93,7 +91,8 @@ final class SharedStatement {
   }
 
   /** Runs the statement, which holds a slot and which no member can join any more. */
-  @Nullable SharedResult execute(int connectionCount, SpareConnections spareConnections, boolean isBackendBusy) {
+  @Nullable SharedResult execute(
+      int connectionCount, SpareConnections spareConnections, boolean isBackendBusy) {
     Map<StatementShape.Key, Lookup> distinctLookups = new LinkedHashMap<>();
     long deadlineNanos = System.nanoTime();
     for (Member member : copyMembers()) {

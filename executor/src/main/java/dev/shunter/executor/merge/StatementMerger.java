@@ -3,7 +3,6 @@ package dev.shunter.executor.merge;
 import dev.shunter.core.concurrent.BackgroundMeter;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -65,7 +64,6 @@ public final class StatementMerger {
       StatementShape shape,
       EvaluationContext context,
       long deadlineNanos,
-      
       SlotRequest slotRequest,
       int splitCount,
       BooleanSupplier tryRunAlone,
@@ -79,8 +77,7 @@ public final class StatementMerger {
     if (key == null) {
       return false;
     }
-    Member member =
-        new Member(new Lookup(shape, context), deadlineNanos,  startListener, result);
+    Member member = new Member(new Lookup(shape, context), deadlineNanos, startListener, result);
     WaitingStatement created;
     synchronized (this) {
       if (waitingStatements.get(key) instanceof WaitingStatement waiting
@@ -116,7 +113,9 @@ public final class StatementMerger {
             splitCount > 1 && connector.allowsConcurrentStatements()
                 ? queue.acquireExtraConnections(slot, splitCount - 1)
                 : 0;
-        result = statement.execute(1 + addedCount, queue.getSpareConnections(slot), queue.isServingShortWork());
+        result =
+            statement.execute(
+                1 + addedCount, queue.getSpareConnections(slot), queue.isServingShortWork());
         queue.finishStatement(slot, statement.isComplete());
       }
     } catch (BackendUnavailableException | SnapshotChangedException exception) {

@@ -1,6 +1,5 @@
 package dev.shunter.sandbox.standin;
 
-import dev.shunter.sandbox.profile.Profile;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.sandbox.data.BackendKind;
@@ -10,7 +9,7 @@ import dev.shunter.sandbox.data.DuckDb;
 import dev.shunter.sandbox.data.GraphMapping;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.data.TableDefinition;
-import dev.shunter.sandbox.profile.Capability;
+import dev.shunter.sandbox.profile.Profile;
 import dev.shunter.sandbox.support.Json;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Files;
@@ -131,7 +130,8 @@ public final class StandinDatabase {
   }
 
   synchronized void publishCapabilities(Profile profile) throws SQLException {
-    String names = profile.capabilities().stream()
+    String names =
+        profile.capabilities().stream()
             .sorted()
             .map(capability -> Sql.quoteLiteral(capability.getSqlName()))
             .collect(Collectors.joining(", "));
@@ -140,7 +140,9 @@ public final class StandinDatabase {
         "BEGIN; DELETE FROM standin.capabilities;"
             + " INSERT INTO standin.capabilities SELECT unnest(["
             + names
-            + "]::TEXT[]); DELETE FROM standin.workers; INSERT INTO standin.workers VALUES (" + profile.workerCount() + "); COMMIT");
+            + "]::TEXT[]); DELETE FROM standin.workers; INSERT INTO standin.workers VALUES ("
+            + profile.workerCount()
+            + "); COMMIT");
   }
 
   /** Appends, in one transaction, the rows of every table that has a file in {@code directory}. */

@@ -1,11 +1,11 @@
 package dev.shunter.scheduler.queue;
 
-import java.util.function.ToIntFunction;
 import dev.shunter.scheduler.queue.LeaseAllocation.Report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one queue's limits in line with its own demand and its peers' reports. Not thread-safe. */
@@ -55,12 +55,17 @@ final class BackendShare {
           LeaseAllocation.computeLimits(demand, reports, memberCount, connectionLimit, concurrency);
     }
     queue.setLimits(
-        new QueueLimits(Math.clamp(
+        new QueueLimits(
+            Math.clamp(
                 getLowestReported(SlotDemand::claimedCount),
                 LeaseAllocation.getGuaranteedCount(memberCount, connectionLimit),
                 fairLimits.connectionCount()),
-// A start cannot be undone, so demand that some peer does not know yet gains nothing.
-Math.clamp(getLowestReported(SlotDemand::desiredCount), Math.ceilDiv(concurrency, memberCount), fairLimits.concurrency()), fairLimits.hasReserve()));
+            // A start cannot be undone, so demand that some peer does not know yet gains nothing.
+            Math.clamp(
+                getLowestReported(SlotDemand::desiredCount),
+                Math.ceilDiv(concurrency, memberCount),
+                fairLimits.concurrency()),
+            fairLimits.hasReserve()));
     int claimedCount = Math.max(fairLimits.connectionCount(), queue.getCommittedCount());
     return Report.create(member, claimedCount, desiredCount);
   }
@@ -78,7 +83,8 @@ Math.clamp(getLowestReported(SlotDemand::desiredCount), Math.ceilDiv(concurrency
 
   private int getLowestReported(ToIntFunction<SlotDemand> getCount) {
     return reportsByVersion.values().stream()
-        .map(Report::connections).mapToInt(getCount)
+        .map(Report::connections)
+        .mapToInt(getCount)
         .min()
         .orElseThrow();
   }

@@ -3,7 +3,6 @@ package dev.shunter.scheduler.queue;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
-import java.util.function.ToIntFunction;
 
 /**
  * Divides a backend's connections and concurrency by the members' latest reports. Each member
@@ -56,7 +55,8 @@ public final class LeaseAllocation {
   }
 
   private static int sumOtherClaims(Report own, List<Report> reports) {
-    return reports.stream().mapToInt(report -> report.connections().claimedCount()).sum() - own.connections().claimedCount();
+    return reports.stream().mapToInt(report -> report.connections().claimedCount()).sum()
+        - own.connections().claimedCount();
   }
 
   /**

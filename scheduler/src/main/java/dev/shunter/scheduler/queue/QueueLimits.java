@@ -26,5 +26,4 @@ public record QueueLimits(int connectionCount, int concurrency, boolean hasReser
   int getUnreservedCount() {
     return Math.max(1, connectionCount - Math.ceilDiv(connectionCount, 4));
   }
-
 }

@@ -79,9 +79,11 @@ public final class SiteQueue {
   }
 
   /** Sets the least time that the site takes to answer a request. */
-public synchronized void setRoundTripNanos(long roundTripNanos) { rule.setRoundTripNanos(roundTripNanos); }
+  public synchronized void setRoundTripNanos(long roundTripNanos) {
+    rule.setRoundTripNanos(roundTripNanos);
+  }
 
-/** Changes the lease. Slots in use above it end with their work. */
+  /** Changes the lease. Slots in use above it end with their work. */
   public synchronized void setLimits(QueueLimits newLimits) {
     limits = newLimits;
     grantWaiters();
@@ -105,7 +107,10 @@ public synchronized void setRoundTripNanos(long roundTripNanos) { rule.setRoundT
     return queuedCount;
   }
 
-  /** Returns the present weighted demand, or the most connections that were needed at once since the last call if that is more. */
+  /**
+   * Returns the present weighted demand, or the most connections that were needed at once since the
+   * last call if that is more.
+   */
   synchronized int takePeakDemand() {
     long nowNanos = clock.getAsLong();
     int load = 0;

@@ -16,8 +16,8 @@ final class StartRule {
   /** What a long statement counts as, so that short ones find idle cores. */
   private static final int LONG_WEIGHT = 5;
 
-/** A statement of this size counts as two, since it uses a core for nearly all of its time. */
-private static final long MEDIUM_NANOS = LONG_NANOS / 10;
+  /** A statement of this size counts as two, since it uses a core for nearly all of its time. */
+  private static final long MEDIUM_NANOS = LONG_NANOS / 10;
 
   /**
    * The short statements per {@link SlotRequest#LONG_NANOS} up to which ranges may use all cores.
@@ -29,16 +29,18 @@ private static final long MEDIUM_NANOS = LONG_NANOS / 10;
 
   private int shortWorkIndex;
 
-/** A smaller statement spends most of its time in the network, so only connections limit it. */
-private long networkBoundNanos;
+  /** A smaller statement spends most of its time in the network, so only connections limit it. */
+  private long networkBoundNanos;
 
   StartRule(long nowNanos) {
     Arrays.fill(shortWorkNanos, nowNanos - LONG_NANOS);
   }
 
-  void setRoundTripNanos(long roundTripNanos) { networkBoundNanos = 2 * roundTripNanos; }
+  void setRoundTripNanos(long roundTripNanos) {
+    networkBoundNanos = 2 * roundTripNanos;
+  }
 
-void recordShortWork(long nowNanos) {
+  void recordShortWork(long nowNanos) {
     shortWorkNanos[shortWorkIndex] = nowNanos;
     shortWorkIndex = (shortWorkIndex + 1) % SHORT_RATE;
   }
@@ -59,7 +61,8 @@ void recordShortWork(long nowNanos) {
     for (Slot slot : grantedSlots) {
       long slotSizeNanos = slot.getSizeNanos(nowNanos);
       // The owner of an idle slot may be waiting for a request that is not held.
-      if (slotSizeNanos < networkBoundNanos || slotSizeNanos > SIZE_RATIO * sizeNanos
+      if (slotSizeNanos < networkBoundNanos
+          || slotSizeNanos > SIZE_RATIO * sizeNanos
           || !(slot.isRunning() || waiter.request.isHeld())) {
         continue;
       }
@@ -113,14 +116,18 @@ void recordShortWork(long nowNanos) {
   }
 
   /**
-   * Returns how many parallel ranges of {@code owner} fit into the unused concurrency. Without short work, any unused concurrency permits as many ranges as there are connections.
+   * Returns how many parallel ranges of {@code owner} fit into the unused concurrency. Without
+   * short work, any unused concurrency permits as many ranges as there are connections.
    */
   int countSpareRanges(Slot owner, Collection<Slot> grantedSlots, int concurrency, long nowNanos) {
     int spareLoad = concurrency;
     for (Slot slot : grantedSlots) {
-      spareLoad -= slot.equals(owner) ? 0 : slot.connectionCount * getWeight(slot.getSizeNanos(nowNanos));
+      spareLoad -=
+          slot.equals(owner) ? 0 : slot.connectionCount * getWeight(slot.getSizeNanos(nowNanos));
     }
-    return spareLoad > 0 && !isServingShortWork(nowNanos) ? Integer.MAX_VALUE : spareLoad / getWeight(owner.getSizeNanos(nowNanos)) - owner.connectionCount;
+    return spareLoad > 0 && !isServingShortWork(nowNanos)
+        ? Integer.MAX_VALUE
+        : spareLoad / getWeight(owner.getSizeNanos(nowNanos)) - owner.connectionCount;
   }
 
   boolean isServingShortWork(long nowNanos) {

@@ -35,10 +35,14 @@ final class UserQueue {
   }
 
   int sumWaitingLoad(long nowNanos) {
- return waitersByFlow.values().stream().mapToInt(waiters -> waiters.size() * StartRule.getWeight(waiters.getFirst().getSizeNanos(nowNanos))).sum();
-}
+    return waitersByFlow.values().stream()
+        .mapToInt(
+            waiters ->
+                waiters.size() * StartRule.getWeight(waiters.getFirst().getSizeNanos(nowNanos)))
+        .sum();
+  }
 
-void addWaiter(Slot slot) {
+  void addWaiter(Slot slot) {
     waitersByFlow.computeIfAbsent(new Key(slot.request), _ -> new ArrayDeque<>(1)).add(slot);
   }
 

@@ -107,9 +107,7 @@ class RandomWorkloadTest {
         () -> {
           queue.startStatement(query.slotsBySite[siteIndex]);
           if (queue.acquireExtraConnections(query.slotsBySite[siteIndex], random.nextInt(3)) > 0) {
-            assertThat(queue.getActiveCount())
-                .isLessThan(queue.getLimits().connectionCount())
-                ;
+            assertThat(queue.getActiveCount()).isLessThan(queue.getLimits().connectionCount());
           }
           return true;
         });

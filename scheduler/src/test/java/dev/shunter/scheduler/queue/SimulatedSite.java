@@ -48,7 +48,8 @@ final class SimulatedSite {
   private final SplittableRandom random = new SplittableRandom(1);
   private int nowMillis;
   private final SimulatedTimer timer = new SimulatedTimer();
-  final SiteQueue queue = timer.createQueue(new QueueLimits(64, Math.ceilDiv(4 * CORE_COUNT, 3), true));
+  final SiteQueue queue =
+      timer.createQueue(new QueueLimits(64, Math.ceilDiv(4 * CORE_COUNT, 3), true));
 
   SimulatedSite() {
     queue.setUserShares(shares);

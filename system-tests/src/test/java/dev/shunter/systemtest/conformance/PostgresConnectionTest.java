@@ -1,14 +1,14 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.connector.SpareConnections;
-import dev.shunter.core.connector.SessionOptions;
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
@@ -59,11 +59,20 @@ final class PostgresConnectionTest {
   @Test
   void usesParallelWorkersOnlyWhileTheBackendIsNotBusy() {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
-      assertThat(harness.getConnector().readCoreCount()).hasValue(Runtime.getRuntime().availableProcessors());
+      assertThat(harness.getConnector().readCoreCount())
+          .hasValue(Runtime.getRuntime().availableProcessors());
       for (boolean isBusy : List.of(false, true, true, false)) {
-        var options = new SessionOptions(false, 1, System.nanoTime() + TIMEOUT.toNanos(), SpareConnections.NONE, List.of(), isBusy);
+        var options =
+            new SessionOptions(
+                false,
+                1,
+                System.nanoTime() + TIMEOUT.toNanos(),
+                SpareConnections.NONE,
+                List.of(),
+                isBusy);
         try (BackendSession session = harness.getConnector().openSession(options)) {
-          assertThat(harness.prepareQuery("TABLE worker_limit").readRows(session)).containsExactly(isBusy ? "0" : "8");
+          assertThat(harness.prepareQuery("TABLE worker_limit").readRows(session))
+              .containsExactly(isBusy ? "0" : "8");
         }
       }
     }

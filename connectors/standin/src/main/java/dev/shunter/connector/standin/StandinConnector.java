@@ -1,7 +1,5 @@
 package dev.shunter.connector.standin;
 
-import dev.shunter.core.type.Type;
-import java.util.OptionalInt;
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireConnector;
@@ -19,7 +17,9 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.plan.PreparedFragment;
+import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSink;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -72,11 +72,16 @@ final class StandinConnector extends WireConnector {
   }
 
   @Override
-public OptionalInt readCoreCount() {
-  return backend.queryRows(WireStatement.createPrepared("SELECT worker_count FROM standin.workers", Type.BIGINT)).stream().mapToInt(row -> (int) row.getLong(0)).findFirst();
-}
+  public OptionalInt readCoreCount() {
+    return backend
+        .queryRows(
+            WireStatement.createPrepared("SELECT worker_count FROM standin.workers", Type.BIGINT))
+        .stream()
+        .mapToInt(row -> (int) row.getLong(0))
+        .findFirst();
+  }
 
-/** DuckDB cannot share a snapshot between connections. */
+  /** DuckDB cannot share a snapshot between connections. */
   @Override
   public boolean allowsConcurrentStatements() {
     return false;

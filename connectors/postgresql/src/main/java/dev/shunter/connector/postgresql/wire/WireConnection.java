@@ -117,7 +117,7 @@ final class WireConnection extends BackendConnection {
   private int statementCount;
   private int timeoutMillis;
   private String timeZone = "";
-private boolean areWorkersDisabled;
+  private boolean areWorkersDisabled;
   private long preparedTextLength;
   private long loginNanos;
   private volatile boolean isPooler;
@@ -273,7 +273,11 @@ private boolean areWorkersDisabled;
    * @param newTimeZone null if the statement does not depend on the TimeZone setting
    */
   void queueContext(
-      @Nullable String beginCommand, int remainingMillis, @Nullable String newTimeZone, boolean disablesWorkers) throws IOException {
+      @Nullable String beginCommand,
+      int remainingMillis,
+      @Nullable String newTimeZone,
+      boolean disablesWorkers)
+      throws IOException {
     while (preparedTextLength > MAXIMUM_PREPARED_TEXT_LENGTH && preparedNames.size() > 1) {
       evictStatement();
     }
@@ -284,19 +288,19 @@ private boolean areWorkersDisabled;
       queueStatement(WireStatement.createPrepared(beginCommand), null);
       timeoutMillis = 0;
       timeZone = "";
-areWorkersDisabled = false;
-queueEngineSettings();
+      areWorkersDisabled = false;
+      queueEngineSettings();
       queueStatement(
           TRANSACTION_QUERY, new ResultReader(TRANSACTION_QUERY.resultTypes(), this::setProcess));
       queueFlush();
     }
     queueTimeout(remainingMillis);
-if (engine.isPostgres() && areWorkersDisabled != disablesWorkers) {
-  areWorkersDisabled = disablesWorkers;
-  // Unlike max_parallel_workers_per_gather, this setting also applies to cached plans.
-  queueSettings(List.of("max_parallel_workers = " + (disablesWorkers ? "0" : "DEFAULT")));
-}
-if (newTimeZone != null && !timeZone.equals(newTimeZone)) {
+    if (engine.isPostgres() && areWorkersDisabled != disablesWorkers) {
+      areWorkersDisabled = disablesWorkers;
+      // Unlike max_parallel_workers_per_gather, this setting also applies to cached plans.
+      queueSettings(List.of("max_parallel_workers = " + (disablesWorkers ? "0" : "DEFAULT")));
+    }
+    if (newTimeZone != null && !timeZone.equals(newTimeZone)) {
       timeZone = newTimeZone;
       queueSettings(List.of("TimeZone = " + SqlText.quoteString(newTimeZone)));
     }

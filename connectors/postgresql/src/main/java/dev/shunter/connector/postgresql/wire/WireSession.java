@@ -259,7 +259,8 @@ public final class WireSession implements BackendSession {
     connection.queueContext(
         isBeginning ? engine.getBeginCommand() : hasOwnTransaction ? BEGIN_SINGLE_STATEMENT : null,
         getRemainingMillis(),
-        runOptions.timeZone(), options.isBackendBusy());
+        runOptions.timeZone(),
+        options.isBackendBusy());
     if (isBeginning) {
       member.isInTransaction = true;
       queueSnapshotImport(member);

@@ -33,18 +33,14 @@ import org.jspecify.annotations.Nullable;
  * declared one, or else the bookmark.
  */
 final class Neo4jCopySource implements CopySource {
-  /** Loading a table again costs about as much as this many changes. */
-  private static final int MAXIMUM_CHANGE_COUNT = 100_000;
-
-  /** The log is never late, so only a slow server limits a read of it. */
-  private static final long CHANGES_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-
+  private final ChangeFeed feed;
   private final Neo4jBackend backend;
   private final Cache<Table, ChangeTracking> rowTrackings =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   Neo4jCopySource(Neo4jBackend backend) {
     this.backend = backend;
+    feed = new ChangeFeed(backend);
   }
 
   /** In other editions than Community, a revoked privilege would change no bookmark. */
@@ -65,12 +61,20 @@ final class Neo4jCopySource implements CopySource {
   public Map<CopySource.Scope, TableState> readBarrier(
       Set<CopySource.Scope> scopes, long deadlineNanos) {
     List<Table> tables = scopes.stream().map(CopySource.Scope::table).toList();
-    try (StateSession session = openSession(new SessionOptions(false, 1, deadlineNanos), tables)) {
-      Map<Table, TableState> states = session.readStates();
-      return scopes.stream()
-          .filter(scope -> states.containsKey(scope.table()))
-          .collect(
-              Collectors.toMap(scope -> scope, scope -> requireNonNull(states.get(scope.table()))));
+    Map<Table, TableState> states = readStates(tables, deadlineNanos);
+    return scopes.stream()
+        .filter(scope -> states.containsKey(scope.table()))
+        .collect(Collectors.toMap(scope -> scope, scope -> requireNonNull(states.get(scope.table()))));
+  }
+
+  private Map<Table, TableState> readStates(List<Table> tables, long deadlineNanos) {
+    if (backend.getPlugin().isAvailable()) {
+      StatementRunner runner = new StatementRunner(backend, deadlineNanos);
+      LogPosition position = feed.readPosition(runner, tables);
+      return backend.getSchemaCheck().mapValidTables(runner, tables, position.identifySchema(), _ -> position);
+    }
+    try (StateSession session = new BookmarkSession(backend, new SessionOptions(false, 1, deadlineNanos), tables)) {
+      return session.readStates();
     }
   }
 
@@ -84,36 +88,7 @@ final class Neo4jCopySource implements CopySource {
   @Override
   public TableChanges readChanges(
       Table table, TableState.Position from, TableState.Position to, long timeoutNanos) {
-    LogPosition start = (LogPosition) from;
-    LogPosition end = (LogPosition) to;
-    if (start.epochNumber() != end.epochNumber()) {
-      return TableChanges.Gap.RESET;
-    }
-    if (start.sequence() == end.sequence()) {
-      return TableChanges.NONE;
-    }
-    GraphTable graphTable = (GraphTable) requireNonNull(table.handle());
-    List<RowChange> changes = new ArrayList<>();
-    Call call =
-        new LoggedTable(graphTable.declaration(), graphTable.columns())
-            .createNewRowsCall(
-                start,
-                end,
-                row -> {
-                  if (changes.size() == MAXIMUM_CHANGE_COUNT) {
-                    throw new SnapshotChangedException(backend.getName());
-                  }
-                  changes.add(convertRow(table, graphTable.columns(), row));
-                });
-    try {
-      new StatementRunner(backend, System.nanoTime() + CHANGES_TIMEOUT_NANOS)
-          .runStatements(List.of(call.getRequest()), false);
-    } catch (BackendOverloadedException _) {
-      return TableChanges.Gap.LATE;
-    } catch (SqlException _) {
-      return TableChanges.Gap.RESET;
-    }
-    return call.isComplete() ? new TableChanges.Rows(changes) : TableChanges.Gap.RESET;
+    return feed.readChanges(table, (LogPosition) from, (LogPosition) to);
   }
 
   @Override
@@ -130,20 +105,4 @@ final class Neo4jCopySource implements CopySource {
         : "None, and no table is copied: both need Neo4j's Community Edition.";
   }
 
-  private static RowChange convertRow(
-      Table table, List<GraphTable.StoredColumn> storedColumns, ChangedRow row) {
-    if (!(row.values() instanceof List<?> storedValues)) {
-      return new RowChange(List.of(row.id()), null);
-    }
-    List<@Nullable Object> values = new ArrayList<>();
-    for (Object storedValue : storedValues) {
-      TableColumn column = table.columns().get(values.size());
-      Object value = GraphValues.convertValue(storedValue, column.type());
-      boolean isValid =
-          value != null || (storedValue == null && !storedColumns.get(values.size()).isKey());
-      values.add(isValid ? value : RowChange.Marker.UNKNOWN);
-    }
-    values.add(row.id());
-    return new RowChange(List.of(row.id()), values);
-  }
 }

@@ -87,13 +87,13 @@ final class ServerPlugin {
         POSITION_QUERY,
         Map.of(),
         null,
-        (row, _) -> {
-          long epochNumber =
-              epochNumbers.computeIfAbsent(row.getFirst(), _ -> EPOCH_COUNT.incrementAndGet());
-          LogPosition position =
-              new LogPosition(epochNumber, (Long) row.get(1), (Long) row.get(2), (Long) row.get(3));
-          consumer.accept(position, (Boolean) row.get(4));
-        });
+        (row, _) -> consumer.accept(parsePosition(row), (Boolean) row.get(4)));
+  }
+
+  /** {@code row} starts with the columns of {@code shunter.readPosition}. */
+  LogPosition parsePosition(List<?> row) {
+    long epochNumber = epochNumbers.computeIfAbsent(row.getFirst(), _ -> EPOCH_COUNT.incrementAndGet());
+    return new LogPosition(epochNumber, (Long) row.get(1), (Long) row.get(2), (Long) row.get(3));
   }
 
   LogPosition requirePosition(@Nullable LogPosition position) {

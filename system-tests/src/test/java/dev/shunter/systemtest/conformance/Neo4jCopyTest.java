@@ -1,16 +1,16 @@
 package dev.shunter.systemtest.conformance;
 
-import java.util.HashMap;
-import org.junit.jupiter.api.AfterEach;
-import java.util.stream.Stream;
-import java.util.List;
-import dev.shunter.systemtest.support.EmptyBackend;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AutoClose;
-import java.util.Map;
-import dev.shunter.sandbox.engine.Neo4jServer;
-import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.data.BackendKind;
+import dev.shunter.sandbox.engine.Neo4jServer;
+import dev.shunter.systemtest.support.EmptyBackend;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.neo4j.driver.Driver;
 import org.neo4j.driver.Session;
 
@@ -65,9 +65,12 @@ final class Neo4jCopyTest extends CopyConformance {
           transaction -> {
             for (Write write : writes) {
               transaction.run(
-                  (write.before() == null ? "CREATE (item:item)" : "MATCH (item:item {id: $before.id})")
+                  (write.before() == null
+                          ? "CREATE (item:item)"
+                          : "MATCH (item:item {id: $before.id})")
                       + (write.after() == null ? " DELETE item" : " SET item += $after"),
-                  Map.of("before", convertItem(write.before()), "after", convertItem(write.after())));
+                  Map.of(
+                      "before", convertItem(write.before()), "after", convertItem(write.after())));
             }
           });
     }

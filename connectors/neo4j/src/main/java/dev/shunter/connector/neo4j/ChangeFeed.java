@@ -1,26 +1,27 @@
 package dev.shunter.connector.neo4j;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.shunter.connector.neo4j.schema.GraphValues;
-import dev.shunter.core.connector.TableChanges;
-import dev.shunter.core.connector.BackendOverloadedException;
-import dev.shunter.core.error.SqlException;
-import java.time.Duration;
-import dev.shunter.core.catalog.TableColumn;
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Map;
-import static java.util.Objects.requireNonNull;
-import java.util.Iterator;
-import dev.shunter.core.connector.RowChange;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.connector.neo4j.schema.GraphTable;
-import dev.shunter.core.connector.SnapshotChangedException;
-import java.util.LinkedHashMap;
 import dev.shunter.connector.neo4j.LoggedTable.Call;
 import dev.shunter.connector.neo4j.LoggedTable.ChangedRow;
+import dev.shunter.connector.neo4j.schema.GraphTable;
+import dev.shunter.connector.neo4j.schema.GraphValues;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.BackendOverloadedException;
+import dev.shunter.core.connector.RowChange;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.TableChanges;
+import dev.shunter.core.error.SqlException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads positions and changed rows from the server's plugin. The request for a position also
@@ -56,7 +57,10 @@ final class ChangeFeed {
 
   private final Neo4jBackend backend;
   private final Cache<Table, TableCursor> cursors =
-      Caffeine.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).executor(Runnable::run).build();
+      Caffeine.newBuilder()
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .executor(Runnable::run)
+          .build();
 
   ChangeFeed(Neo4jBackend backend) {
     this.backend = backend;
@@ -131,7 +135,6 @@ final class ChangeFeed {
     return call.isComplete() ? new TableChanges.Rows(changes) : TableChanges.Gap.RESET;
   }
 
-
   /** Returns null if {@code rows} are incomplete. */
   private static @Nullable TableChanges findChanges(Table table, List<?> rows) {
     List<RowChange> changes = new ArrayList<>();
@@ -157,8 +160,7 @@ final class ChangeFeed {
     return ((GraphTable) requireNonNull(table.handle())).columns();
   }
 
-  private static RowChange convertRow(
-      Table table, ChangedRow row) {
+  private static RowChange convertRow(Table table, ChangedRow row) {
     if (!(row.values() instanceof List<?> storedValues)) {
       return new RowChange(List.of(row.id()), null);
     }
@@ -167,11 +169,11 @@ final class ChangeFeed {
       TableColumn column = table.columns().get(values.size());
       Object value = GraphValues.convertValue(storedValue, column.type());
       boolean isValid =
-          value != null || (storedValue == null && !getStoredColumns(table).get(values.size()).isKey());
+          value != null
+              || (storedValue == null && !getStoredColumns(table).get(values.size()).isKey());
       values.add(isValid ? value : RowChange.Marker.UNKNOWN);
     }
     values.add(row.id());
     return new RowChange(List.of(row.id()), values);
   }
 }
-

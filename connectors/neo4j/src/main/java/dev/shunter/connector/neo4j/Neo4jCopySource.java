@@ -4,24 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.shunter.connector.neo4j.LoggedTable.Call;
-import dev.shunter.connector.neo4j.LoggedTable.ChangedRow;
 import dev.shunter.connector.neo4j.schema.GraphTable;
-import dev.shunter.connector.neo4j.schema.GraphValues;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.catalog.TableColumn;
-import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.CopySource;
-import dev.shunter.core.connector.RowChange;
 import dev.shunter.core.connector.SessionOptions;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableChanges;
 import dev.shunter.core.connector.TableState;
-import dev.shunter.core.error.SqlException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,16 +54,20 @@ final class Neo4jCopySource implements CopySource {
     Map<Table, TableState> states = readStates(tables, deadlineNanos);
     return scopes.stream()
         .filter(scope -> states.containsKey(scope.table()))
-        .collect(Collectors.toMap(scope -> scope, scope -> requireNonNull(states.get(scope.table()))));
+        .collect(
+            Collectors.toMap(scope -> scope, scope -> requireNonNull(states.get(scope.table()))));
   }
 
   private Map<Table, TableState> readStates(List<Table> tables, long deadlineNanos) {
     if (backend.getPlugin().isAvailable()) {
       StatementRunner runner = new StatementRunner(backend, deadlineNanos);
       LogPosition position = feed.readPosition(runner, tables);
-      return backend.getSchemaCheck().mapValidTables(runner, tables, position.identifySchema(), _ -> position);
+      return backend
+          .getSchemaCheck()
+          .mapValidTables(runner, tables, position.identifySchema(), _ -> position);
     }
-    try (StateSession session = new BookmarkSession(backend, new SessionOptions(false, 1, deadlineNanos), tables)) {
+    try (StateSession session =
+        new BookmarkSession(backend, new SessionOptions(false, 1, deadlineNanos), tables)) {
       return session.readStates();
     }
   }
@@ -104,5 +98,4 @@ final class Neo4jCopySource implements CopySource {
             + " Neo4j."
         : "None, and no table is copied: both need Neo4j's Community Edition.";
   }
-
 }

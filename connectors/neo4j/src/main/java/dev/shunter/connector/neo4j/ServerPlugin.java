@@ -92,7 +92,8 @@ final class ServerPlugin {
 
   /** {@code row} starts with the columns of {@code shunter.readPosition}. */
   LogPosition parsePosition(List<?> row) {
-    long epochNumber = epochNumbers.computeIfAbsent(row.getFirst(), _ -> EPOCH_COUNT.incrementAndGet());
+    long epochNumber =
+        epochNumbers.computeIfAbsent(row.getFirst(), _ -> EPOCH_COUNT.incrementAndGet());
     return new LogPosition(epochNumber, (Long) row.get(1), (Long) row.get(2), (Long) row.get(3));
   }
 

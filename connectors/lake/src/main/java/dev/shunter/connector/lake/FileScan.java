@@ -232,7 +232,7 @@ final class FileScan {
     try (MemoryCharge memory = new MemoryCharge(reservation)) {
       // Larger ranges are read in windows, which their readers charge.
       memory.addBytes(byteCount <= RangeBuffers.MAXIMUM_REQUEST_LENGTH ? byteCount : 0);
-      RangeBuffers buffers = file.fetchRanges(ranges, resources.copies(), scope);
+      RangeBuffers buffers = file.fetchRanges(ranges, scope);
       while (position.selectionIndex < selections.size()) {
         Selection selection = selections.get(position.selectionIndex);
         try (MemoryCharge readerMemory = createReaderMemory(selection, reservation)) {

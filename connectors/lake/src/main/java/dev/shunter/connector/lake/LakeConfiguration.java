@@ -34,8 +34,8 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
  * @param icebergAssumeCommitted whether the newest metadata file of a catalog's table is current
  *     without asking the catalog; off, since a failed commit leaves such a file. For copied tables,
  *     and catalogs without REST. See journal/lake-table-formats.md.
- * @param copies whether the planner keeps the most used parts of S3 objects; true if omitted
- * @param copyMemory the most memory for those
+ * @param copies whether planners may hold copies of the tables; true if omitted
+ * @param copyMemory zero forbids copies; any other value has no effect
  * @param tables what Parquet files cannot declare, by table name
  */
 public record LakeConfiguration(
@@ -161,14 +161,8 @@ public record LakeConfiguration(
     return names;
   }
 
-  /** The operating system already caches local files. */
-  long getCopyByteCount() {
-    if (!isS3() || Objects.equals(copies, false)) {
-      return 0;
-    }
-    return copyMemory != null
-        ? copyMemory.byteCount()
-        : Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 32);
+  boolean allowsCopies() {
+    return !Objects.equals(copies, false) && (copyMemory == null || copyMemory.byteCount() > 0);
   }
 
   S3Options createS3Options() {

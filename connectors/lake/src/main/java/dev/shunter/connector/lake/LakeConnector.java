@@ -7,7 +7,6 @@ import dev.shunter.connector.lake.parquet.KeyIndex;
 import dev.shunter.connector.lake.snapshot.LakeSnapshot;
 import dev.shunter.connector.lake.snapshot.ListingKey;
 import dev.shunter.connector.lake.snapshot.SharedListings;
-import dev.shunter.connector.lake.store.ChunkCopies;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.table.FileSummaries;
@@ -82,10 +81,8 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
             new SharedListings(store),
             tableFiles,
             new TableStates(tableFiles, store),
-            new ChunkCopies(configuration.getCopyByteCount()),
             new KeyIndex());
-    copySource =
-        Objects.equals(configuration.copies(), false) ? null : new LakeCopySource(resources, store);
+    copySource = configuration.allowsCopies() ? new LakeCopySource(resources, store) : null;
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.shunter.connector.lake;
 import dev.shunter.connector.lake.parquet.FooterCache;
 import dev.shunter.connector.lake.parquet.KeyIndex;
 import dev.shunter.connector.lake.snapshot.SharedListings;
-import dev.shunter.connector.lake.store.ChunkCopies;
 import dev.shunter.connector.lake.table.TableFiles;
 
 /** What the sessions of one connector share. */
@@ -13,5 +12,4 @@ record LakeResources(
     SharedListings listings,
     TableFiles tableFiles,
     TableStates tableStates,
-    ChunkCopies copies,
     KeyIndex keyIndex) {}

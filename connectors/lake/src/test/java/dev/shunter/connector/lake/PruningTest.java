@@ -7,11 +7,8 @@ import static dev.shunter.connector.lake.LakeFixture.readRows;
 import static dev.shunter.connector.lake.LakeFixture.referenceColumn;
 import static dev.shunter.connector.lake.LakeFixture.writeQuery;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.connector.BackendSession;
-import dev.shunter.core.connector.BackendUnavailableException;
-import dev.shunter.core.connector.Connector;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
@@ -138,23 +135,6 @@ final class PruningTest extends MockS3Suite {
     writeQuery(directory.resolve("t/p=0/data_0.parquet"), "SELECT 701::BIGINT AS id");
     assertThat(readRows(connector, new Filter(scan, matchKeys(scan, "id", List.of(701L)))))
         .containsExactly("701|NULL|0");
-  }
-
-  @Test
-  void usesACopyOnlyForTheListedVersion() throws Exception {
-    writeQuery(directory.resolve("t/1.parquet"), "SELECT 1 AS v");
-    try (Connector copying = server.openConnector(Map.of())) {
-      Scan scan = createScan(copying, "t");
-      readRows(copying, scan);
-      server.takeReadLengths();
-      assertThat(readRows(copying, scan)).containsExactly("1");
-      assertThat(server.takeReadLengths()).isEmpty();
-      writeQuery(directory.resolve("t/1.parquet"), "SELECT 2 AS v");
-      assertThat(readRows(copying, scan)).containsExactly("2");
-      server.close();
-      assertThatThrownBy(() -> readRows(copying, scan))
-          .isInstanceOf(BackendUnavailableException.class);
-    }
   }
 
   @Test

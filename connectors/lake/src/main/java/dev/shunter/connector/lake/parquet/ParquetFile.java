@@ -13,7 +13,6 @@ import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import dev.shunter.connector.lake.store.ByteRange;
-import dev.shunter.connector.lake.store.ChunkCopies;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.RangeBuffers;
 import dev.shunter.connector.lake.store.ReadScope;
@@ -140,15 +139,13 @@ public final class ParquetFile {
   public boolean loadPageIndexes(ReadScope scope) {
     if (indexBuffers == null && !indexRanges.isEmpty()) {
       WorkMeter.requireTemporaryBytes(ByteRange.sumLengths(indexRanges));
-      indexBuffers =
-          RangeBuffers.fetchRanges(
-              store, object, requireInFile(indexRanges), ChunkCopies.NONE, scope);
+      indexBuffers = RangeBuffers.fetchRanges(store, object, requireInFile(indexRanges), scope);
     }
     return indexBuffers != null;
   }
 
-  public RangeBuffers fetchRanges(List<ByteRange> ranges, ChunkCopies copies, ReadScope scope) {
-    return RangeBuffers.openRanges(store, object, requireInFile(ranges), copies, scope);
+  public RangeBuffers fetchRanges(List<ByteRange> ranges, ReadScope scope) {
+    return RangeBuffers.openRanges(store, object, requireInFile(ranges), scope);
   }
 
   private List<ByteRange> requireInFile(List<ByteRange> ranges) {

@@ -1,6 +1,5 @@
 package dev.shunter.connector.lake.parquet;
 
-import dev.shunter.connector.lake.store.ChunkCopies;
 import dev.shunter.connector.lake.store.RangeBuffers;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.core.vector.Batch;
@@ -52,8 +51,7 @@ public final class RowReader {
         columns.add(null);
       } else {
         field.requireSupported();
-        RangeBuffers buffers =
-            file.fetchRanges(field.getByteRanges(rowGroupIndex, rows), ChunkCopies.NONE, scope);
+        RangeBuffers buffers = file.fetchRanges(field.getByteRanges(rowGroupIndex, rows), scope);
         columns.add(streamValues(field, rowGroupIndex, buffers, memory).iterator());
       }
     }

@@ -35,48 +35,32 @@ public final class RangeBuffers {
     this.windowLength = windowLength;
   }
 
-  /** Reads all of {@code ranges} now, except those that {@code copies} holds. */
+  /** Reads all of {@code ranges} now. */
   public static RangeBuffers fetchRanges(
-      ObjectStore store,
-      StoredObject object,
-      List<ByteRange> ranges,
-      ChunkCopies copies,
-      ReadScope scope) {
+      ObjectStore store, StoredObject object, List<ByteRange> ranges, ReadScope scope) {
     RangeBuffers buffers = new RangeBuffers(store, object, scope, 0);
-    List<ByteRange> missingRanges = new ArrayList<>();
-    for (ByteRange range : ranges) {
-      if (copies.findCopy(object, range) instanceof ByteBuffer copy) {
-        buffers.contents.put(range, copy);
-      } else {
-        missingRanges.add(range);
-      }
-    }
     TreeMap<Long, byte[]> responses = new TreeMap<>();
-    for (ByteRange request : coalesceRanges(missingRanges)) {
+    for (ByteRange request : coalesceRanges(ranges)) {
       responses.put(request.start(), store.readRange(object, request, scope));
     }
-    for (ByteRange range : missingRanges) {
+    for (ByteRange range : ranges) {
       Map.Entry<Long, byte[]> response = requireNonNull(responses.floorEntry(range.start()));
       ByteBuffer content =
           ByteBuffer.wrap(response.getValue())
               .slice((int) (range.start() - response.getKey()), range.length());
       buffers.contents.put(range, content);
-      copies.offerCopy(object, range, content);
     }
     return buffers;
   }
 
   /** As {@link #fetchRanges}, but leaves large ranges to {@link #readPrefix}. */
   public static RangeBuffers openRanges(
-      ObjectStore store,
-      StoredObject object,
-      List<ByteRange> ranges,
-      ChunkCopies copies,
-      ReadScope scope) {
+      ObjectStore store, StoredObject object, List<ByteRange> ranges, ReadScope scope) {
+
     // The gaps between coalesced ranges stay in memory too.
     return ByteRange.sumLengths(ranges) <= MAXIMUM_REQUEST_LENGTH
             && ByteRange.sumLengths(coalesceRanges(ranges)) <= 2L * MAXIMUM_REQUEST_LENGTH
-        ? fetchRanges(store, object, ranges, copies, scope)
+        ? fetchRanges(store, object, ranges, scope)
         : new RangeBuffers(
             store,
             object,

@@ -17,7 +17,9 @@ import java.util.function.ToDoubleFunction;
 public final class KeyDistribution {
   public static final int RUN_LENGTH = 128;
 
-  private static final int MAXIMUM_SPLIT_COUNT = 12;
+
+  /** Each cluster of keys takes about six splits. Evenly spread keys take two or three in all. */
+  private static final int MAXIMUM_SPLIT_COUNT = 64;
 
   /** The exact middle would hit evenly spaced clusters of keys, and miss the gaps between them. */
   private static final double SPLIT_POSITION = 0.46;

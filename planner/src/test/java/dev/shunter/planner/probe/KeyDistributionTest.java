@@ -49,6 +49,16 @@ class KeyDistributionTest {
   }
 
   @Test
+  void estimatesATableThatTripledTwiceInDistantKeyRanges() {
+    long[] keys = LongStream.range(0, ROW_COUNT).map(row -> ((row % 9) << 32) + row / 9).sorted().toArray();
+
+    TableSize size = measureKeys(keys).estimateSize();
+
+    assertThat(size.rowCount()).isCloseTo(ROW_COUNT, withinPercentage(20));
+    assertThat(size.logDeviation()).isLessThan(0.2f);
+  }
+
+  @Test
   void countsASmallTableExactly() {
     assertThat(measureKeys(new long[] {-5, 3, 3, 1L << 50}).estimateSize())
         .isEqualTo(new TableSize(4, 0));

@@ -17,7 +17,6 @@ import java.util.function.ToDoubleFunction;
 public final class KeyDistribution {
   public static final int RUN_LENGTH = 128;
 
-
   /** Each cluster of keys takes about six splits. Evenly spread keys take two or three in all. */
   private static final int MAXIMUM_SPLIT_COUNT = 64;
 

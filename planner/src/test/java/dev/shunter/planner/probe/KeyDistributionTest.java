@@ -50,7 +50,8 @@ class KeyDistributionTest {
 
   @Test
   void estimatesATableThatTripledTwiceInDistantKeyRanges() {
-    long[] keys = LongStream.range(0, ROW_COUNT).map(row -> ((row % 9) << 32) + row / 9).sorted().toArray();
+    long[] keys =
+        LongStream.range(0, ROW_COUNT).map(row -> ((row % 9) << 32) + row / 9).sorted().toArray();
 
     TableSize size = measureKeys(keys).estimateSize();
 

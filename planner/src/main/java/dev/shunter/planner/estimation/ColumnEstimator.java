@@ -200,6 +200,13 @@ public final class ColumnEstimator {
         : Double.NaN;
   }
 
+  /** Returns the rows of a table per value of its column, or infinity for any other expression. */
+  public double estimateRowsPerValue(Expression expression) {
+    return findOrigin(expression) instanceof ColumnOrigin origin
+        ? getTableSize(origin.table()).divide(getUnfilteredDistinctCount(expression)).getValue()
+        : Double.POSITIVE_INFINITY;
+  }
+
   public Quantity getUnfilteredDistinctCount(Expression expression) {
     return expression instanceof ColumnReference(Column column)
         ? getFacts(column).distinctCount()

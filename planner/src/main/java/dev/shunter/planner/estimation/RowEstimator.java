@@ -191,17 +191,23 @@ public final class RowEstimator {
 
   /**
    * Returns an operand of a key filter if an index could serve it, which for a disjunction takes
-   * one per arm.
+   * one per arm, or the same operand in all.
    */
   private @Nullable Expression findSearchedOperand(Expression filter) {
     if (!(filter instanceof Expression.Or(var arms))) {
       return Expressions.getChildren(filter).getFirst();
     }
     List<Expression> operands =
-        arms.stream().map(arm -> Expressions.getChildren(arm).getFirst()).toList();
-    return operands.stream()
-            .map(columns::findOrigin)
-            .allMatch(origin -> origin != null && origin.isIndexed())
+        arms.stream()
+            .map(
+                arm ->
+                    Expressions.getChildren(Expressions.splitConjuncts(arm).getFirst()).getFirst())
+            .distinct()
+            .toList();
+    return operands.size() == 1
+            || operands.stream()
+                .map(columns::findOrigin)
+                .allMatch(origin -> origin != null && origin.isIndexed())
         ? operands.getFirst()
         : null;
   }

@@ -1,5 +1,7 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
 import dev.shunter.core.expression.Expression.Comparison;
@@ -7,6 +9,7 @@ import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.sql.algebra.Predicates;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -61,12 +64,30 @@ public record ImpliedFilter(int relationIndex, Expression condition) {
                         && isTransferable(comparison);
                   });
           if (implied != null) {
-            filters.add(new ImpliedFilter(index, implied));
+            Expressions.splitConjuncts(implied)
+                .forEach(each -> filters.add(new ImpliedFilter(index, each)));
           }
         }
       }
     }
     return filters;
+  }
+
+  public boolean isEquality() {
+    return condition instanceof Comparison comparison
+        && comparison.operator() == ComparisonOperator.EQUAL;
+  }
+
+  /** Tests whether the result's operands read only {@code sourceColumns}. */
+  public boolean canBindFrom(List<Column> sourceColumns) {
+    return readsOnly(condition, sourceColumns);
+  }
+
+  private static boolean readsOnly(Expression condition, List<Column> sourceColumns) {
+    return condition instanceof Comparison comparison
+        ? Predicates.usesOnly(comparison.right(), sourceColumns)
+        : Expressions.getChildren(condition).stream()
+            .allMatch(operand -> readsOnly(operand, sourceColumns));
   }
 
   /**
@@ -79,7 +100,11 @@ public record ImpliedFilter(int relationIndex, Expression condition) {
       Comparison mirrored =
           new Comparison(
               comparison.operator().swapOperands(), comparison.right(), comparison.left());
-      return Stream.of(comparison, mirrored).filter(isUsable).findFirst().orElse(null);
+      return Stream.of(comparison, mirrored)
+          .filter(isUsable)
+          .findFirst()
+          .map(KeyConversion::boundCastOperand)
+          .orElse(null);
     }
     if (!(condition instanceof And || condition instanceof Or)) {
       return null;

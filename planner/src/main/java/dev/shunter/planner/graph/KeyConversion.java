@@ -14,6 +14,8 @@ import dev.shunter.core.type.Types;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.Predicates;
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class KeyConversion {
   private static final String INTEGER_PATTERN = "^-?[0-9]{1,19}$";
   private static final String UUID_PATTERN = "^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$";
+
+  /** A date whose successor is within the range of timestamps. */
+  private static final Literal LATE_DATE =
+      new Literal(LocalDate.of(9999, 12, 31).toEpochDay(), Type.DATE);
 
   private KeyConversion() {}
 
@@ -69,6 +75,41 @@ final class KeyConversion {
         : null;
   }
 
+  /**
+   * Returns a consequence of {@code comparison}. If its left operand is a cast between date and
+   * timestamp, the consequence bounds the cast's operand.
+   */
+  static Expression boundCastOperand(Comparison comparison) {
+    if (!(comparison.left() instanceof Cast(Expression operand, Type castType))
+        || !EnumSet.of(operand.type().kind(), castType.kind())
+            .equals(EnumSet.of(TypeKind.DATE, TypeKind.TIMESTAMP))) {
+      return comparison;
+    }
+    Expression value = comparison.right();
+    Expression lower = value;
+    Expression upper = value;
+    if (castType.kind() == TypeKind.DATE) {
+      Expression isLate = new Comparison(ComparisonOperator.GREATER, value, LATE_DATE);
+      lower = Predicates.createIf(isLate, LATE_DATE, value);
+      upper =
+          Predicates.createIf(
+              isLate,
+              new Literal(Long.MAX_VALUE, Type.DATE),
+              createCall("+", value, new Literal(1L, Type.INTEGER)));
+    }
+    Type type = operand.type().withoutModifiers();
+    Expression lowerBound =
+        new Comparison(ComparisonOperator.GREATER_OR_EQUAL, operand, new Cast(lower, type));
+    Expression upperBound =
+        new Comparison(ComparisonOperator.LESS_OR_EQUAL, operand, new Cast(upper, type));
+    return switch (comparison.operator()) {
+      case GREATER, GREATER_OR_EQUAL -> lowerBound;
+      case LESS, LESS_OR_EQUAL -> upperBound;
+      case EQUAL -> new Expression.And(List.of(lowerBound, upperBound, comparison));
+      default -> comparison;
+    };
+  }
+
   private static Expression convertToBigint(Expression number) {
     return Predicates.createGuarded(
         Predicates.conjoin(
@@ -84,9 +125,13 @@ final class KeyConversion {
   }
 
   private static Expression createMatch(Expression text, String pattern) {
-    return new Call(
-        BuiltInFunctions.getRegistry().resolveScalar("~", List.of(Type.TEXT, Type.TEXT)).function(),
-        List.of(text, new Literal(pattern, Type.TEXT)),
-        Type.BOOLEAN);
+    return createCall("~", text, new Literal(pattern, Type.TEXT));
+  }
+
+  private static Expression createCall(String operator, Expression left, Expression right) {
+    var resolved =
+        BuiltInFunctions.getRegistry()
+            .resolveScalar(operator, List.of(left.type().withoutModifiers(), right.type()));
+    return new Call(resolved.function(), List.of(left, right), resolved.resultType());
   }
 }

@@ -50,6 +50,20 @@ public record KeyLink(Expression source, Map<Integer, Expression> targets) {
     return links;
   }
 
+  /** Returns the link as one equality per target, or none if its source can raise an error. */
+  public List<ImpliedFilter> listFilters() {
+    if (!ExpressionProperties.isSafe(source)) {
+      return List.of();
+    }
+    return targets.entrySet().stream()
+        .map(
+            target ->
+                new ImpliedFilter(
+                    target.getKey(),
+                    new Comparison(ComparisonOperator.EQUAL, target.getValue(), source)))
+        .toList();
+  }
+
   private static void addEqualityLinks(
       JoinGraph graph, Expression condition, long sourceSet, long groupSet, List<KeyLink> links) {
     for (Comparison equality : listEqualities(condition)) {

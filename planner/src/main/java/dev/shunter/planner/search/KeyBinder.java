@@ -8,13 +8,9 @@ import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
-import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.PlanNode.Join;
-import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Reference;
 import dev.shunter.core.type.Type;
 import dev.shunter.model.Hashes;
@@ -27,10 +23,9 @@ import dev.shunter.planner.graph.JoinGraph;
 import dev.shunter.planner.graph.KeyLink;
 import dev.shunter.planner.graph.Operators;
 import dev.shunter.planner.graph.Relation;
-import dev.shunter.planner.graph.Relation.Dependency;
+import dev.shunter.planner.graph.RelationSets;
 import dev.shunter.planner.search.SearchState.SharedPart;
 import dev.shunter.planner.search.Step.KeyMode;
-import dev.shunter.sql.algebra.Nodes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -58,6 +53,12 @@ final class KeyBinder {
 
   private static final double RANGE_DEVIATION = 1.5;
 
+  /** Up to this many rows per key, a second list of keys costs more than the rows that it saves. */
+  private static final double SELECTIVE_KEY_ROW_COUNT = 16;
+
+  /** Every parameter of every tile takes a pass over the rows. */
+  private static final double MAXIMUM_TILED_ROW_COUNT = 10_000;
+
   private final SearchContext context;
   private final JoinGraph graph;
   private final ImpliedFilterBinder filterBinder;
@@ -71,10 +72,68 @@ final class KeyBinder {
     filterBinder = new ImpliedFilterBinder(context, graph);
   }
 
-  /** Returns the filters that {@link KeyMode#RANGE} sends between two sets without a link. */
+  /**
+   * Returns the filters that a bind join between two sets sends besides its link, if it has one.
+   */
   List<ImpliedFilter> listImpliedFilters(long sourceSet, long groupSet) {
     return impliedFilters.computeIfAbsent(
-        List.of(sourceSet, groupSet), _ -> ImpliedFilter.listFilters(graph, sourceSet, groupSet));
+        List.of(sourceSet, groupSet),
+        _ -> {
+          KeyLink link = findLink(sourceSet, groupSet);
+          List<ImpliedFilter> filters = ImpliedFilter.listFilters(graph, sourceSet, groupSet);
+          if (link == null) {
+            return filters;
+          }
+          filters.removeIf(ImpliedFilter::isEquality);
+          for (KeyLink other : KeyLink.listLinks(graph, sourceSet, groupSet)) {
+            other.listFilters().stream()
+                .filter(filter -> filter.condition() instanceof Comparison(_, ColumnReference _, _))
+.filter(filter -> !link.listFilters().contains(filter))
+                .forEach(filters::add);
+          }
+          return filters.stream().filter(filter -> canNarrowLink(filter, link)).distinct().toList();
+        });
+  }
+
+  private boolean canNarrowLink(ImpliedFilter filter, KeyLink link) {
+    Expression target = link.targets().get(filter.relationIndex());
+    return target == null
+        || (filter.isEquality()
+            ? context.estimator.getColumns().estimateRowsPerValue(target) > SELECTIVE_KEY_ROW_COUNT
+            : !isUnique(target));
+  }
+
+  /** Tests whether {@link KeyMode#TILES} could select fewer rows than the other modes. */
+  boolean areTilesPromising(Part part, long groupSet) {
+    double rowCount = context.getRows(part.node()).getValue();
+    return (context.preference.isRandom()
+            || (context.preference.isCostBased()
+                && rowCount > 1
+                && rowCount <= MAXIMUM_TILED_ROW_COUNT))
+        && findTiledFilter(part.relationSet(), groupSet) != null;
+  }
+
+  /** Returns the conjunction of the comparisons of the first relation that has several, if any. */
+  private @Nullable ImpliedFilter findTiledFilter(long sourceSet, long groupSet) {
+    List<ImpliedFilter> filters = new ArrayList<>(listImpliedFilters(sourceSet, groupSet));
+    if (filters.isEmpty()) {
+      return null;
+    }
+    if (findLink(sourceSet, groupSet) instanceof KeyLink link) {
+      filters.addAll(link.listFilters());
+    }
+    for (int index : RelationSets.listMembers(groupSet)) {
+      List<Expression> comparisons =
+          filters.stream()
+              .filter(filter -> filter.relationIndex() == index)
+              .map(ImpliedFilter::condition)
+              .filter(Comparison.class::isInstance)
+              .toList();
+      if (comparisons.size() > 1) {
+        return new ImpliedFilter(index, Expressions.combineConjuncts(comparisons));
+      }
+    }
+    return null;
   }
 
   /** Returns the link to use between two sets: the most selective, preferably to an index. */
@@ -113,8 +172,10 @@ final class KeyBinder {
    * Tests whether a part is expected to hold nearly all values of a primary key, its own or the
    * target's, so that its keys would restrict nothing.
    */
-  boolean isUnselective(Part part, KeyLink link) {
-    if (!context.preference.omitsUnselectiveKeys() || Long.bitCount(part.relationSet()) > 1) {
+  boolean isUnselective(Part part, KeyLink link, long groupSet) {
+    if (!context.preference.omitsUnselectiveKeys()
+        || Long.bitCount(part.relationSet()) > 1
+        || !listImpliedFilters(part.relationSet(), groupSet).isEmpty()) {
 
       return false;
     }
@@ -171,35 +232,61 @@ final class KeyBinder {
   boolean bindKeys(StepDraft draft) {
     long boundSet = 0;
     for (int index = 0; index < draft.parts.size(); index++) {
-      Part part = draft.parts.get(index);
-      if ((part.relationSet() & draft.step.keySourceSet()) != 0) {
-        KeyLink link = findLink(part.relationSet(), draft.step.groupSet());
-        KeyMode mode = draft.step.keyMode();
-        if (link == null && mode == KeyMode.RANGE) {
-          SharedPart shared = sharePart(draft, index);
-          for (ImpliedFilter filter :
-              listImpliedFilters(part.relationSet(), draft.step.groupSet())) {
-            filterBinder.bindFilter(
-                draft, filter, shared.part(), value -> selectKeys(shared, value));
-            boundSet |= part.relationSet();
-          }
-          continue;
-        }
-        if (link == null || (mode == KeyMode.RANGE && !hasRange(link))) {
-          return false;
-        }
-        SharedPart earliest =
-            mode == KeyMode.EARLIEST ? findEarliestSource(draft.sharedParts, part, link) : null;
-        SharedPart shared = earliest == null ? sharePart(draft, index) : earliest;
-        if (mode == KeyMode.RANGE) {
-          addRange(draft, shared, link);
-        } else {
-          addKeys(draft, shared, part, link);
-        }
-        boundSet |= part.relationSet();
+      long partSet = draft.parts.get(index).relationSet();
+      if ((partSet & draft.step.keySourceSet()) != 0 && bindPart(draft, index)) {
+        boundSet |= partSet;
       }
     }
     return boundSet == draft.step.keySourceSet();
+  }
+
+  private boolean bindPart(StepDraft draft, int partIndex) {
+    Part part = draft.parts.get(partIndex);
+    KeyMode mode = draft.step.keyMode();
+    KeyLink link = findLink(part.relationSet(), draft.step.groupSet());
+    List<ImpliedFilter> filters = listImpliedFilters(part.relationSet(), draft.step.groupSet());
+    ImpliedFilter tiled =
+        mode == KeyMode.TILES ? findTiledFilter(part.relationSet(), draft.step.groupSet()) : null;
+    boolean isPossible =
+        switch (mode) {
+          case LATEST, EARLIEST -> link != null;
+          case RANGE -> link == null ? !filters.isEmpty() : hasRange(link);
+          case TILES -> tiled != null;
+        };
+    if (!isPossible) {
+      return false;
+    }
+    SharedPart earliest =
+        link != null && mode == KeyMode.EARLIEST
+            ? findEarliestSource(draft.sharedParts, part, link)
+            : null;
+    SharedPart shared = earliest == null ? sharePart(draft, partIndex) : earliest;
+    if (link != null && mode == KeyMode.RANGE) {
+      addRange(draft, shared, link);
+    } else if (link != null) {
+      addKeys(draft, shared, part, link);
+    }
+    List<Expression> tiledComparisons =
+        tiled == null ? List.of() : Expressions.splitConjuncts(tiled.condition());
+    if (tiled != null) {
+      Expression keyTest = link == null ? null : tiledComparisons.getLast();
+      draft
+          .getKeyFilters(tiled.relationIndex())
+          .required()
+          .add(filterBinder.bindTiles(draft, tiled, keyTest, shared));
+    }
+    for (ImpliedFilter filter : filters) {
+      if (!tiledComparisons.contains(filter.condition())
+          && filter.canBindFrom(shared.part().node().columns())) {
+        Expression bound = filterBinder.bindFilter(filter, shared);
+        KeyFilters keyFilters = draft.getKeyFilters(filter.relationIndex());
+        (link == null && tiled == null ? keyFilters.required() : keyFilters.optional()).add(bound);
+        if (filter.isEquality()) {
+          draft.keyParameters.add(context.estimator.findKeyParameter(bound));
+        }
+      }
+    }
+    return true;
   }
 
   private void addKeys(StepDraft draft, SharedPart shared, Part part, KeyLink link) {
@@ -223,7 +310,7 @@ final class KeyBinder {
         new SearchContext.Keys(
             graph,
             part.relationSet(),
-            selectKeys(shared, link.source()),
+            filterBinder.selectKeys(shared, link.source()),
             count,
             source.readyNanos()));
     Parameter keys =
@@ -265,7 +352,7 @@ final class KeyBinder {
           new SearchContext.Keys(
               graph,
               source.relationSet(),
-              filterBinder.selectExtreme(selectKeys(shared, link.source()), isLower),
+              filterBinder.selectExtreme(filterBinder.selectKeys(shared, link.source()), isLower),
               null,
               source.readyNanos()));
       ComparisonOperator operator =
@@ -290,10 +377,7 @@ final class KeyBinder {
     link.targets()
         .forEach(
             (relationIndex, target) ->
-                draft
-                    .keyFilters
-                    .computeIfAbsent(relationIndex, _ -> new ArrayList<>())
-                    .add(filter.apply(target)));
+                draft.getKeyFilters(relationIndex).required().add(filter.apply(target)));
   }
 
   /** Makes a part a shared result, and replaces it in the draft by a reference. */
@@ -312,31 +396,10 @@ final class KeyBinder {
             context.allocateRelationId(),
             new Part(part.relationSet(), definition, part.readyNanos()));
     draft.sharedParts.add(shared);
-    Reference reference = createReference(shared, definition.columns());
+    Reference reference = shared.createReference(definition.columns());
     context.estimator.assignEstimate(reference, context.estimator.estimateRows(part.node()));
     draft.parts.set(partIndex, new Part(part.relationSet(), reference, part.readyNanos()));
     return shared;
-  }
-
-  private PlanNode selectKeys(SharedPart shared, Expression source) {
-    PlanNode reference = createReference(shared, List.copyOf(Expressions.collectColumns(source)));
-    Dependency detached = graph.findDetached(shared.part().relationSet());
-    if (detached != null && detached.isScalarSubquery()) {
-      reference = new Join(detached.kind(), Nodes.ONE_ROW, reference, Literal.TRUE);
-    }
-    if (source instanceof ColumnReference) {
-      return reference;
-    }
-    Column key = new Column(context.allocateColumnId(), "key", source.type());
-    return new Project(reference, List.of(new Assignment(key, source)));
-  }
-
-  private static Reference createReference(SharedPart shared, List<Column> columns) {
-    List<Column> available = shared.part().node().columns();
-    return columns.equals(available)
-        ? Nodes.createReference(shared.relationId(), columns)
-        : new Reference(
-            shared.relationId(), columns, columns.stream().map(available::indexOf).toList());
   }
 
   private double countValues(KeyLink link) {

@@ -2,6 +2,8 @@ package dev.shunter.planner.search;
 
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Reference;
+import dev.shunter.sql.algebra.Nodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -35,7 +37,14 @@ record SearchState(
     List<PlanAnnotation> annotations) {
 
   /** A result that is evaluated once and read through references. */
-  record SharedPart(int relationId, Part part) {}
+  record SharedPart(int relationId, Part part) {
+    Reference createReference(List<Column> columns) {
+      List<Column> available = part.node().columns();
+      return columns.equals(available)
+          ? Nodes.createReference(relationId, columns)
+          : new Reference(relationId, columns, columns.stream().map(available::indexOf).toList());
+    }
+  }
 
   double getReadyNanos() {
     return getReadyNanos(readSet);

@@ -26,7 +26,6 @@ import dev.shunter.planner.estimation.Work;
 import dev.shunter.planner.estimation.WorkCounter;
 import dev.shunter.planner.graph.Block;
 import dev.shunter.planner.graph.JoinGraph;
-import dev.shunter.planner.graph.KeyFilterPushdown;
 import dev.shunter.planner.graph.LateralJoin;
 import dev.shunter.planner.graph.Operators;
 import dev.shunter.planner.graph.PartialAggregation;
@@ -125,10 +124,10 @@ final class StatementBuilder {
     if (!backend.equals(relation.backend())) {
       return null;
     }
-    List<Expression> keyFilters = draft.keyFilters.getOrDefault(index, List.of());
+    KeyFilters keyFilters = draft.getKeyFilters(index);
     if (!(relation.node() instanceof Scan scan)) {
       isPartitionable &= keyFilters.isEmpty();
-      return addKeyFilters(Operators.addFilter(relation.node(), relation.filters()), keyFilters);
+      return keyFilters.filterSubquery(Operators.addFilter(relation.node(), relation.filters()));
     }
     List<Expression> pushed =
         new ArrayList<>(context.pushdowns.selectConjuncts(scan, relation.filters()));
@@ -143,17 +142,9 @@ final class StatementBuilder {
         residualConjuncts.add(conjunct);
       }
     }
-    pushed.addAll(keyFilters);
+    pushed.addAll(keyFilters.required());
+    pushed.addAll(context.pushdowns.selectConjuncts(scan, keyFilters.optional()));
     return Operators.addFilter(scan, pushed);
-  }
-
-  /** Returns null if one of the filters reaches no scan, since its keys would be sent in vain. */
-  static @Nullable PlanNode addKeyFilters(PlanNode subquery, List<Expression> keyFilters) {
-    PlanNode filtered = subquery;
-    for (Expression filter : keyFilters) {
-      filtered = filtered == null ? null : KeyFilterPushdown.pushFilter(filtered, filter);
-    }
-    return filtered;
   }
 
   /** Moves the step's sent parts from the draft into the statement, and returns their set. */

@@ -48,7 +48,12 @@ public record Step(
      * Only the lowest and the highest key of the latest result; without an equality, its implied
      * filters.
      */
-    RANGE
+    RANGE,
+    /**
+     * The keys of the latest result, and its keys and bounds for each of several tiles of its rows,
+     * so that a key selects only rows near its own bounds.
+     */
+    TILES
   }
 
   /** Creates the step of a statement without keys. */

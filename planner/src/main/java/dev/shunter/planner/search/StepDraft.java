@@ -1,7 +1,6 @@
 package dev.shunter.planner.search;
 
 import dev.shunter.core.expression.Column;
-import dev.shunter.core.expression.Expression;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.planner.search.SearchState.SharedPart;
 import java.util.ArrayList;
@@ -19,7 +18,7 @@ final class StepDraft {
   final List<PlanAnnotation> annotations = new ArrayList<>();
 
   /** The filters of this step's bind joins, by relation index. */
-  final Map<Integer, List<Expression>> keyFilters = new HashMap<>();
+  private final Map<Integer, KeyFilters> keyFilters = new HashMap<>();
 
   final Set<Integer> keyParameters = new HashSet<>();
   Step step;
@@ -37,6 +36,11 @@ final class StepDraft {
     operatorColumns = parent.operatorColumns();
     workNanos = parent.workNanos();
     penalty = parent.penalty();
+  }
+
+  KeyFilters getKeyFilters(int relationIndex) {
+    return keyFilters.computeIfAbsent(
+        relationIndex, _ -> new KeyFilters(new ArrayList<>(), new ArrayList<>()));
   }
 
   SearchState buildState(List<Part> joinedParts) {

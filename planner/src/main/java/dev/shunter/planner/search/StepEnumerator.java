@@ -185,8 +185,8 @@ final class StepEnumerator {
       SearchState state, long groupSet, long sentSet, List<Step> steps) {
     boolean isWhole = (groupSet | sentSet) == graph.getFullSet();
     List<Step> variants = new ArrayList<>();
-    // A plain join with a sent table returns at least what its keys alone would.
-    if (sentSet == 0 || !hasKeyLinks(state, groupSet, sentSet)) {
+    // A plain join on one key with a sent table returns at least what its keys alone would.
+    if (sentSet == 0 || !hasOnlyKeyLinks(state, groupSet, sentSet)) {
       variants.add(Step.createStatement(groupSet, sentSet, Reduction.NONE, 0));
     }
     if (isWhole) {
@@ -204,10 +204,16 @@ final class StepEnumerator {
     variants.forEach(variant -> addKeyVariants(state, variant, steps));
   }
 
-  private boolean hasKeyLinks(SearchState state, long groupSet, long sentSet) {
+  private boolean hasOnlyKeyLinks(SearchState state, long groupSet, long sentSet) {
     return state.parts().stream()
         .filter(part -> isSubset(part.relationSet(), sentSet))
-        .allMatch(part -> builder.getBinder().findLink(part.relationSet(), groupSet) != null);
+        .allMatch(
+            part ->
+                builder.getBinder().findLink(part.relationSet(), groupSet) != null
+                    && builder
+                        .getBinder()
+                        .listImpliedFilters(part.relationSet(), groupSet)
+                        .isEmpty());
   }
 
   /** Lists the lengths of the operator prefixes that end in an operator worth pushing. */
@@ -248,7 +254,10 @@ final class StepEnumerator {
         impliedSourceSet |= part.relationSet();
         impliedSourceCount++;
       }
-      if (link != null && !builder.getBinder().isUnselective(part, link)) {
+      if (step.sentSet() == 0 && builder.getBinder().areTilesPromising(part, step.groupSet())) {
+        steps.add(step.withKeys(part.relationSet(), KeyMode.TILES));
+      }
+      if (link != null && !builder.getBinder().isUnselective(part, link, step.groupSet())) {
         sourceSets.add(part.relationSet());
         allSourceSet |= part.relationSet();
         if (step.sentSet() == 0 && builder.getBinder().isRangePromising(part, link)) {

@@ -23,7 +23,7 @@ final class SubqueryPlanner {
   private static final double ASSUMED_ITERATION_COUNT = 5;
   private static final int SMALL_SUBQUERY_LEAF_COUNT = 3;
 
-  private record Key(int relationIndex, List<Expression> keyFilters) {}
+  private record Key(int relationIndex, KeyFilters keyFilters) {}
 
   private record Subquery(
       PlanNode node,
@@ -54,7 +54,7 @@ final class SubqueryPlanner {
     if (!Preference.isBareRead(step) || relation.node() instanceof PlanNode.Scan) {
       return null;
     }
-    List<Expression> keyFilters = draft.keyFilters.getOrDefault(index, List.of());
+    KeyFilters keyFilters = draft.getKeyFilters(index);
     Key key = new Key(index, keyFilters);
     // Planning each level both with and without keys would double the time per level of nesting.
     if (!context.isFinal
@@ -115,8 +115,8 @@ final class SubqueryPlanner {
   }
 
   private @Nullable Subquery planRelation(
-      Relation relation, List<Expression> keyFilters, Iterator<Placement> recorded) {
-    PlanNode node = StatementBuilder.addKeyFilters(relation.node(), keyFilters);
+      Relation relation, KeyFilters keyFilters, Iterator<Placement> recorded) {
+    PlanNode node = keyFilters.filterSubquery(relation.node());
     if (node == null) {
       return null;
     }

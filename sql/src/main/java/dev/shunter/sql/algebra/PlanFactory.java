@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /** Allocates the column ids and relation ids of one template, and creates calls for rewrites. */
 public final class PlanFactory {
-  private static final Frame DEFAULT_FRAME =
+  public static final Frame DEFAULT_FRAME =
       new Frame(
           Unit.RANGE,
           new Bound(BoundKind.UNBOUNDED_PRECEDING, null),

@@ -32,6 +32,24 @@ class PlanSpaceTest {
       learned searches an index for a correlated maximum
       select (select max(id) from a.large l where l.id < s.parent) from b.small s
       Aggregate+large+SentTable small
+      learned sends a range with its keys
+      select * from b.small s join a.large l on l.kind = s.kind and l.day between s.day and s.day + 1 where s.id = 1
+      Keys+large+Range small
+      learned sends a range with its keys into a grouped subquery
+      select * from b.small s left join (select kind, day, count(*) from a.large group by 1, 2) l on l.kind = s.kind and l.day > s.day where s.id = 1
+      Aggregate+Keys+large+Range small
+      learned loops over the first rows of a selective join
+      select * from a.large l join files.huge h on h.id = l.parent where h.kind = 'x' order by l.amount, h.day limit 20
+      huge+Keys large+Limit
+      learned loops in a subquery
+      select count(*) from (select from a.large l join files.huge h on h.id = l.parent and h.day > l.day limit 100) examples
+      huge+Keys large+Limit
+      learned loops for EXISTS
+      select exists (select from a.large l join files.huge h on h.id = l.parent where h.kind = 'x')
+      huge+Keys large+Limit
+      learned loops over an input that its backend cannot sort
+      select * from files.huge h join a.large l on h.parent = l.id where h.kind = 'x' order by h.amount limit 20
+      huge Keys+large
       learned sends keys that can fail
       select * from b.small s join a.large l on l.id = s.kind::bigint
       Keys+large small
@@ -61,6 +79,7 @@ class PlanSpaceTest {
     fixture.addTable("a", "large", 400_000_000, 40_000_000);
     fixture.addTable("b", "large", 400_000_000, 40_000_000);
     fixture.addTable("b", "small", 200, 100);
+    fixture.addTable("files", "huge", 400_000_000, 40_000_000);
     fixture.addTable("files", "marks", 1, 1);
   }
 

@@ -173,8 +173,9 @@ public sealed interface PlanNode {
   }
 
   /**
-   * Reads the relation of an enclosing {@link With}, or the working table of an enclosing {@link
-   * Recursion}; {@code columnIndexes} gives the relation's column for each output column.
+   * Reads the relation of an enclosing {@link With} or {@link BatchLoop}, or the working table of
+   * an enclosing {@link Recursion}; {@code columnIndexes} gives the relation's column for each
+   * output column.
    */
   record Reference(int relationId, List<Column> columns, List<Integer> columnIndexes)
       implements PlanNode {}
@@ -183,6 +184,44 @@ public sealed interface PlanNode {
   record Recursion(
       int relationId, PlanNode initial, PlanNode step, boolean isDistinct, List<Column> columns)
       implements PlanNode {}
+
+  /**
+   * Evaluates {@code body} for consecutive batches of the rows of {@code driver}, which it reads as
+   * the relation {@code relationId}. Ends when the body has produced the rows that the limit above
+   * needs, or the driver has no more. Occurs only in physical plans.
+   */
+  record BatchLoop(int relationId, PlanNode driver, PlanNode body, Batching batching)
+      implements PlanNode {
+    @Override
+    public List<Column> columns() {
+      return body.columns();
+    }
+  }
+
+  /**
+   * How a {@link BatchLoop} reads its driver.
+   *
+   * @param parameterIndex the parameter that limits the driver to its first rows
+   * @param ordering the order of the driver's rows; empty if they have none
+   * @param needsAllTies whether rows that are equal in that order must be in the same batch
+   * @param isResumable whether every evaluation selects from the same rows; if not, each batch
+   *     starts at the first row and replaces the previous one
+   * @param count the count of the limit above
+   * @param offset the offset of that limit
+   */
+  record Batching(
+      int parameterIndex,
+      List<SortKey> ordering,
+      boolean needsAllTies,
+      boolean isResumable,
+      Expression count,
+      Expression offset,
+      double fetchRatio,
+      double extraFetchCount) {
+    public double computeFirstFetchCount(double neededCount) {
+      return fetchRatio * neededCount + extraFetchCount;
+    }
+  }
 
   /**
    * A fragment that runs in a backend, after its key sets and tables were evaluated in Shunter.

@@ -68,6 +68,8 @@ public final class Plans {
           new With(relationId, mapper.apply(definition), mapper.apply(body));
       case Recursion(var relationId, var initial, var step, var isDistinct, var columns) ->
           new Recursion(relationId, mapper.apply(initial), mapper.apply(step), isDistinct, columns);
+      case PlanNode.BatchLoop(var relationId, var driver, var body, var batching) ->
+          new PlanNode.BatchLoop(relationId, mapper.apply(driver), mapper.apply(body), batching);
       case Remote(
               var fragmentId,
               var backend,

@@ -8,8 +8,6 @@ import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.engine.execution.StagedExecution.Start;
@@ -23,7 +21,6 @@ import dev.shunter.planner.PlanningSubject;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.fallback.PlanSequence;
 import dev.shunter.planner.search.PhysicalPlan;
-import dev.shunter.planner.search.PlanAnnotation.RowBound;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
 import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.PushdownLevel;
@@ -201,10 +198,7 @@ public final class Attempt {
   private BatchSource runWithRetries() {
     while (true) {
       try {
-        BatchSource rows = runWithSnapshots();
-        if (rows != null) {
-          return rows;
-        }
+        return runWithSnapshots();
       } catch (SnapshotChangedException change) {
         prepareSnapshotRetry(change);
         retries.add(new Retry(change.getBackend(), "snapshot"));
@@ -217,9 +211,11 @@ public final class Attempt {
         lowerPushdownLevel(rejection.getBackend());
         replan();
       } catch (SqlException error) {
-        // A partial aggregate can overflow on rows that a later join would have removed.
+        // A partial aggregate or a loop's sort key can overflow on rows that a later join removes.
         boolean isDataError = error.getState().getCode().startsWith("22");
-        if (isPlanFixed() || !isDataError || !plan.hasPartialAggregation()) {
+        if (isPlanFixed()
+            || !isDataError
+            || (!plan.hasPartialAggregation() && plan.getBatchedFragmentIds().isEmpty())) {
           throw error;
         }
         restrictions = restrictions.withoutReductions();
@@ -248,34 +244,20 @@ public final class Attempt {
     }
   }
 
-  /** Returns null if the plan was changed to one that needs a new execution. */
-  private @Nullable BatchSource runWithSnapshots() {
-    RowBound bound = plan.getRowBound();
-    long fetchCount = bound == null ? 0 : getFetchCount(bound);
-    EvaluationContext extended =
-        bound == null ? context : addParameter(bound.parameterIndex(), fetchCount);
+  private BatchSource runWithSnapshots() {
     Map<String, RetainedSnapshot> snapshots = new HashMap<>(pinnedSnapshots);
     snapshots.putAll(retainedSnapshots);
     try (Execution execution =
         runner.createExecution(
-            extended,
+            context,
             limits,
             Map.copyOf(snapshots),
             policy.kind().readsCopies() ? subject.estimation()::findRowCount : null)) {
       while (true) {
         BatchSource rows = runPlan(execution);
-        if (rows == null) {
-          if (bound != null || plan.getRowBound() != null) {
-            return null;
-          }
-        } else if (bound == null || hasEnoughRows(bound, fetchCount, rows, execution)) {
+        if (rows != null) {
           trace.setSnapshotIds(execution.getSnapshotIds());
           return rows;
-        } else {
-          rows.close();
-          restrictions = restrictions.withoutReductions();
-          replan();
-          return null;
         }
       }
     }
@@ -388,36 +370,6 @@ public final class Attempt {
   private void replan() {
     retainedSnapshots.clear();
     plan = measured.subject().replan(policy, restrictions);
-  }
-
-  /** The cut input decides the result only if it was not really cut, or the result is full. */
-  private boolean hasEnoughRows(
-      RowBound bound, long fetchCount, BatchSource rows, Execution execution) {
-    FragmentStatistics input = execution.getStatistics().findFragment(bound.fragmentId());
-    return !bound.isSpeculative()
-        || rows.getRowCount() == evaluateCount(bound.count(), Long.MAX_VALUE)
-        || (input != null && input.isComplete() && input.rowCount() < fetchCount);
-  }
-
-  private long getFetchCount(RowBound bound) {
-    long limit = Long.MAX_VALUE / 2;
-    long count = Math.min(limit, evaluateCount(bound.count(), limit));
-    return bound.getFetchCount(count + Math.clamp(evaluateCount(bound.offset(), 0), 0, limit));
-  }
-
-  private long evaluateCount(Expression expression, long valueForNull) {
-    return ExpressionCompiler.evaluateConstant(expression, context) instanceof Long count
-        ? count
-        : valueForNull;
-  }
-
-  private EvaluationContext addParameter(int index, long value) {
-    List<@Nullable Object> parameters = new ArrayList<>(context.parameters());
-    while (parameters.size() <= index) {
-      parameters.add(null);
-    }
-    parameters.set(index, value);
-    return context.withParameters(parameters);
   }
 
   private boolean isAdaptive() {

@@ -148,7 +148,9 @@ final class SampleCollector {
     return null;
   }
 
-  private static int getRepetitions(Statement statement, FragmentStatistics fragment) {
-    return statement.isRepeated() ? Math.max(1, fragment.statementCount()) : 1;
+  private int getRepetitions(Statement statement, FragmentStatistics fragment) {
+    return statement.isRepeated() || plan.getBatchedFragmentIds().contains(fragment.fragmentId())
+        ? Math.max(1, fragment.statementCount())
+        : 1;
   }
 }

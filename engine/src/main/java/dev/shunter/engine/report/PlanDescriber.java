@@ -238,6 +238,7 @@ public final class PlanDescriber {
           window.calls().stream().map(call -> call.name()).collect(joining(", "));
       case PlanNode.With with -> "result " + with.relationId();
       case PlanNode.Recursion recursion -> "result " + recursion.relationId();
+      case PlanNode.BatchLoop loop -> "result " + loop.relationId();
       case PlanNode.Reference reference -> "result " + reference.relationId();
       default -> "";
     };

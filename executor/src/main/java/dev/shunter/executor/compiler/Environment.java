@@ -1,7 +1,6 @@
 package dev.shunter.executor.compiler;
 
 import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.plan.PlanNode.Correlation;
 import dev.shunter.core.plan.PlanNode.Reference;
 import dev.shunter.executor.runtime.CompiledNode;
 import java.util.ArrayList;
@@ -11,11 +10,12 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * What is in scope at a position in a plan. A loop is the step of a recursion or the right input of
- * an apply, and a value's level is the number of enclosing loops whose iterations it depends on.
+ * What is in scope at a position in a plan. A loop is a batch loop, the step of a recursion or the
+ * right input of an apply, and a value's level is the number of enclosing loops whose iterations it
+ * depends on.
  *
  * @param loops the enclosing loops, outermost first
- * @param parameterLevels the level of each correlation parameter
+ * @param parameterLevels the level of each parameter that a loop sets
  */
 record Environment(
     List<Loop> loops, Map<Integer, Binding> relations, Map<Integer, Integer> parameterLevels) {
@@ -47,11 +47,11 @@ record Environment(
     return new Environment(loops, newRelations, parameterLevels);
   }
 
-  Environment enterLoop(List<Correlation> correlation) {
+  Environment enterLoop(List<Integer> parameterIndexes) {
     List<Loop> newLoops = new ArrayList<>(loops);
     newLoops.add(new Loop(new ArrayList<>()));
     Map<Integer, Integer> newLevels = new HashMap<>(parameterLevels);
-    correlation.forEach(entry -> newLevels.put(entry.parameterIndex(), newLoops.size()));
+    parameterIndexes.forEach(index -> newLevels.put(index, newLoops.size()));
     return new Environment(newLoops, relations, newLevels);
   }
 

@@ -4,6 +4,7 @@ import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Apply;
+import dev.shunter.core.plan.PlanNode.BatchLoop;
 import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
@@ -28,6 +29,7 @@ import dev.shunter.executor.compiler.Environment.Stored;
 import dev.shunter.executor.join.ApplyOperator;
 import dev.shunter.executor.join.JoinOperator;
 import dev.shunter.executor.join.LoopJoinOperator;
+import dev.shunter.executor.operator.BatchLoopOperator;
 import dev.shunter.executor.operator.ExpandOperator;
 import dev.shunter.executor.operator.LimitOperator;
 import dev.shunter.executor.operator.ProjectOperator;
@@ -36,6 +38,7 @@ import dev.shunter.executor.operator.RemoteOperator;
 import dev.shunter.executor.operator.RowLimit;
 import dev.shunter.executor.operator.RowOperators;
 import dev.shunter.executor.operator.UnionOperator;
+import dev.shunter.executor.runtime.Branch;
 import dev.shunter.executor.runtime.CompiledNode;
 import dev.shunter.executor.runtime.Operator;
 import dev.shunter.executor.sort.SortOperator;
@@ -134,6 +137,7 @@ public final class PlanCompiler {
       case With with -> compileWith(with, environment, isOrdered);
       case Reference reference -> compileReference(reference, environment, isOrdered);
       case Recursion recursion -> compileRecursion(recursion, environment, isOrdered);
+      case BatchLoop loop -> compileBatchLoop(loop, environment);
       case Remote remote -> compileRemote(remote, environment, isOrdered);
     };
   }
@@ -179,7 +183,7 @@ public final class PlanCompiler {
   }
 
   private CompiledNode compileLimit(Limit limit, Environment environment) {
-    RowLimit rowLimit = new RowLimit(limit);
+    RowLimit rowLimit = new RowLimit(limit.count(), limit.offset());
     CompiledNode input;
     if (limit.input() instanceof Sort sort && limit.tieKeys().isEmpty()) {
       CompiledNode unsorted = compile(sort.input(), environment, false);
@@ -203,7 +207,9 @@ public final class PlanCompiler {
 
   private CompiledNode compileApply(Apply apply, Environment environment, boolean isOrdered) {
     CompiledNode left = compile(apply.left(), environment, isOrdered);
-    Environment loop = environment.enterLoop(apply.correlation());
+    Environment loop =
+        environment.enterLoop(
+            apply.correlation().stream().map(PlanNode.Correlation::parameterIndex).toList());
     CompiledNode right = compile(apply.right(), loop, isOrdered);
     Operator operator =
         new ApplyOperator(apply, left, right, !PlanProperties.isVolatile(apply.right()));
@@ -221,6 +227,32 @@ public final class PlanCompiler {
             recursion.step(), loop.withRelation(recursion.relationId(), workingTable), isOrdered);
     Operator operator = new RecursionOperator(relationKey, initial, step, recursion.isDistinct());
     return createNode(recursion, bindHoistedRelations(loop, operator), initial, step);
+  }
+
+  private CompiledNode compileBatchLoop(BatchLoop node, Environment environment) {
+    Environment loop = environment.enterLoop(List.of(node.batching().parameterIndex()));
+    CompiledNode driver = compile(node.driver(), loop, true);
+    Stored batch = new Stored(relationCount++, 0, loop.getDepth());
+    CompiledNode body = compile(node.body(), loop.withRelation(node.relationId(), batch), false);
+    Operator operator = new BatchLoopOperator(node.batching(), batch.relationKey(), driver, body);
+    List<HoistedRelation> invariants = loop.loops().getLast().hoistedRelations();
+    long varyingMask =
+        combineMasks(List.of(driver, body))
+            & ~combineMasks(invariants.stream().map(HoistedRelation::definition).toList());
+    // The statements that do not depend on the batch run concurrently with the driver.
+    Operator prefetching =
+        (scope, sink) -> {
+          List<Branch> branches = new ArrayList<>();
+          branches.add(new Branch(varyingMask, () -> operator.produceRows(scope, sink)));
+          for (HoistedRelation relation : invariants) {
+            branches.add(
+                new Branch(
+                    relation.definition().fragmentMask(),
+                    () -> scope.findRelation(relation.relationKey()).awaitRows()));
+          }
+          Branch.runAll(scope, branches);
+        };
+    return createNode(node, bindHoistedRelations(loop, prefetching), driver, body);
   }
 
   private CompiledNode compileWith(With with, Environment environment, boolean isOrdered) {

@@ -9,6 +9,7 @@ import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Apply;
+import dev.shunter.core.plan.PlanNode.BatchLoop;
 import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
@@ -93,7 +94,14 @@ public final class PlanProperties {
         .anyMatch(
             descendant ->
                 switch (descendant) {
-                  case Remote _, Join _, Apply _, Aggregate _, Window _, Sort _, Recursion _ ->
+                  case Remote _,
+                      Join _,
+                      Apply _,
+                      Aggregate _,
+                      Window _,
+                      Sort _,
+                      Recursion _,
+                      BatchLoop _ ->
                       true;
                   default -> false;
                 });
@@ -110,6 +118,8 @@ public final class PlanProperties {
       case Reference reference -> reference.relationId() == relationId ? 1 : 0;
       case Apply apply -> countLoopReads(apply.left(), apply.right(), relationId);
       case Recursion recursion -> countLoopReads(recursion.initial(), recursion.step(), relationId);
+      case BatchLoop loop ->
+          countReads(loop.driver(), relationId) + countReads(loop.body(), relationId) > 0 ? 2 : 0;
       default ->
           Plans.getChildren(node).stream().mapToInt(child -> countReads(child, relationId)).sum();
     };
@@ -118,7 +128,7 @@ public final class PlanProperties {
   /** Tests whether the rows of {@code node} may have an order that users notice and expect. */
   static boolean mayHaveOrder(PlanNode node) {
     return switch (node) {
-      case Scan _, SentTable _, Join _, Aggregate _ -> false;
+      case Scan _, SentTable _, Join _, Aggregate _, BatchLoop _ -> false;
       case Remote remote -> mayHaveOrder(remote.fragment());
       case Filter filter -> mayHaveOrder(filter.input());
       case Project project -> mayHaveOrder(project.input());
@@ -142,6 +152,7 @@ public final class PlanProperties {
               Stream.of(join.condition()), Stream.ofNullable(join.mark()).map(Mark::test));
       case Apply apply -> Stream.ofNullable(apply.mark()).map(Mark::test);
       case Limit limit -> Stream.of(limit.count(), limit.offset());
+      case BatchLoop loop -> Stream.of(loop.batching().count(), loop.batching().offset());
       case Expand expand -> expand.generators().stream().flatMap(call -> call.arguments().stream());
       case Scan _,
           SentTable _,

@@ -2,17 +2,17 @@ package dev.shunter.executor.operator;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.expression.Expression;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.plan.PlanNode.Limit;
 
 /** The compiled count and offset of a limit. */
 public final class RowLimit {
   private final ScalarValue count;
   private final ScalarValue offset;
 
-  public RowLimit(Limit limit) {
-    count = ScalarValue.compile(limit.count());
-    offset = ScalarValue.compile(limit.offset());
+  public RowLimit(Expression count, Expression offset) {
+    this.count = ScalarValue.compile(count);
+    this.offset = ScalarValue.compile(offset);
   }
 
   /** Returns the offset plus the count, or the largest long if there is no limit. */

@@ -264,6 +264,7 @@ public final class RowEstimator {
         yield scaleByUnknown(node, initial, 100);
       }
       case Reference reference -> estimateReference(reference);
+      case PlanNode.BatchLoop loop -> estimateRows(loop.body());
       case Remote remote -> estimateRows(remote.fragment());
       case SentTable _ -> throw new IllegalStateException("a sent table has no assigned estimate");
     };

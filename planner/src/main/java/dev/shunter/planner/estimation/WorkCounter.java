@@ -27,11 +27,13 @@ import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.parameter.Constants;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Converts operators into the work features of the cost model. One instance counts one site. */
 public final class WorkCounter {
@@ -178,6 +180,14 @@ public final class WorkCounter {
       case Limit(Sort sort, _, _, _)
           when isIndexOrder(sort.input(), sort.keys().getFirst().column()) ->
           countOrderedRead(node, sort.input());
+      case Limit(Sort(Filter(Scan scan, var predicate), var keys), _, _, _)
+          when keys.size() == 1
+              && findOrderedRowCount(node, scan, predicate, keys.getFirst().column())
+                  instanceof Quantity rows -> {
+        operatorCount++;
+        accessShape += estimator.estimateRows(node).shape();
+        addIndexedRows(rows, 1);
+      }
       case Aggregate(var input, var keys, var calls)
           when keys.isEmpty()
               && !calls.isEmpty()
@@ -223,6 +233,40 @@ public final class WorkCounter {
     }
     fixedColumns.remove(key);
     return PlanProperties.listIndexPrefixes(scan, key).contains(fixedColumns);
+  }
+
+  /**
+   * Returns the rows that an index on {@code key} yields until {@code limit} is full, or null if
+   * there is no such index or another access path reads fewer.
+   */
+  private @Nullable Quantity findOrderedRowCount(
+      PlanNode limit, Scan scan, Expression predicate, Column key) {
+    Set<Column> fixedColumns = new HashSet<>();
+    for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+      if (conjunct instanceof Comparison(var operator, ColumnReference(var column), var value)
+          && operator == ComparisonOperator.EQUAL
+          && !Constants.hasColumns(value)) {
+        fixedColumns.add(column);
+      }
+    }
+    Set<Column> prefix =
+        PlanProperties.listIndexPrefixes(scan, key).stream()
+            .filter(fixedColumns::containsAll)
+            .max(Comparator.comparingInt(Set::size))
+            .orElse(null);
+    if (prefix == null) {
+      return null;
+    }
+    List<Restriction> restrictions = estimator.listRestrictions(predicate);
+    Quantity rows = getRows(limit);
+    for (Restriction restriction : restrictions) {
+      if (!(restriction.operand() instanceof ColumnReference(var column)
+          && (column.equals(key) || prefix.contains(column)))) {
+        rows = rows.divide(restriction.selectivity());
+      }
+    }
+    Quantity share = AccessPath.choose(estimator.getColumns(), scan.table(), restrictions).share();
+    return rows.getLogValue() < getRows(scan).multiply(share).getLogValue() ? rows : null;
   }
 
   private void countOrderedRead(PlanNode node, PlanNode input) {

@@ -1,78 +1,99 @@
 package dev.shunter.planner.graph;
 
 import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.expression.ExpressionProperties;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
-import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.SortKey;
+import dev.shunter.sql.algebra.Nodes;
+import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.algebra.ViewBarriers;
+import dev.shunter.sql.parameter.Constants;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The ORDER BY and LIMIT of a block that only selects the first rows of its joins. One input can
- * then be cut to its own first rows, provided that enough of them survive the joins.
+ * then be read in batches of its own first rows, until enough of them have survived the joins.
  *
+ * @param rowOperatorCount the number of filters and projections below the sort, or else the limit
  * @param keys empty if there is no ORDER BY
+ * @param keyValues the value of each key, over the columns of the joins
  */
-public record TopRows(List<SortKey> keys, Limit limit) {
-  /** Returns null unless {@code operators} are projections, an optional sort and a limit. */
+public record TopRows(
+    int rowOperatorCount, List<SortKey> keys, List<Expression> keyValues, Limit limit) {
+  /**
+   * Returns null unless {@code operators} start with filters and projections, an optional sort and
+   * a limit.
+   */
   public static @Nullable TopRows find(List<PlanNode> operators) {
-    List<PlanNode> others = operators.stream().filter(node -> !(node instanceof Project)).toList();
-    if (others.isEmpty()
-        || others.size() > 2
-        || !(others.getLast() instanceof Limit limit)
-        || !limit.tieKeys().isEmpty()
+    List<PlanNode> rowOperators =
+        operators.stream()
+            .takeWhile(node -> node instanceof Project || node instanceof Filter)
+            .toList();
+    List<PlanNode> others =
+        operators.stream()
+            .skip(rowOperators.size())
+            .filter(node -> !(node instanceof Project))
+            .toList();
+    List<SortKey> keys =
+        !others.isEmpty() && others.getFirst() instanceof Sort sort ? sort.keys() : List.of();
+    int limitIndex = keys.isEmpty() ? 0 : 1;
+    if (limitIndex >= others.size()
+        || !(others.get(limitIndex) instanceof Limit limit)
+        || Constants.isNullLiteral(limit.count())
         || ViewBarriers.isBarrier(limit)) {
       return null;
     }
-    if (others.size() == 1) {
-      return new TopRows(List.of(), limit);
-    }
-    if (!(others.getFirst() instanceof Sort sort)) {
-      return null;
-    }
-    // A key that a projection renames is sorted by its source column.
-    List<SortKey> keys = new ArrayList<>(sort.keys());
-    for (PlanNode operator : operators.subList(0, operators.indexOf(sort)).reversed()) {
-      for (Assignment assignment : ((Project) operator).assignments()) {
-        if (assignment.expression() instanceof ColumnReference(Column source)) {
-          keys.replaceAll(
-              key ->
-                  key.column().equals(assignment.column())
-                      ? new SortKey(source, key.isDescending(), key.isNullsFirst())
-                      : key);
-        }
+    List<Expression> values = new ArrayList<>(Nodes.createReferences(Nodes.getKeyColumns(keys)));
+    for (PlanNode operator : rowOperators.reversed()) {
+      if (operator instanceof Project project) {
+        Map<Column, Expression> definitions = Nodes.getDefinitions(project);
+        // Inlining into a computed value could double its size at each projection.
+        values.replaceAll(
+            value ->
+                value instanceof ColumnReference
+                    ? Expressions.replaceColumns(value, definitions)
+                    : value);
       }
     }
-    return new TopRows(keys, limit);
+    return new TopRows(rowOperators.size(), keys, values, limit);
   }
 
-  /** Returns {@code input} in the order of the block's result, or null if it does not decide it. */
-  public @Nullable PlanNode sortInput(PlanNode input) {
-    List<Column> columns = input.columns();
-    List<SortKey> prefix = keys.stream().takeWhile(key -> columns.contains(key.column())).toList();
-    if (prefix.size() < keys.size() && !containsPrimaryKey(input, prefix)) {
-      return null;
-    }
-    return prefix.isEmpty() ? input : new Sort(input, prefix);
+  /** Counts the leading keys that can be computed from {@code columns} before the joins. */
+  public int countAvailableKeys(List<Column> columns) {
+    return (int)
+        keyValues.stream()
+            .takeWhile(
+                value -> Predicates.usesOnly(value, columns) && ExpressionProperties.isSafe(value))
+            .count();
   }
 
-  private static boolean containsPrimaryKey(PlanNode input, List<SortKey> prefix) {
-    if (!((input instanceof Filter filter ? filter.input() : input) instanceof Scan scan)) {
-      return false;
+  /** Returns {@code input} in the order of the first {@code keyCount} keys, with their values. */
+  public PlanNode sortInput(PlanNode input, int keyCount, IntSupplier columnIds) {
+    List<Assignment> computedKeys = new ArrayList<>();
+    List<SortKey> prefix = new ArrayList<>();
+    for (int index = 0; index < keyCount; index++) {
+      SortKey key = keys.get(index);
+      Column column;
+      if (keyValues.get(index) instanceof ColumnReference reference) {
+        column = reference.column();
+      } else {
+        column = new Column(columnIds.getAsInt(), key.column().name(), key.column().type());
+        computedKeys.add(new Assignment(column, keyValues.get(index)));
+      }
+      prefix.add(new SortKey(column, key.isDescending(), key.isNullsFirst()));
     }
-    List<Integer> sorted =
-        prefix.stream()
-            .map(key -> scan.columnIndexes().get(scan.columns().indexOf(key.column())))
-            .toList();
-    return !scan.table().getEnforcedKey().isEmpty()
-        && sorted.containsAll(scan.table().getEnforcedKey());
+    return prefix.isEmpty() ? input : new Sort(Nodes.addColumns(input, computedKeys), prefix);
   }
 }

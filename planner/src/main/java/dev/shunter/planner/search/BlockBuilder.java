@@ -5,14 +5,12 @@ import static dev.shunter.planner.graph.RelationSets.isSubset;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Filter;
-import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.planner.estimation.RowEstimate;
 import dev.shunter.planner.estimation.WorkCounter;
 import dev.shunter.planner.graph.Block;
 import dev.shunter.planner.graph.Operators;
 import dev.shunter.planner.search.PlanAnnotation.CentralWork;
-import dev.shunter.planner.search.PlanAnnotation.RowBound;
 import dev.shunter.planner.search.SearchState.SharedPart;
 import dev.shunter.planner.search.Step.Reduction;
 import java.util.ArrayList;
@@ -21,20 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns steps into the physical plan of one block, and rejects any step that is not exact. */
 final class BlockBuilder {
-  /** Speculation that is not expected to leave enough rows costs a second execution. */
-  private static final double FAILED_SPECULATION_NANOS = 1e11;
-
   private final SearchContext context;
   private final Block block;
-  private final boolean isRoot;
+  private final @Nullable LoopBuilder loops;
   private final KeyBinder binder;
   private final PartJoiner joiner;
   private final SubqueryPlanner subqueries;
 
-  BlockBuilder(SearchContext context, Block block, boolean isRoot) {
+  BlockBuilder(SearchContext context, Block block) {
     this.context = context;
     this.block = block;
-    this.isRoot = isRoot;
+    loops = LoopBuilder.tryCreate(context, block);
     binder = new KeyBinder(context, block.graph());
     joiner = new PartJoiner(context, block.graph());
     subqueries = new SubqueryPlanner(context, block);
@@ -48,9 +43,8 @@ final class BlockBuilder {
     return binder;
   }
 
-  /** Only the query's own result shows whether a cut input left enough rows. */
-  boolean allowsTopRows() {
-    return isRoot && context.pushdowns.getRestrictions().allowsReductions();
+  boolean canDriveLoop(long relationSet) {
+    return loops != null && loops.canDrive(relationSet);
   }
 
   SearchState createInitialState() {
@@ -63,6 +57,7 @@ final class BlockBuilder {
         block.operators(),
         Operators.collectInputColumns(block.operators(), block.outputs()),
         false,
+        null,
         0,
         0,
         List.of());
@@ -83,18 +78,21 @@ final class BlockBuilder {
     long fullSet = block.graph().getFullSet();
     if (step.groupSet() == 0
         || !isSubset(step.groupSet(), fullSet & ~state.readSet())
-        || (step.reduction() == Reduction.TOP_ROWS && !allowsTopRows())) {
+        || (state.isReduced() && step.reduction().isBlockOperator())
+        || (state.loop() != null && !step.isNested() && step.operatorCount() > 0)) {
       return null;
     }
     context.countStep();
-    StepDraft draft = new StepDraft(state, step);
+    boolean cutsCentrally = step.reduction() == Reduction.CENTRAL_TOP_ROWS;
+    StepDraft draft =
+        new StepDraft(state, cutsCentrally ? step.withReduction(Reduction.NONE) : step);
     if (!binder.bindKeys(draft)) {
       return null;
     }
     Part part =
         step.isNested()
             ? subqueries.placeSubquery(draft)
-            : new StatementBuilder(context, block, draft).buildStatement(joiner);
+            : new StatementBuilder(context, block, draft).buildStatement(joiner, loops);
     if (part == null) {
       return null;
     }
@@ -108,7 +106,37 @@ final class BlockBuilder {
       }
     }
     draft.annotations.addAll(joinAnnotations);
-    return isLast && joined.size() > 1 ? null : draft.buildState(joined);
+    boolean isValid =
+        cutsCentrally ? !isLast && cutPart(draft, joined) : !isLast || joined.size() == 1;
+    return isValid ? draft.buildState(joined) : null;
+  }
+
+  /** Makes the one of {@code parts} that the step has read drive a loop, if it can. */
+  private boolean cutPart(StepDraft draft, List<Part> parts) {
+    int index = 0;
+    while ((parts.get(index).relationSet() & draft.step.groupSet()) == 0) {
+      index++;
+    }
+    Part part = parts.get(index);
+    PlanNode rows =
+        Operators.retainColumns(
+            part.node(), draft.collectNeededColumns(block.graph(), part.relationSet()));
+    if (loops == null
+        || !(loops.cutInput(rows, part.relationSet(), null) instanceof LoopBuilder.Driver driver)) {
+      return false;
+    }
+    WorkCounter counter = new WorkCounter(context.estimator);
+    counter.countCentralOperator(driver.node());
+    draft.annotations.add(new CentralWork(counter.getAmounts()));
+    draft.workNanos += context.predictor.predictCentralWorkNanos(counter.getAmounts());
+    draft.step = draft.step.withReduction(Reduction.CENTRAL_TOP_ROWS);
+    parts.set(
+        index,
+        new Part(
+            part.relationSet(),
+            loops.openLoop(draft, driver, driver.node()),
+            part.readyNanos() + context.predictor.predictCentralDelayNanos(counter.getAmounts())));
+    return true;
   }
 
   /** Adds the operators that no statement included to a state that has read every relation. */
@@ -122,13 +150,15 @@ final class BlockBuilder {
       annotations.addAll(visited.annotations());
     }
     PlanNode node = state.parts().getFirst().node();
-    double penalty =
-        state.penalty()
-            + getSpeculationPenalty(state, annotations)
-            + context.preference.getCentralOperatorPenalty(state);
+    double penalty = state.penalty() + context.preference.getCentralOperatorPenalty(state);
+
     WorkCounter counter = new WorkCounter(context.estimator);
     List<PlanNode> operators = state.operators();
+    List<SharedPart> sharedParts = new ArrayList<>(state.sharedParts());
     for (int index = 0; index < operators.size(); index++) {
+      if (loops != null && state.loop() != null && index == loops.getBodyOperatorCount()) {
+        node = loops.closeLoop(state.loop(), node, sharedParts, annotations);
+      }
       node = Operators.replaceInput(operators.get(index), node);
       if (node instanceof Aggregate || node instanceof Filter) {
         context.trackRows(node, annotations);
@@ -140,9 +170,7 @@ final class BlockBuilder {
     annotations.add(new CentralWork(counter.getAmounts()));
     node = Plans.selectColumns(node, block.outputs());
     RowEstimate estimate = context.estimator.estimateRows(node);
-    for (SharedPart shared : state.sharedParts().reversed()) {
-      node = new With(shared.relationId(), shared.part().node(), node);
-    }
+    node = SharedPart.defineParts(sharedParts, node);
     context.estimator.assignEstimate(node, estimate);
     return new BlockPlan(
         new Placement(steps),
@@ -151,16 +179,5 @@ final class BlockBuilder {
         state.workNanos() + context.predictor.predictCentralWorkNanos(counter.getAmounts()),
         penalty,
         annotations);
-  }
-
-  private double getSpeculationPenalty(SearchState state, List<PlanAnnotation> annotations) {
-    for (PlanAnnotation annotation : annotations) {
-      if (annotation instanceof RowBound bound && bound.isSpeculative()) {
-        double neededCount = context.estimator.getRowLimit(bound.count()).getValue();
-        double joinedCount = context.getRows(state.parts().getFirst().node()).getValue();
-        return joinedCount < neededCount ? FAILED_SPECULATION_NANOS : 0;
-      }
-    }
-    return 0;
   }
 }

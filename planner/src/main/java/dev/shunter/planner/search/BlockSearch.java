@@ -192,7 +192,13 @@ final class BlockSearch {
   }
 
   private static long getReducedSet(Step step) {
-    return step.reduction() == Step.Reduction.NONE ? 0 : step.groupSet() | step.sentSet();
+    return switch (step.reduction()) {
+      case NONE -> 0;
+      // Any step can cut centrally, so these states share one key, or else they would fill the
+      // beam.
+      case CENTRAL_TOP_ROWS -> Long.MIN_VALUE;
+      default -> step.groupSet() | step.sentSet();
+    };
   }
 
   /** Translation is the dearest part of a step, so it waits until the search pursues the state. */

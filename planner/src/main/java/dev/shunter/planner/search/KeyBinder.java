@@ -29,7 +29,6 @@ import dev.shunter.planner.search.Step.KeyMode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,7 +87,7 @@ final class KeyBinder {
           for (KeyLink other : KeyLink.listLinks(graph, sourceSet, groupSet)) {
             other.listFilters().stream()
                 .filter(filter -> filter.condition() instanceof Comparison(_, ColumnReference _, _))
-.filter(filter -> !link.listFilters().contains(filter))
+                .filter(filter -> !link.listFilters().contains(filter))
                 .forEach(filters::add);
           }
           return filters.stream().filter(filter -> canNarrowLink(filter, link)).distinct().toList();
@@ -388,8 +387,7 @@ final class KeyBinder {
         return shared;
       }
     }
-    Set<Column> needed = new HashSet<>(draft.operatorColumns);
-    needed.addAll(graph.getJoinColumns(part.relationSet()));
+    Set<Column> needed = draft.collectNeededColumns(graph, part.relationSet());
     PlanNode definition = Operators.retainColumns(part.node(), needed);
     SharedPart shared =
         new SharedPart(

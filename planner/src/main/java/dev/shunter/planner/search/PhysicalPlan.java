@@ -1,5 +1,6 @@
 package dev.shunter.planner.search;
 
+import java.util.HashSet;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.model.Hashes;
@@ -10,14 +11,12 @@ import dev.shunter.planner.estimation.Work;
 import dev.shunter.planner.estimation.Work.Amount;
 import dev.shunter.planner.search.PlanAnnotation.CentralWork;
 import dev.shunter.planner.search.PlanAnnotation.Count;
-import dev.shunter.planner.search.PlanAnnotation.RowBound;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** An executable plan with the search's predictions. Immutable, and free of parameter values. */
 public final class PhysicalPlan {
@@ -37,7 +36,7 @@ public final class PhysicalPlan {
   private final List<Count> counts = new ArrayList<>();
   private final Set<String> backends = new TreeSet<>();
   private final Work centralWork;
-  private @Nullable RowBound rowBound;
+  private final Set<Integer> batchedFragmentIds = new HashSet<>();
   private boolean hasLateralJoin;
 
   PhysicalPlan(BlockPlan plan, Placement placement) {
@@ -62,9 +61,9 @@ public final class PhysicalPlan {
         }
         case Count count -> counts.add(count);
         case CentralWork work -> amounts.addAll(work.amounts());
-        case RowBound bound -> rowBound = bound;
       }
     }
+    collectBatchedFragments(root, false);
     centralWork = new Work(SiteCosts.CENTRAL, amounts, List.of(), shape, 0, 1);
     priorNanos =
         centralWork.getPriorNanos()
@@ -148,8 +147,9 @@ public final class PhysicalPlan {
     return centralWork;
   }
 
-  public @Nullable RowBound getRowBound() {
-    return rowBound;
+  /** Returns the statements inside batch loops, which may run once per batch. */
+  public Set<Integer> getBatchedFragmentIds() {
+    return batchedFragmentIds;
   }
 
   /**
@@ -190,5 +190,14 @@ public final class PhysicalPlan {
         .mapToDouble(statement -> Math.max(statement.rowCount(), statement.inputCount()))
         .max()
         .orElse(0);
+  }
+
+  private void collectBatchedFragments(PlanNode node, boolean isInLoop) {
+    if (isInLoop && node instanceof PlanNode.Remote remote) {
+      batchedFragmentIds.add(remote.fragmentId());
+    }
+    for (PlanNode child : Plans.getChildren(node)) {
+      collectBatchedFragments(child, isInLoop || node instanceof PlanNode.BatchLoop);
+    }
   }
 }

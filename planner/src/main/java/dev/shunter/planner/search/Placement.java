@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  *     it is 0
  */
 public record Placement(List<Step> steps, int formNumber) {
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte OLDEST_FORMAT_VERSION = 2;
+
+  /**
+   * Adds tiles and central cuts. Only recipes with these use it, so older nodes read all others.
+   */
+  private static final byte FORMAT_VERSION = 3;
 
   public Placement(List<Step> steps) {
     this(steps, PlanForms.DEFAULT);
@@ -41,11 +47,15 @@ public record Placement(List<Step> steps, int formNumber) {
   }
 
   boolean hasPartialAggregation() {
+    return containsStep(step -> step.reduction() == Reduction.PARTIAL_AGGREGATION);
+  }
+
+  private boolean containsStep(Predicate<Step> test) {
     return steps.stream()
         .anyMatch(
             step ->
-                step.reduction() == Reduction.PARTIAL_AGGREGATION
-                    || step.nested().stream().anyMatch(Placement::hasPartialAggregation));
+                test.test(step)
+                    || step.nested().stream().anyMatch(nested -> nested.containsStep(test)));
   }
 
   public byte[] encodeRecipe() {
@@ -55,8 +65,14 @@ public record Placement(List<Step> steps, int formNumber) {
       builder.add(formNumber);
     }
     long[] numbers = builder.build().toArray();
+    boolean hasNewStep =
+        containsStep(
+            step ->
+                step.keyMode() == Step.KeyMode.TILES
+                    || step.reduction() == Reduction.CENTRAL_TOP_ROWS);
     ByteBuffer output =
-        ByteBuffer.allocate(1 + numbers.length * (1 + Long.BYTES)).put(FORMAT_VERSION);
+        ByteBuffer.allocate(1 + numbers.length * (1 + Long.BYTES))
+            .put(hasNewStep ? FORMAT_VERSION : OLDEST_FORMAT_VERSION);
     for (long number : numbers) {
       if (number <= Byte.MAX_VALUE) {
         output.put((byte) number);
@@ -72,7 +88,8 @@ public record Placement(List<Step> steps, int formNumber) {
   /** Returns null for a recipe in another release's format; its class then starts afresh. */
   public static @Nullable Placement decodeRecipe(byte[] recipe) {
     ByteBuffer input = ByteBuffer.wrap(recipe);
-    return input.get() == FORMAT_VERSION
+    byte version = input.get();
+    return version == OLDEST_FORMAT_VERSION || version == FORMAT_VERSION
         ? new Placement(
             readPlacement(input).steps(), input.hasRemaining() ? input.get() : PlanForms.DEFAULT)
         : null;

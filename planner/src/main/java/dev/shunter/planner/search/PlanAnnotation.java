@@ -1,6 +1,5 @@
 package dev.shunter.planner.search;
 
-import dev.shunter.core.expression.Expression;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.planner.estimation.Belief;
 import dev.shunter.planner.estimation.CountSource;
@@ -52,25 +51,4 @@ public sealed interface PlanAnnotation {
 
   /** Operators that run in Shunter. */
   record CentralWork(List<Amount> amounts) implements PlanAnnotation {}
-
-  /**
-   * A statement that returns only its first rows, as many as parameter {@code parameterIndex} says.
-   *
-   * @param isSpeculative whether later joins can remove rows, so that too few may remain
-   */
-  record RowBound(
-      int fragmentId,
-      int parameterIndex,
-      Expression count,
-      Expression offset,
-      boolean isSpeculative)
-      implements PlanAnnotation {
-    private static final long MAXIMUM_REQUEST = Long.MAX_VALUE / 8;
-
-    /** Returns the rows to fetch for a query that needs {@code neededCount}. */
-    public long getFetchCount(long neededCount) {
-      long bounded = Math.clamp(neededCount, 0, MAXIMUM_REQUEST);
-      return isSpeculative ? 2 * bounded + 8 : bounded;
-    }
-  }
 }

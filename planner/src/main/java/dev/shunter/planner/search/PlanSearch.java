@@ -100,6 +100,6 @@ public final class PlanSearch {
   }
 
   private static BlockBuilder createBuilder(SearchContext context, LogicalQuery form) {
-    return new BlockBuilder(context, Block.parse(form.plan()), true);
+    return new BlockBuilder(context, Block.parse(form.plan()));
   }
 }

@@ -62,6 +62,8 @@ final class SearchContext {
   /** The number of enclosing recursions and applies. */
   int repetitionDepth;
 
+  boolean hasRecursion;
+
   private final long classKey;
   private int nextParameterIndex;
   private int nextColumnId;
@@ -93,6 +95,7 @@ final class SearchContext {
             nextRelationId = Math.max(nextRelationId, with.relationId() + 1);
           } else if (node instanceof Recursion recursion) {
             nextRelationId = Math.max(nextRelationId, recursion.relationId() + 1);
+            hasRecursion = true;
           }
         });
   }
@@ -136,14 +139,20 @@ final class SearchContext {
    */
   Quantity trackCount(
       CountSource source, Quantity count, long shape, List<PlanAnnotation> annotations) {
-    Quantity corrected =
-        count.multiply(
-            Quantity.createFactor(
-                estimation, Hashes.combine(classKey, shape), CLASS_FACTOR_DEVIATION));
+    return addCount(
+        source, count.multiply(createClassFactor(shape, CLASS_FACTOR_DEVIATION)), annotations);
+  }
+
+  /** Marks a count as one that executions measure, without a further correction. */
+  Quantity addCount(CountSource source, Quantity count, List<PlanAnnotation> annotations) {
     annotations.add(
         new PlanAnnotation.Count(
-            source, corrected, isFinal ? corrected.computeLogDeviation(estimation) : 0));
-    return corrected.attachCountSource(source);
+            source, count, isFinal ? count.computeLogDeviation(estimation) : 0));
+    return count.attachCountSource(source);
+  }
+
+  Quantity createClassFactor(long shape, double priorDeviation) {
+    return Quantity.createFactor(estimation, Hashes.combine(classKey, shape), priorDeviation);
   }
 
   /** Applies {@link #trackCount} to the output of a central node. */

@@ -3,6 +3,7 @@ package dev.shunter.planner.search;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Reference;
+import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.sql.algebra.Nodes;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param operators the block's operators that are still to be placed, lowest first
  * @param operatorColumns the columns that those operators and the block's output need
  * @param isReduced whether a step has applied a partial aggregation or a top-N
+ * @param loop set from the step that has applied a top-N
  * @param workNanos the predicted work of all sites, each at its price
  * @param penalty a policy's addition to the rank
  * @param annotations those of {@code step} alone
@@ -32,12 +34,22 @@ record SearchState(
     List<PlanNode> operators,
     Set<Column> operatorColumns,
     boolean isReduced,
+    LoopBuilder.@Nullable OpenLoop loop,
     double workNanos,
     double penalty,
     List<PlanAnnotation> annotations) {
 
   /** A result that is evaluated once and read through references. */
   record SharedPart(int relationId, Part part) {
+    /** Returns {@code body} in the scope of {@code parts}. */
+    static PlanNode defineParts(List<SharedPart> parts, PlanNode body) {
+      PlanNode node = body;
+      for (SharedPart shared : parts.reversed()) {
+        node = new With(shared.relationId(), shared.part().node(), node);
+      }
+      return node;
+    }
+
     Reference createReference(List<Column> columns) {
       List<Column> available = part.node().columns();
       return columns.equals(available)

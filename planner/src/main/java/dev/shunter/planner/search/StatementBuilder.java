@@ -2,21 +2,17 @@ package dev.shunter.planner.search;
 
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
-import dev.shunter.core.expression.Expression.Literal;
-import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.KeySet;
-import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Remote;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.SentTable;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.plan.PreparedFragment;
-import dev.shunter.core.type.Type;
 import dev.shunter.model.SiteTraffic;
 import dev.shunter.planner.estimation.CostPredictor.Prediction;
 import dev.shunter.planner.estimation.CountSource;
@@ -32,15 +28,13 @@ import dev.shunter.planner.graph.PartialAggregation;
 import dev.shunter.planner.graph.Relation;
 import dev.shunter.planner.graph.Relation.Dependency;
 import dev.shunter.planner.graph.RelationSets;
-import dev.shunter.planner.graph.TopRows;
-import dev.shunter.planner.search.PlanAnnotation.RowBound;
 import dev.shunter.planner.search.Step.Reduction;
+import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.Predicates;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +52,9 @@ final class StatementBuilder {
   private static final double LARGEST_USEFUL_GROUP_SHARE = 0.6;
 
   private static final double MINIMUM_SEND_PROBABILITY = 0.2;
+
+  /** A statement in a batch loop may run again, so it needs a session of its own. */
+  private static final double LOOP_COST_RATIO = 1.25;
 
   private final SearchContext context;
   private final Block block;
@@ -81,7 +78,7 @@ final class StatementBuilder {
   }
 
   /** Returns the statement's result, or null if the step is invalid. */
-  @Nullable Part buildStatement(PartJoiner joiner) {
+  @Nullable Part buildStatement(PartJoiner joiner, @Nullable LoopBuilder loops) {
     int[] members = RelationSets.listMembers(step.groupSet());
     String backend = graph.getRelations().get(members[0]).backend();
     List<Part> inputs = new ArrayList<>();
@@ -102,9 +99,18 @@ final class StatementBuilder {
     if (fragment == null) {
       return null;
     }
-    Set<Column> needed = getNeededColumns(relationSet);
+    Set<Column> needed = draft.collectNeededColumns(graph, relationSet);
     residualConjuncts.forEach(conjunct -> needed.addAll(Expressions.collectColumns(conjunct)));
-    return createRemote(backend, Operators.retainColumns(fragment, needed), relationSet);
+    Part part =
+        step.reduction() == Reduction.TOP_ROWS
+            ? createDriver(loops, backend, fragment, needed, relationSet)
+            : createRemote(backend, Operators.retainColumns(fragment, needed), relationSet);
+    if (part == null || residualConjuncts.isEmpty()) {
+      return part;
+    }
+    PlanNode filtered = Operators.addFilter(part.node(), residualConjuncts);
+    context.trackRows(filtered, draft.annotations);
+    return new Part(relationSet, filtered, part.readyNanos());
   }
 
   /**
@@ -152,7 +158,9 @@ final class StatementBuilder {
     long sentSet = 0;
     for (Part part : List.copyOf(draft.parts)) {
       if ((part.relationSet() & step.sentSet()) != 0) {
-        PlanNode rows = Operators.retainColumns(part.node(), getNeededColumns(part.relationSet()));
+        PlanNode rows =
+            Operators.retainColumns(
+                part.node(), draft.collectNeededColumns(graph, part.relationSet()));
         SentTable table = new SentTable(sentTables.size(), rows.columns());
         context.estimator.assignEstimate(table, context.estimator.estimateRows(part.node()));
         sentTables.add(rows);
@@ -167,15 +175,14 @@ final class StatementBuilder {
   }
 
   private @Nullable PlanNode addOperators(PlanNode joins, long relationSet, String backend) {
-    if (step.reduction() == Reduction.NONE && step.operatorCount() == 0) {
+    if ((step.reduction() == Reduction.NONE || step.reduction() == Reduction.TOP_ROWS)
+        && step.operatorCount() == 0) {
       return joins;
     }
     if (!residualConjuncts.isEmpty() && step.reduction() != Reduction.PARTIAL_AGGREGATION) {
       return null;
     }
-    if (step.reduction() != Reduction.NONE
-        && (step.operatorCount() > 0
-            || (draft.parent.isReduced() && step.reduction().isBlockOperator()))) {
+    if (step.reduction() != Reduction.NONE && step.operatorCount() > 0) {
       return null;
     }
     boolean isGrouping =
@@ -186,7 +193,7 @@ final class StatementBuilder {
     return switch (step.reduction()) {
       case NONE -> relationSet == graph.getFullSet() ? addBlockOperators(joins) : null;
       case PARTIAL_AGGREGATION -> addPartialAggregation(joins, relationSet, backend);
-      case TOP_ROWS -> addTopRows(joins, relationSet);
+      case TOP_ROWS, CENTRAL_TOP_ROWS -> null;
       case DISTINCT -> removeDuplicates(joins, relationSet);
     };
   }
@@ -244,35 +251,23 @@ final class StatementBuilder {
     return isExact ? new PlanNode.Aggregate(keys, keys.columns(), List.of()) : null;
   }
 
-  private @Nullable PlanNode addTopRows(PlanNode joins, long relationSet) {
-    TopRows topRows = TopRows.find(draft.operators);
-    PlanNode sorted = topRows == null ? null : topRows.sortInput(joins);
-    if (topRows == null || sorted == null || graph.findDetached(relationSet) != null) {
+  /** Returns one batch of the first rows of {@code joins}. */
+  private @Nullable Part createDriver(
+      @Nullable LoopBuilder loops,
+      String backend,
+      PlanNode joins,
+      Set<Column> needed,
+      long relationSet) {
+    if (loops == null
+        || !(loops.cutInput(joins, relationSet, backend) instanceof LoopBuilder.Driver driver)) {
       return null;
     }
-    Limit limit = topRows.limit();
-    RowBound bound =
-        new RowBound(
-            fragmentId,
-            context.allocateParameterIndex(),
-            limit.count(),
-            limit.offset(),
-            !graph.preservesRows(relationSet));
-    draft.annotations.add(bound);
     isPartitionable = false;
-    PlanNode limited =
-        new Limit(
-            sorted,
-            new Parameter(bound.parameterIndex(), Type.BIGINT),
-            new Literal(0L, Type.BIGINT),
-            List.of());
-    long neededCount = (long) context.estimator.getRowLimit(limit.count()).getValue();
-    Quantity rows =
-        Quantity.getMinimum(
-            context.getRows(sorted), Quantity.createConstant(bound.getFetchCount(neededCount)));
-    context.estimator.assignEstimate(
-        limited, context.estimator.estimateRows(limited).withRows(rows.freezeFactors()));
-    return limited;
+    needed.addAll(Nodes.getKeyColumns(driver.batching().ordering()));
+    Part part = createRemote(backend, Operators.retainColumns(driver.node(), needed), relationSet);
+    return part == null
+        ? null
+        : new Part(relationSet, loops.openLoop(draft, driver, part.node()), part.readyNanos());
   }
 
   private @Nullable Part createRemote(String backend, PlanNode fragment, long relationSet) {
@@ -315,7 +310,13 @@ final class StatementBuilder {
       prediction = context.predictor.predictStatement(work);
     }
     double sendProbability = estimateSendProbability(keySets);
-    double runNanos = sendProbability * context.predictor.getRankingNanos(work, prediction.time());
+    boolean isBatched =
+        step.reduction() == Reduction.TOP_ROWS
+            || (draft.loop != null && (step.keySourceSet() | step.sentSet()) != 0);
+    double runNanos =
+        (isBatched ? LOOP_COST_RATIO : 1)
+            * sendProbability
+            * context.predictor.getRankingNanos(work, prediction.time());
     // A class that has run before will run again, which repays the compilation.
     double compileNanos =
         context.isFirstRun && context.repetitionDepth == 0
@@ -361,11 +362,7 @@ final class StatementBuilder {
     if (context.preference.pushesByRule() && relationSet != graph.getFullSet()) {
       draft.penalty += Preference.getProductPenalty(countProducts(fragment));
     }
-    PlanNode result = Operators.addFilter(remote, residualConjuncts);
-    if (!residualConjuncts.isEmpty()) {
-      context.trackRows(result, draft.annotations);
-    }
-    return new Part(relationSet, result, startNanos + nanos);
+    return new Part(relationSet, remote, startNanos + nanos);
   }
 
   private int countProducts(PlanNode node) {
@@ -445,11 +442,5 @@ final class StatementBuilder {
   private void setOperators(List<PlanNode> operators) {
     draft.operators = operators;
     draft.operatorColumns = Operators.collectInputColumns(operators, block.outputs());
-  }
-
-  private Set<Column> getNeededColumns(long relationSet) {
-    Set<Column> needed = new HashSet<>(draft.operatorColumns);
-    needed.addAll(graph.getJoinColumns(relationSet));
-    return needed;
   }
 }

@@ -24,17 +24,20 @@ public record Step(
     boolean isNested,
     List<Placement> nested) {
 
-  /** An operator that the statement applies below the remaining joins. */
+  /** An operator that the step applies below the remaining joins. */
   public enum Reduction {
     NONE,
     PARTIAL_AGGREGATION,
+    /** Cuts the statement to its first rows, which drive a batch loop. */
     TOP_ROWS,
     /** Removes the duplicates from the right input of a semi, anti or mark join. */
-    DISTINCT;
+    DISTINCT,
+    /** As {@link #TOP_ROWS}, but Shunter cuts the result of the step's joins. */
+    CENTRAL_TOP_ROWS;
 
     /** Tests whether this replaces one of the block's own operators, as only one step may. */
     boolean isBlockOperator() {
-      return this == PARTIAL_AGGREGATION || this == TOP_ROWS;
+      return this == PARTIAL_AGGREGATION || this == TOP_ROWS || this == CENTRAL_TOP_ROWS;
     }
   }
 
@@ -65,6 +68,11 @@ public record Step(
 
   public Step withKeys(long sourceSet, KeyMode mode) {
     return new Step(groupSet, sourceSet, sentSet, reduction, operatorCount, mode, isNested, nested);
+  }
+
+  Step withReduction(Reduction newReduction) {
+    return new Step(
+        groupSet, keySourceSet, sentSet, newReduction, operatorCount, keyMode, isNested, nested);
   }
 
   Step withNested(List<Placement> placements) {

@@ -2,6 +2,7 @@ package dev.shunter.planner.search;
 
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.planner.graph.JoinGraph;
 import dev.shunter.planner.search.SearchState.SharedPart;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The mutable successor of a {@link SearchState}, while one step is being applied. */
 final class StepDraft {
@@ -24,6 +26,7 @@ final class StepDraft {
   Step step;
   List<PlanNode> operators;
   Set<Column> operatorColumns;
+  LoopBuilder.@Nullable OpenLoop loop;
   double workNanos;
   double penalty;
 
@@ -34,6 +37,7 @@ final class StepDraft {
     sharedParts = new ArrayList<>(parent.sharedParts());
     operators = parent.operators();
     operatorColumns = parent.operatorColumns();
+    loop = parent.loop();
     workNanos = parent.workNanos();
     penalty = parent.penalty();
   }
@@ -41,6 +45,13 @@ final class StepDraft {
   KeyFilters getKeyFilters(int relationIndex) {
     return keyFilters.computeIfAbsent(
         relationIndex, _ -> new KeyFilters(new ArrayList<>(), new ArrayList<>()));
+  }
+
+  /** Returns the columns of a joined set that later joins and operators read, in a new set. */
+  Set<Column> collectNeededColumns(JoinGraph graph, long relationSet) {
+    Set<Column> needed = new HashSet<>(operatorColumns);
+    needed.addAll(graph.getJoinColumns(relationSet));
+    return needed;
   }
 
   SearchState buildState(List<Part> joinedParts) {
@@ -53,6 +64,7 @@ final class StepDraft {
         operators,
         operatorColumns,
         parent.isReduced() || step.reduction().isBlockOperator(),
+        loop,
         workNanos,
         penalty,
         annotations);

@@ -12,7 +12,6 @@ import dev.shunter.planner.graph.Operators;
 import dev.shunter.planner.graph.PartialAggregation;
 import dev.shunter.planner.graph.Relation;
 import dev.shunter.planner.graph.RelationSets;
-import dev.shunter.planner.graph.TopRows;
 import dev.shunter.planner.search.Step.KeyMode;
 import dev.shunter.planner.search.Step.Reduction;
 import java.util.ArrayList;
@@ -40,7 +39,6 @@ final class StepEnumerator {
   private final Map<String, Long> relationSetsByBackend = new LinkedHashMap<>();
   private final List<PlanNode> filteredRelations = new ArrayList<>();
   private final boolean hasAggregate;
-  private final boolean hasTopRows;
 
   StepEnumerator(SearchContext context, BlockBuilder builder) {
     this.context = context;
@@ -61,7 +59,6 @@ final class StepEnumerator {
     hasAggregate =
         context.pushdowns.getRestrictions().allowsReductions()
             && PartialAggregation.findAggregate(operators) >= 0;
-    hasTopRows = builder.allowsTopRows() && TopRows.find(operators) != null;
   }
 
   List<Step> listSteps(SearchState state) {
@@ -107,9 +104,24 @@ final class StepEnumerator {
         steps.add(Step.createStatement(1L << index, 0, Reduction.NONE, 1).withNested(List.of()));
       }
     }
+    addCentralCuts(state, steps);
     steps.removeIf(
         step -> !context.preference.allowsStep(step, state.readSet(), graph.getFullSet()));
     return steps;
+  }
+
+  /**
+   * Adds a variant of each plain step whose result could drive a loop over the unread relations.
+   */
+  private void addCentralCuts(SearchState state, List<Step> steps) {
+    for (Step step : state.isReduced() ? List.<Step>of() : List.copyOf(steps)) {
+      long readSet = state.readSet() | step.groupSet();
+      if (step.reduction() == Reduction.NONE
+          && readSet != graph.getFullSet()
+          && builder.canDriveLoop(graph.findComponent(step.groupSet(), readSet))) {
+        steps.add(step.withReduction(Reduction.CENTRAL_TOP_ROWS));
+      }
+    }
   }
 
   /** Returns the smallest relations of {@code candidateSet}, and its first one. */
@@ -197,7 +209,7 @@ final class StepEnumerator {
     Relation.Dependency detached = graph.findDetached(groupSet | sentSet);
     if (detached != null && detached.ignoresDuplicates()) {
       variants.add(Step.createStatement(groupSet, 0, Reduction.DISTINCT, 0));
-    } else if (!state.isReduced() && (hasAggregate || (hasTopRows && !isWhole))) {
+    } else if (!state.isReduced() && (hasAggregate || builder.canDriveLoop(groupSet | sentSet))) {
       Reduction reduction = hasAggregate ? Reduction.PARTIAL_AGGREGATION : Reduction.TOP_ROWS;
       variants.add(Step.createStatement(groupSet, sentSet, reduction, 0));
     }

@@ -176,7 +176,7 @@ final class SubqueryPlanner {
   private @Nullable BlockPlan placeBlock(
       PlanNode node, boolean isRepeated, Iterator<Placement> recorded) {
     context.repetitionDepth += isRepeated ? 1 : 0;
-    BlockBuilder builder = new BlockBuilder(context, Block.parse(node), false);
+    BlockBuilder builder = new BlockBuilder(context, Block.parse(node));
     BlockPlan plan;
     if (context.isFinal) {
       plan = recorded.hasNext() ? builder.rebuildPlan(recorded.next()) : null;

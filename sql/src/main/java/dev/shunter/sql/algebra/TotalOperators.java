@@ -62,7 +62,8 @@ public final class TotalOperators {
               Union _,
               With _,
               Reference _,
-              Recursion _ ->
+              Recursion _,
+              PlanNode.BatchLoop _ ->
               Stream.empty();
           case Join join ->
               describeUnless(

@@ -1,0 +1,56 @@
+package dev.shunter.systemtest.sql;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static dev.shunter.systemtest.support.Queries.readRows;
+import static dev.shunter.systemtest.support.Queries.readValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import dev.shunter.systemtest.support.Policies;
+import dev.shunter.systemtest.support.SharedFixtures;
+
+/**
+ * Each query moves thousands of rows without ranges beside its keys, or without a batch loop. The
+ * policy {@code prior} reads no copies and learns nothing, so its counts repeat.
+ */
+class TransferredRowsTest {
+  private static final int RANDOM_PLAN_COUNT = 25;
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          a key and a range; 50; SELECT e.event_id FROM warehouse.shipments s JOIN events.carrier_events e ON e.carrier_id = s.carrier_id AND e.occurred_at BETWEEN s.delivered_at - interval '1 hour' AND s.delivered_at WHERE s.shipment_id = 7001 ORDER BY 1
+          distant ranges in an outer join; 100; SELECT s.shipment_id, e.event_id FROM warehouse.shipments s LEFT JOIN events.carrier_events e ON e.carrier_id = s.carrier_id AND e.occurred_at BETWEEN s.delivered_at - interval '1 day' AND s.delivered_at WHERE s.shipment_id IN (5, 3000, 7001, 9000, 14000, 15000) ORDER BY 1, 2
+          distant ranges without a key; 150; SELECT s.shipment_id, (SELECT sum(o.total_amount) FROM sales.orders o WHERE o.ordered_at > s.delivered_at - interval '1 day' AND o.ordered_at < s.delivered_at) FROM warehouse.shipments s WHERE s.shipment_id IN (5, 7001, 14000) ORDER BY 1
+          the day of a timestamp in an anti join; 100; SELECT s.shipment_id FROM warehouse.shipments s WHERE s.shipment_id IN (5, 3000, 7001, 9000, 14000) AND NOT EXISTS (SELECT FROM events.carrier_events e WHERE e.carrier_id = s.carrier_id AND e.occurred_at::date = s.ship_date) ORDER BY 1
+          dates between timestamps; 100; SELECT e.event_id, s.shipment_id FROM events.carrier_events e JOIN warehouse.shipments s ON s.carrier_id = e.carrier_id AND s.ship_date BETWEEN e.occurred_at - interval '3 days' AND e.occurred_at WHERE e.event_id IN (5, 4000, 9000, 19000) ORDER BY 1, 2
+          ranges in the lake; 300; SELECT o.order_id, i.invoice_id FROM sales.orders o JOIN lake.invoices i ON i.issued_on BETWEEN o.promised_date AND o.promised_date + 1 WHERE o.order_id IN (500, 5000, 9000) ORDER BY 1, 2
+          a top-N of selective joins; 5000; SELECT s.shipment_id, c.name FROM warehouse.shipments s JOIN sales.orders o ON o.order_id = s.order_id JOIN sales.customers c ON c.customer_id = o.customer_id WHERE o.priority = 1 AND EXISTS (SELECT FROM events.carrier_events e WHERE e.shipment_id = s.shipment_id) ORDER BY s.revenue DESC, s.shipment_id LIMIT 5 OFFSET 2
+          a limit in a subquery; 3000; SELECT count(*), count(occurred_at) FROM (SELECT e.occurred_at FROM sales.orders o JOIN warehouse.shipments s ON s.order_id = o.order_id JOIN events.carrier_events e ON e.shipment_id = s.shipment_id WHERE e.event_type = 'delayed' AND s.delivered_at::date > o.promised_date LIMIT 10) examples
+          EXISTS; 1000; SELECT EXISTS (SELECT FROM sales.orders o JOIN warehouse.shipments s ON s.order_id = o.order_id WHERE s.cost < o.total_amount)
+          sort keys of two tables; 3000; SELECT o.ordered_at, s.shipment_id FROM sales.orders o JOIN warehouse.shipments s ON s.order_id = o.order_id WHERE s.is_late ORDER BY o.ordered_at, s.shipment_id DESC LIMIT 20
+          a computed sort key; 3000; SELECT s.shipment_id, o.status FROM warehouse.shipments s JOIN sales.orders o ON o.order_id = s.order_id WHERE NOT EXISTS (SELECT FROM lake.invoices i WHERE i.order_id = o.order_id AND i.currency = 'EUR') ORDER BY s.revenue - s.cost DESC, s.shipment_id LIMIT 10
+          ties; 3000; WITH latest AS MATERIALIZED (SELECT o.order_id, s.shipment_id FROM sales.orders o JOIN warehouse.shipments s ON s.order_id = o.order_id WHERE s.is_late ORDER BY o.order_id DESC FETCH FIRST 15 ROWS WITH TIES) SELECT * FROM latest ORDER BY 1, 2
+          """)
+  void movesFewRowsForTheReferenceAnswer(String name, long maximumRowCount, String query) throws SQLException {
+    try (Connection reference = SharedFixtures.getReference().openConnection();
+        Connection connection = SharedFixtures.openConnection(SharedFixtures.getRealSandbox(), 0)) {
+      List<List<String>> expected = readRows(reference, query);
+      for (int index = 0; index < RANDOM_PLAN_COUNT; index++) {
+        String policy = Policies.applyPolicy(connection, "random", query, index);
+        assertThat(readRows(connection, query)).as("%s under %s", name, policy).isEqualTo(expected);
+      }
+      Policies.applyPolicy(connection, "prior", query, 0);
+      assertThat(readRows(connection, query)).as(name).isEqualTo(expected);
+      List<String> record =
+          readRows(connection, "SELECT transferred_rows, placement FROM shunter.local_queries WHERE observation_id = ?", readValue(connection, "SHOW shunter.last_observation_id")).getFirst();
+      assertThat(Long.parseLong(record.getFirst())).as("%s by %s", name, record.getLast()).isBetween(1L, maximumRowCount);
+    }
+  }
+}

@@ -1,5 +1,10 @@
 package dev.shunter.planner.graph;
 
+import dev.shunter.sql.parameter.Constants;
+import dev.shunter.sql.rewrite.LimitPushdown;
+import dev.shunter.sql.algebra.Nodes;
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -61,7 +66,7 @@ final class JoinGraphBuilder {
         joinCount++;
         long leftSet = flatten(join.left());
         if (join.kind() != JoinKind.INNER) {
-          return leftSet | addRelation(join.right(), createDependency(join, leftSet));
+          return leftSet | addRelation(limitExistenceTest(join), createDependency(join, leftSet));
         }
         long rightSet = flatten(join.right());
         pendingConjuncts.addAll(Expressions.splitConjuncts(join.condition()));
@@ -73,7 +78,14 @@ final class JoinGraphBuilder {
     }
   }
 
-  /** Tests whether a projection hides a column that another relation also produces. */
+  /** Returns the right input of {@code join}, cut to one row if any row gives the same result. */
+private static PlanNode limitExistenceTest(Join join) {
+ boolean needsOneRow = !Nodes.outputsRight(join.kind())
+   && PlanExpressions.getOwn(join).stream().noneMatch(test -> Predicates.usesAny(test, join.right().columns()));
+ return needsOneRow ? LimitPushdown.limitRows(join.right(), Constants.createBigint(1)) : join.right();
+}
+
+/** Tests whether a projection hides a column that another relation also produces. */
   private boolean isShadowed(Project project) {
     return project.input().columns().stream().anyMatch(relationIndexes::containsKey);
   }

@@ -118,7 +118,7 @@ final class LoopBuilder {
             .freezeFactors()
             .multiply(
                 context.createClassFactor(
-                    Hashes.combine(outputEstimate.shape(), inputEstimate.shape()),
+                    outputEstimate.shape(),
                     SURVIVAL_DEVIATION));
     double fetchRatio = FETCH_MARGIN / Math.min(1, survivalRate.getValue());
     double neededFetchCount = fetchRatio * estimateNeededCount();

@@ -54,8 +54,8 @@ private final QueryGenerator queries;
         isLateral
             ? "true"
             : generateJoinCondition(choices.fork(), left.columns(), right.columns(), needsEquality);
-    if (choices.drawChance(20)) {
-      condition +=
+    // PostgreSQL refuses a full join whose only condition is no equality.
+if (choices.drawChance(20) && !(needsEquality && condition.equals("true"))) { condition +=
           " AND "
               + new ExpressionGenerator(queries, columns, 0).generatePredicate(choices.fork(), 2);
     }

@@ -35,7 +35,7 @@ class TransferredRowsTest {
           a limit in a subquery; 3000; SELECT count(*), count(occurred_at) FROM (SELECT e.occurred_at FROM sales.orders o JOIN warehouse.shipments s ON s.order_id = o.order_id JOIN events.carrier_events e ON e.shipment_id = s.shipment_id WHERE e.event_type = 'delayed' AND s.delivered_at::date > o.promised_date LIMIT 10) examples
           EXISTS; 1000; SELECT EXISTS (SELECT FROM sales.orders o JOIN warehouse.shipments s ON s.order_id = o.order_id WHERE s.cost < o.total_amount)
           sort keys of two tables; 3000; SELECT o.ordered_at, s.shipment_id FROM sales.orders o JOIN warehouse.shipments s ON s.order_id = o.order_id WHERE s.is_late ORDER BY o.ordered_at, s.shipment_id DESC LIMIT 20
-          a computed sort key; 3000; SELECT s.shipment_id, o.status FROM warehouse.shipments s JOIN sales.orders o ON o.order_id = s.order_id WHERE NOT EXISTS (SELECT FROM lake.invoices i WHERE i.order_id = o.order_id AND i.currency = 'EUR') ORDER BY s.revenue - s.cost DESC, s.shipment_id LIMIT 10
+          a computed sort key; 8000; SELECT s.shipment_id, o.status FROM warehouse.shipments s JOIN sales.orders o ON o.order_id = s.order_id WHERE NOT EXISTS (SELECT FROM events.carrier_events e WHERE e.shipment_id = s.shipment_id) ORDER BY s.revenue - s.cost DESC, s.shipment_id LIMIT 10
           ties; 3000; WITH latest AS MATERIALIZED (SELECT o.order_id, s.shipment_id FROM sales.orders o JOIN warehouse.shipments s ON s.order_id = o.order_id WHERE s.is_late ORDER BY o.order_id DESC FETCH FIRST 15 ROWS WITH TIES) SELECT * FROM latest ORDER BY 1, 2
           """)
   void movesFewRowsForTheReferenceAnswer(String name, long maximumRowCount, String query) throws SQLException {

@@ -1,10 +1,5 @@
 package dev.shunter.planner.graph;
 
-import dev.shunter.sql.parameter.Constants;
-import dev.shunter.sql.rewrite.LimitPushdown;
-import dev.shunter.sql.algebra.Nodes;
-import dev.shunter.sql.algebra.PlanExpressions;
-import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -19,6 +14,11 @@ import dev.shunter.core.plan.PlanNode.Join;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.planner.graph.JoinGraph.Conjunct;
 import dev.shunter.planner.graph.Relation.Dependency;
+import dev.shunter.sql.algebra.Nodes;
+import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.Predicates;
+import dev.shunter.sql.parameter.Constants;
+import dev.shunter.sql.rewrite.LimitPushdown;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -79,13 +79,17 @@ final class JoinGraphBuilder {
   }
 
   /** Returns the right input of {@code join}, cut to one row if any row gives the same result. */
-private static PlanNode limitExistenceTest(Join join) {
- boolean needsOneRow = !Nodes.outputsRight(join.kind())
-   && PlanExpressions.getOwn(join).stream().noneMatch(test -> Predicates.usesAny(test, join.right().columns()));
- return needsOneRow ? LimitPushdown.limitRows(join.right(), Constants.createBigint(1)) : join.right();
-}
+  private static PlanNode limitExistenceTest(Join join) {
+    boolean needsOneRow =
+        !Nodes.outputsRight(join.kind())
+            && PlanExpressions.getOwn(join).stream()
+                .noneMatch(test -> Predicates.usesAny(test, join.right().columns()));
+    return needsOneRow
+        ? LimitPushdown.limitRows(join.right(), Constants.createBigint(1))
+        : join.right();
+  }
 
-/** Tests whether a projection hides a column that another relation also produces. */
+  /** Tests whether a projection hides a column that another relation also produces. */
   private boolean isShadowed(Project project) {
     return project.input().columns().stream().anyMatch(relationIndexes::containsKey);
   }

@@ -15,7 +15,6 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
-import dev.shunter.model.Hashes;
 import dev.shunter.planner.estimation.CountSource;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.RowEstimate;
@@ -116,10 +115,7 @@ final class LoopBuilder {
             .getRows()
             .divide(inputEstimate.getRows())
             .freezeFactors()
-            .multiply(
-                context.createClassFactor(
-                    outputEstimate.shape(),
-                    SURVIVAL_DEVIATION));
+            .multiply(context.createClassFactor(outputEstimate.shape(), SURVIVAL_DEVIATION));
     double fetchRatio = FETCH_MARGIN / Math.min(1, survivalRate.getValue());
     double neededFetchCount = fetchRatio * estimateNeededCount();
     int keyCount = chooseKeyCount(input, backend != null, neededFetchCount);

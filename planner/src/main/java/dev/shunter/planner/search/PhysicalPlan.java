@@ -1,6 +1,5 @@
 package dev.shunter.planner.search;
 
-import java.util.HashSet;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.model.Hashes;
@@ -14,6 +13,7 @@ import dev.shunter.planner.search.PlanAnnotation.Count;
 import dev.shunter.planner.search.PlanAnnotation.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

@@ -14,7 +14,7 @@ final class FromGenerator {
 
   private static final List<ValueKind> TIME_KINDS = List.of(ValueKind.DATE, ValueKind.TIMESTAMP);
 
-private final QueryGenerator queries;
+  private final QueryGenerator queries;
   private final List<Term> outerScope;
   private final int depth;
 
@@ -55,7 +55,8 @@ private final QueryGenerator queries;
             ? "true"
             : generateJoinCondition(choices.fork(), left.columns(), right.columns(), needsEquality);
     // PostgreSQL refuses a full join whose only condition is no equality.
-if (choices.drawChance(20) && !(needsEquality && condition.equals("true"))) { condition +=
+    if (choices.drawChance(20) && !(needsEquality && condition.equals("true"))) {
+      condition +=
           " AND "
               + new ExpressionGenerator(queries, columns, 0).generatePredicate(choices.fork(), 2);
     }
@@ -118,20 +119,37 @@ if (choices.drawChance(20) && !(needsEquality && condition.equals("true"))) { co
       if (!conditions.isEmpty()) {
         return choices.drawElement(conditions)
             + (choices.drawChance(10) ? " AND " + choices.drawElement(conditions) : "")
- + (choices.drawChance(15) ? generateFurtherConditions(choices.fork(), leftColumns, rightColumns) : ""); } } return "true"; }
-
-/** Returns up to two comparisons of columns of one kind, each preceded by AND. */
-private static String generateFurtherConditions(Choices choices, List<Term> leftColumns, List<Term> rightColumns) {
-  StringBuilder conditions = new StringBuilder();
-  for (int count = 1 + choices.drawInteger(2); count > 0; count--) {
-    Term left = choices.drawElement(leftColumns);
-    List<Term> partners = rightColumns.stream().filter(right -> right.kind() == left.kind() || TIME_KINDS.containsAll(List.of(left.kind(), right.kind()))).toList();
-    if (!partners.isEmpty()) {
-      conditions.append(" AND ").append(left.sql()).append(choices.drawElement(List.of(" <= ", " >= ", " < ", " > ", " = "))).append(choices.drawElement(partners).sql());
+            + (choices.drawChance(15)
+                ? generateFurtherConditions(choices.fork(), leftColumns, rightColumns)
+                : "");
+      }
     }
+    return "true";
   }
-  return conditions.toString();
-}
+
+  /** Returns up to two comparisons of columns of one kind, each preceded by AND. */
+  private static String generateFurtherConditions(
+      Choices choices, List<Term> leftColumns, List<Term> rightColumns) {
+    StringBuilder conditions = new StringBuilder();
+    for (int count = 1 + choices.drawInteger(2); count > 0; count--) {
+      Term left = choices.drawElement(leftColumns);
+      List<Term> partners =
+          rightColumns.stream()
+              .filter(
+                  right ->
+                      right.kind() == left.kind()
+                          || TIME_KINDS.containsAll(List.of(left.kind(), right.kind())))
+              .toList();
+      if (!partners.isEmpty()) {
+        conditions
+            .append(" AND ")
+            .append(left.sql())
+            .append(choices.drawElement(List.of(" <= ", " >= ", " < ", " > ", " = ")))
+            .append(choices.drawElement(partners).sql());
+      }
+    }
+    return conditions.toString();
+  }
 
   private Relation generateSource(Choices choices, List<Term> visibleColumns) {
     int choice = choices.drawInteger(100);

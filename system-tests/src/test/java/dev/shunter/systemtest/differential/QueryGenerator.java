@@ -84,9 +84,9 @@ final class QueryGenerator {
           true);
     }
     if (choice >= 55 && choice < 65) {
- return new Query(prefix + generateTopRows(bodyChoices), true, false);
-}
-boolean isOrdered = choice >= 65;
+      return new Query(prefix + generateTopRows(bodyChoices), true, false);
+    }
+    boolean isOrdered = choice >= 65;
     Relation query =
         generateBody(
             bodyChoices,
@@ -101,13 +101,19 @@ boolean isOrdered = choice >= 65;
   }
 
   /** Generates the first rows of a join by its plain columns, which a batch loop can find. */
-private String generateTopRows(Choices choices) {
- Relation source = generateFilteredSource(choices.fork(), List.of(), 2);
- List<Term> items = Stream.generate(() -> choices.drawElement(source.columns()).makeCanonical()).limit(1 + choices.drawInteger(3)).toList();
- return "SELECT " + formatSelectList(items) + source.sql() + generateOrdering(choices.fork(), new Relation("", items));
-}
+  private String generateTopRows(Choices choices) {
+    Relation source = generateFilteredSource(choices.fork(), List.of(), 2);
+    List<Term> items =
+        Stream.generate(() -> choices.drawElement(source.columns()).makeCanonical())
+            .limit(1 + choices.drawInteger(3))
+            .toList();
+    return "SELECT "
+        + formatSelectList(items)
+        + source.sql()
+        + generateOrdering(choices.fork(), new Relation("", items));
+  }
 
-private String generateWith(Choices choices) {
+  private String generateWith(Choices choices) {
     Optional<Relation> lanesTable =
         tables.stream().filter(table -> table.sql().equals("routes.lanes")).findFirst();
     if (choices.drawChance(20) && lanesTable.isPresent()) {

@@ -1,16 +1,16 @@
 package dev.shunter.systemtest.sql;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.shunter.systemtest.support.Queries.readRows;
 import static dev.shunter.systemtest.support.Queries.readValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.systemtest.support.Policies;
+import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import dev.shunter.systemtest.support.Policies;
-import dev.shunter.systemtest.support.SharedFixtures;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Each query moves thousands of rows without ranges beside its keys, or without a batch loop. The
@@ -38,7 +38,8 @@ class TransferredRowsTest {
           a computed sort key; 8000; SELECT s.shipment_id, o.status FROM warehouse.shipments s JOIN sales.orders o ON o.order_id = s.order_id WHERE NOT EXISTS (SELECT FROM events.carrier_events e WHERE e.shipment_id = s.shipment_id) ORDER BY s.revenue - s.cost DESC, s.shipment_id LIMIT 10
           ties; 3000; WITH latest AS MATERIALIZED (SELECT o.order_id, s.shipment_id FROM sales.orders o JOIN warehouse.shipments s ON s.order_id = o.order_id WHERE s.is_late ORDER BY o.order_id DESC FETCH FIRST 15 ROWS WITH TIES) SELECT * FROM latest ORDER BY 1, 2
           """)
-  void movesFewRowsForTheReferenceAnswer(String name, long maximumRowCount, String query) throws SQLException {
+  void movesFewRowsForTheReferenceAnswer(String name, long maximumRowCount, String query)
+      throws SQLException {
     try (Connection reference = SharedFixtures.getReference().openConnection();
         Connection connection = SharedFixtures.openConnection(SharedFixtures.getRealSandbox(), 0)) {
       List<List<String>> expected = readRows(reference, query);
@@ -49,8 +50,14 @@ class TransferredRowsTest {
       Policies.applyPolicy(connection, "prior", query, 0);
       assertThat(readRows(connection, query)).as(name).isEqualTo(expected);
       List<String> record =
-          readRows(connection, "SELECT transferred_rows, placement FROM shunter.local_queries WHERE observation_id = ?", readValue(connection, "SHOW shunter.last_observation_id")).getFirst();
-      assertThat(Long.parseLong(record.getFirst())).as("%s by %s", name, record.getLast()).isBetween(1L, maximumRowCount);
+          readRows(
+                  connection,
+                  "SELECT transferred_rows, placement FROM shunter.local_queries WHERE observation_id = ?",
+                  readValue(connection, "SHOW shunter.last_observation_id"))
+              .getFirst();
+      assertThat(Long.parseLong(record.getFirst()))
+          .as("%s by %s", name, record.getLast())
+          .isBetween(1L, maximumRowCount);
     }
   }
 }

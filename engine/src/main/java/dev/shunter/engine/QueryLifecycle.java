@@ -5,7 +5,6 @@ import dev.shunter.cluster.CommitResult;
 import dev.shunter.cluster.NoQuorumException;
 import dev.shunter.cluster.StatementTicket;
 import dev.shunter.cluster.VersionedModel;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.BatchSource;
@@ -40,7 +39,6 @@ final class QueryLifecycle {
   private final RequestSource requests;
   private final StatementTicket<Model> ticket;
   private final long startNanos = System.nanoTime();
-  private final RepeatTimeBudget repeatBudget = new RepeatTimeBudget();
   private final QueryAdmission admission;
   private VersionedModel<Model> model;
   private long planningNanos;
@@ -139,7 +137,6 @@ final class QueryLifecycle {
         0,
         Attempt.Kind.QUERY,
         request.user(),
-        repeatBudget,
         admission);
   }
 

@@ -2,7 +2,6 @@ package dev.shunter.executor;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.scheduler.queue.QueryAdmission;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param retainedSnapshots by backend name, pinned for the query or from its earlier attempt
  * @param user the user whose share of each queue the attempt takes
  * @param tableSizes returns the model's row count of a table, or NaN; null forbids reading copies
- * @param repeatBudget shared by all attempts of the query
  * @param admission shared by all attempts of the query
  */
 public record ExecutionRequest(
@@ -34,7 +32,6 @@ public record ExecutionRequest(
     Map<String, RetainedSnapshot> retainedSnapshots,
     String user,
     @Nullable ToDoubleFunction<Table> tableSizes,
-    RepeatTimeBudget repeatBudget,
     QueryAdmission admission) {
 
   /** Creates the request of a first attempt, on behalf of no user, that reads no copy. */
@@ -55,7 +52,6 @@ public record ExecutionRequest(
         Map.of(),
         "",
         null,
-        new RepeatTimeBudget(),
         new QueryAdmission(0));
   }
 
@@ -71,7 +67,6 @@ public record ExecutionRequest(
         retainedSnapshots,
         user,
         newTableSizes,
-        repeatBudget,
         admission);
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.scheduler.queue.QueryAdmission;
@@ -89,7 +88,6 @@ class AdmissionTest {
         Map.of(),
         "",
         null,
-        new RepeatTimeBudget(),
         new QueryAdmission(queueTimeout.toNanos()));
   }
 

@@ -6,7 +6,6 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.RelationFilter;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
@@ -65,7 +64,6 @@ record NestedExecution(
             Map.of(),
             user,
             null,
-            new RepeatTimeBudget(),
             new QueryAdmission(0));
     try (Execution execution = executor.createExecution(request)) {
       // A heavy fragment is never restarted in another lane.

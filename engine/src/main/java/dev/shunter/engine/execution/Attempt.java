@@ -3,7 +3,6 @@ package dev.shunter.engine.execution;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.PushdownRejectedException;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -66,7 +65,6 @@ public final class Attempt {
       long rowCap,
       Kind kind,
       String user,
-      RepeatTimeBudget repeatBudget,
       QueryAdmission admission) {}
 
   public record RunningPlan(PhysicalPlan plan, Execution execution, long startNanos) {}

@@ -1,7 +1,6 @@
 package dev.shunter.engine.execution;
 
 import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.scheduler.queue.QueryAdmission;
 
 /** Creates the limits of an attempt that answers no client. */
@@ -16,7 +15,6 @@ public final class ExperimentLimits {
         rowCap,
         Attempt.Kind.EXPERIMENT,
         "",
-        new RepeatTimeBudget(),
         new QueryAdmission(0));
   }
 }

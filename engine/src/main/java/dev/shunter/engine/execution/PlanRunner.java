@@ -91,7 +91,6 @@ public final class PlanRunner {
             retainedSnapshots,
             limits.user(),
             tableSizes,
-            limits.repeatBudget(),
             limits.admission()));
   }
 

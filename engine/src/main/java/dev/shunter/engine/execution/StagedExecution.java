@@ -3,7 +3,6 @@ package dev.shunter.engine.execution;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.connector.RepeatTimeBudget;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.BatchSource;
@@ -191,7 +190,6 @@ final class StagedExecution {
             0,
             Attempt.Kind.QUERY,
             limits.user(),
-            new RepeatTimeBudget(),
             limits.admission());
     List<RowSample> samples = new CopyOnWriteArrayList<>();
     List<Attempt> attempts = new ArrayList<>();

@@ -10,11 +10,6 @@ public final class ExperimentLimits {
   public static Attempt.Limits createLimits(
       long deadlineNanos, CancellationToken cancellation, long rowCap) {
     return new Attempt.Limits(
-        deadlineNanos,
-        cancellation,
-        rowCap,
-        Attempt.Kind.EXPERIMENT,
-        "",
-        new QueryAdmission(0));
+        deadlineNanos, cancellation, rowCap, Attempt.Kind.EXPERIMENT, "", new QueryAdmission(0));
   }
 }

@@ -48,7 +48,7 @@ final class LoadPlanner {
 
   private static final long MINIMUM_LOAD_BYTE_LIMIT = 1 << 20;
   private static final int TIMEOUT_RATIO = 20;
-  private static final long SHORTEST_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long SHORTEST_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long LONGEST_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** One statement for {@code candidates}, which are regions on the same column of a table. */
@@ -207,7 +207,7 @@ final class LoadPlanner {
       if (victims != null
           && EVICTION_RATIO * Inventory.sumBenefit(victims)
               <= candidate.benefitNanos()
-                  - (double) candidate.loadNanos() / TableDemand.PAYBACK_RATIO) {
+                  - (double) candidate.loadNanos() / Segment.PAYBACK_RATIO) {
         inventory.evictItems(victims);
       } else {
         batch.removeLast();
@@ -269,8 +269,7 @@ final class LoadPlanner {
                 MINIMUM_LOAD_BYTE_LIMIT + SIZE_TOLERANCE * byteCount),
             loadNanos,
             System.nanoTime()
-                + Math.clamp(
-                    TIMEOUT_RATIO * loadNanos, SHORTEST_TIMEOUT_NANOS, LONGEST_TIMEOUT_NANOS)));
+                + Math.clamp(Math.max(TIMEOUT_RATIO * loadNanos, (long) batch.getFirst().benefitNanos()), SHORTEST_TIMEOUT_NANOS, LONGEST_TIMEOUT_NANOS)));
   }
 
   private long getByteLimit(BackendCopies backend) {

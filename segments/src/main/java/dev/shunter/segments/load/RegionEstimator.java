@@ -21,7 +21,7 @@ final class RegionEstimator {
   /** The width changes only by at least this power of two, since that discards recorded demand. */
   private static final int MINIMUM_SHIFT_CHANGE = 2;
 
-  private static final int MAXIMUM_SHIFT_INCREASE = 6;
+  private static final int MAXIMUM_SHIFT_INCREASE = 7;
   private static final int MAXIMUM_SHIFT = 56;
   private static final long SHORTEST_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMinutes(10).toNanos();
@@ -41,8 +41,8 @@ final class RegionEstimator {
   /** {@code type} is that of the column, or null for the whole table. */
   RegionEstimator(@Nullable Type type, int targetRowCount) {
     this.targetRowCount = targetRowCount;
-    // One day, about an hour, or 64 integers.
-    shift = type == null || type.kind() == TypeKind.DATE ? 0 : Types.isInteger(type) ? 6 : 32;
+    // One day or integer, or about an hour.
+ shift = type == null || type.kind() == TypeKind.DATE || Types.isInteger(type) ? 0 : 32;
   }
 
   /** Returns the binary logarithm of a bucket's width. */
@@ -70,11 +70,11 @@ final class RegionEstimator {
 
   /** Records the rows of a region, and returns whether the width of buckets has changed. */
   boolean recordRowCount(Region region, double rowCount) {
-    if (region.low() == Long.MIN_VALUE || region.high() == Long.MAX_VALUE || rowCount == 0) {
+    if (region.low() == Long.MIN_VALUE || region.high() == Long.MAX_VALUE || (rowCount == 0 && (shift > 0 || hasMeasuredDensity()))) {
       return false;
     }
     keyCount += countKeys(region);
-    rangeRowCount += rowCount;
+    rangeRowCount += Math.max(1, rowCount);
     int bestShift =
         Math.clamp(
             Math.round(DoubleMath.log2(targetRowCount * keyCount / rangeRowCount)),
@@ -109,7 +109,7 @@ final class RegionEstimator {
     boolean isRepeated = nowNanos - resumptionNanos < PAUSE_RATIO * pauseNanos;
     pauseNanos =
         Math.clamp(
-            Math.max(PAUSE_RATIO * wastedNanos, isRepeated ? 2 * pauseNanos : 0),
+            Math.max(wastedNanos, isRepeated ? 2 * pauseNanos : 0),
             SHORTEST_PAUSE_NANOS,
             LONGEST_PAUSE_NANOS);
     resumptionNanos = nowNanos + pauseNanos;

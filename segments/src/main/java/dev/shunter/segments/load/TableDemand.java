@@ -19,11 +19,14 @@ import java.util.stream.Stream;
 
 /** The recent misses of one table, by the regions that would have served them. Not thread-safe. */
 final class TableDemand {
-  /** A load must pay for itself within this many times the period that benefits are summed over. */
-  static final int PAYBACK_RATIO = 4;
+  
 
   private static final double MINIMUM_MISS_COUNT = 4;
-  private static final int MAXIMUM_REGION_COUNT = 1 << 15;
+  
+ /** A table is observed for this multiple of a load's duration, so that small regions go first. */
+ private static final int OBSERVATION_RATIO = 3;
+
+ private static final int MAXIMUM_REGION_COUNT = 1 << 15;
 
   /** A column is loaded if its scans have at least this share of the table's backend time. */
   private static final double MINIMUM_COLUMN_SHARE = 0.005;
@@ -50,7 +53,7 @@ final class TableDemand {
   /** The sizes of evicted segments, and lower bounds from loads that exceeded their limit. */
   private final Map<Region, Long> knownByteCounts = new HashMap<>();
 
-  private double totalNanos;
+  private final long creationNanos = System.nanoTime(); private double totalNanos;
   private double tableRowCount = Double.NaN;
   private double bytesPerValue = PRIOR_BYTES_PER_VALUE;
   private int resetCount;
@@ -131,15 +134,14 @@ final class TableDemand {
     List<Candidate> candidates = new ArrayList<>();
     double bytesPerRow = bytesPerValue * Math.max(1, selectColumns().cardinality());
     long statementNanos = copy.getStatementDuration().getNanos();
-    demands.forEach(
-        (region, demand) -> {
-          if (demand.missCount < MINIMUM_MISS_COUNT) {
-            return;
-          }
-          RegionEstimator estimator = getEstimator(region.columnIndex());
+    long ageNanos = System.nanoTime() - creationNanos;
+ demands.forEach((region, demand) -> { RegionEstimator estimator = getEstimator(region.columnIndex());
+ // The first, narrow regions of a column measure its density, and may never be missed twice.
+ Demand counted = estimator.hasMeasuredDensity() ? demand : demands.getOrDefault(Region.WHOLE_TABLE, demand);
+ if (counted.missCount < MINIMUM_MISS_COUNT) { return; }
           double rowCount = estimateRowCount(region, bytesPerRow);
           long loadNanos = statementNanos + (long) (rowCount * estimator.getNanosPerRow());
-          if (PAYBACK_RATIO * demand.nanos >= loadNanos && !estimator.isPaused()) {
+          if (Segment.PAYBACK_RATIO * demand.nanos >= loadNanos && ageNanos > OBSERVATION_RATIO * loadNanos && !estimator.isPaused()) {
             long byteCount = MINIMUM_BYTE_COUNT + (long) (rowCount * bytesPerRow);
             List<Segment> replaced = copy.getSegmentMap().findConflicting(region);
             long addedByteCount =

@@ -84,7 +84,7 @@ public final class FragmentRead {
     isHit =
         unresolvedLeaves.isEmpty()
             && (nanos < NEGLIGIBLE_LOCAL_NANOS
-                || nanos / STATEMENT_COST_RATIO < getStatementNanos());
+                || nanos / STATEMENT_COST_RATIO < Math.max(estimateNanos, getStatementNanos()));
   }
 
   /** Tests whether the fragment should be evaluated on segments. */
@@ -101,10 +101,8 @@ public final class FragmentRead {
     return fragment;
   }
 
-  /** Returns the backend time that a hit saves. A plan's estimate can predate all measurements. */
-  long getStatementNanos() {
-    return Math.max(estimateNanos, fragment.getStatementDuration().getNanos());
-  }
+  /** Returns the backend time that a hit saves. The model's estimate fits the parameters, but includes the load at the time of the search. */
+ long getStatementNanos() { long unloadedNanos = fragment.getStatementDuration().getNanos(); return unloadedNanos == 0 ? estimateNanos : Math.max(unloadedNanos, (long) Math.sqrt((double) unloadedNanos * estimateNanos)); }
 
   List<ScanRead> listReads() {
     List<ScanRead> found = new ArrayList<>(reads.length);

@@ -21,7 +21,9 @@ public final class Barriers {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** One reading. Its scopes are constant once it has started. */
+  private static final int BARRIERS_PER_TIMEOUT = 8;
+
+ /** One reading. Its scopes are constant once it has started. */
   private static final class Round {
     final Set<CopySource.Scope> scopes = new HashSet<>();
     final CompletableFuture<Map<CopySource.Scope, TableState>> states = new CompletableFuture<>();
@@ -36,7 +38,7 @@ public final class Barriers {
   private @Nullable Round startedRound;
   private @Nullable Round nextRound;
   private boolean isReading;
-  private long roundCount;
+  private long roundCount; private volatile long recentNanos;
   private volatile long resumptionNanos = System.nanoTime();
 
   public Barriers(BackendAccess backend) {
@@ -71,7 +73,10 @@ public final class Barriers {
     return System.nanoTime() - resumptionNanos < 0;
   }
 
-  public synchronized long getRoundCount() {
+  /** Extends a wait for changes as far as load would also delay a statement in their place. */
+ long scaleTimeout(long unloadedNanos) { return Math.clamp(BARRIERS_PER_TIMEOUT * recentNanos, unloadedNanos, TIMEOUT_NANOS / 4); }
+
+ public synchronized long getRoundCount() {
     return roundCount;
   }
 
@@ -100,7 +105,7 @@ public final class Barriers {
                         .getCopySource()
                         .readBarrier(startRound(round), round.jointScopes, deadlineNanos)));
         long nanos = System.nanoTime() - round.startNanos;
-        duration.addSample(nanos);
+        duration.addSample(nanos); recentNanos = (3 * recentNanos + nanos) / 4;
         if (hasNextRound()) {
           // Under load, barriers then take half of a connection's time instead of all.
           LockSupport.parkNanos(Math.min(duration.getNanos(), LONGEST_PAUSE_NANOS));

@@ -1,5 +1,7 @@
 package dev.shunter.segments.table;
 
+import java.util.stream.Collectors;
+
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The copy of a table of immutable parts. Each chunk belongs to one part. */
+/** The copy of a table of immutable parts. Each chunk belongs to one piece of a part. */
 final class PartCopy extends TableCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartCopy.class);
   private static final long REFRESH_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
@@ -33,14 +35,16 @@ final class PartCopy extends TableCopy {
 
   private static final long MINIMUM_REFRESH_BYTE_LIMIT = 4 << 20;
 
-  private record Refresh(CountDownLatch completion, long startNanos) {
-    boolean waitForCompletion() {
+  private record Refresh(CountDownLatch completion, long lateNanos) { boolean waitForCompletion() {
       return Uninterruptibles.awaitUninterruptibly(
-          completion, startNanos + AWAITED_REFRESH_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
+          completion, lateNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
   }
 
   private final AtomicReference<@Nullable Refresh> runningRefresh = new AtomicReference<>();
+
+ /** The pieces of each part of the copy's state. */
+ private volatile Map<Object, Set<?>> piecesByPart = Map.of();
 
   PartCopy(Table table, BackendAccess backend, Barriers barriers) {
     super(table, ChangeTracking.Coarse.PARTS, backend, barriers);
@@ -51,7 +55,7 @@ final class PartCopy extends TableCopy {
     if (isEmpty() || hasSameParts(findState(), target)) {
       return true;
     }
-    Refresh refresh = new Refresh(new CountDownLatch(1), System.nanoTime());
+    Refresh refresh = new Refresh(new CountDownLatch(1), System.nanoTime() + barriers.scaleTimeout(AWAITED_REFRESH_NANOS));
     if (runningRefresh.compareAndExchange(null, refresh) instanceof Refresh other) {
       return other.waitForCompletion();
     }
@@ -72,29 +76,29 @@ final class PartCopy extends TableCopy {
   @Override
   public boolean isLate() {
     return runningRefresh.get() instanceof Refresh refresh
-        && System.nanoTime() - refresh.startNanos > AWAITED_REFRESH_NANOS;
+        && System.nanoTime() - refresh.lateNanos > 0;
   }
 
   @Override
   public void loadSegments(SegmentLoad load) {
-    PartRows rows = readLatestParts(load, Set.of());
+    PartRows rows = readLatestParts(load, Map.of());
     rows.chunks.forEach(Segment::setChunks);
     if (findState() != null && !hasSameParts(findState(), rows.state)) {
       // Parts that were replaced meanwhile can be large, so they are read without the lock.
-      rows = readLatestParts(load, rows.state.parts());
+      rows = readLatestParts(load, rows.piecesByPart);
       rows.chunks.forEach(Segment::setChunks);
     }
     updateLock.lock();
     try {
       if (isEmpty()) {
-        commitState(findState(), rows.state, Map.of());
+        commitState(findState(), rows.state, Map.of()); piecesByPart = rows.piecesByPart;
       } else if (!hasSameParts(findState(), rows.state)) {
         refreshSegments();
       }
       if (!(findState() instanceof TableState.Parts current)) {
         throw createChangeError();
       }
-      readParts(load, rows.state.parts(), current).forEach(Segment::setChunks);
+      readParts(load, rows.piecesByPart, current).chunks.forEach(Segment::setChunks);
       addSegments(load.segments(), current);
     } finally {
       updateLock.unlock();
@@ -102,7 +106,7 @@ final class PartCopy extends TableCopy {
   }
 
   /** The chunks in {@code state} of the segments that have changed. */
-  private record PartRows(TableState.Parts state, Map<Segment, List<VisibleRows>> chunks) {}
+  private record PartRows(TableState.Parts state, Map<Object, Set<?>> piecesByPart, Map<Segment, List<VisibleRows>> chunks) {}
 
   private void runRefresh(Refresh refresh) {
     updateLock.lock();
@@ -130,21 +134,21 @@ final class PartCopy extends TableCopy {
             Math.max(MINIMUM_REFRESH_BYTE_LIMIT, 2 * getByteCount()),
             0,
             startNanos + REFRESH_TIMEOUT_NANOS);
-    PartRows rows = readLatestParts(load, oldState.parts());
-    commitState(oldState, rows.state, rows.chunks);
+    PartRows rows = readLatestParts(load, piecesByPart);
+    commitState(oldState, rows.state, rows.chunks); piecesByPart = rows.piecesByPart;
     double nanosPerByte =
         (System.nanoTime() - startNanos)
             / (1.0 + rows.chunks.keySet().stream().mapToLong(Segment::getByteCount).sum());
     rows.chunks
         .keySet()
-        .forEach(segment -> segment.addBenefit((long) (-nanosPerByte * segment.getByteCount())));
+        .forEach(segment -> segment.chargeUpkeep((long) (nanosPerByte * segment.getByteCount())));
   }
 
-  private PartRows readLatestParts(SegmentLoad load, Set<?> heldParts) {
+  private PartRows readLatestParts(SegmentLoad load, Map<Object, Set<?>> heldParts) {
     for (int attempt = 1; ; attempt++) {
       TableState.Parts current = (TableState.Parts) readCurrentState();
       try {
-        return new PartRows(current, readParts(load, heldParts, current));
+        return readParts(load, heldParts, current);
       } catch (SnapshotChangedException change) {
         if (attempt == MAXIMUM_ATTEMPT_COUNT) {
           throw change;
@@ -154,23 +158,35 @@ final class PartCopy extends TableCopy {
   }
 
   /** Returns the chunks in {@code target} of those segments that differ from {@code heldParts}. */
-  private Map<Segment, List<VisibleRows>> readParts(
-      SegmentLoad load, Set<?> heldParts, TableState.Parts target) {
-    Set<?> addedParts = Set.copyOf(Sets.difference(target.parts(), heldParts));
+  private PartRows readParts(SegmentLoad load, Map<Object, Set<?>> heldParts, TableState.Parts target) {
+ Map<Object, Set<?>> targetParts = divideParts(target, heldParts, load.deadlineNanos());
+ Set<?> pieces = collectPieces(targetParts);
+ Set<?> addedPieces = Set.copyOf(Sets.difference(pieces, collectPieces(heldParts)));
     Map<Segment, List<VisibleRows>> chunks =
-        addedParts.isEmpty() || load.segments().isEmpty()
+        addedPieces.isEmpty() || load.segments().isEmpty()
             ? new HashMap<>()
-            : new SegmentReader(this, load).readParts(addedParts);
+            : new SegmentReader(this, load).readParts(addedPieces);
     for (Segment segment : load.segments()) {
       List<VisibleRows> kept = new ArrayList<>(segment.getChunks());
-      if (kept.removeIf(rows -> !target.parts().contains(rows.part()))
+      if (kept.removeIf(rows -> !pieces.contains(rows.part()))
           || chunks.containsKey(segment)) {
         kept.addAll(chunks.getOrDefault(segment, List.of()));
         chunks.put(segment, kept);
       }
     }
-    return chunks;
-  }
+    return new PartRows(target, targetParts, chunks); }
+
+ /** Keeps the copy's division of a part, since all its segments must have the same. */
+ private Map<Object, Set<?>> divideParts(TableState.Parts target, Map<Object, Set<?>> heldParts, long deadlineNanos) {
+   Map<Object, Set<?>> divided = new HashMap<>(heldParts);
+   divided.putAll(piecesByPart);
+   divided.keySet().retainAll(target.parts());
+   Set<?> newParts = Set.copyOf(Sets.difference(target.parts(), divided.keySet()));
+   if (!newParts.isEmpty()) { divided.putAll(backend.runInSlot(0, deadlineNanos, () -> backend.getCopySource().divideParts(getTable(), newParts, deadlineNanos))); }
+   return divided;
+ }
+
+ private static Set<?> collectPieces(Map<Object, Set<?>> parts) { return parts.values().stream().flatMap(Set::stream).collect(Collectors.toSet()); }
 
   /** Compares the state of a whole table with {@code target}, within the latter's scope. */
   private static boolean hasSameParts(@Nullable TableState whole, TableState target) {

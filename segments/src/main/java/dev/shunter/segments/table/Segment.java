@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Some columns of all rows of a region, in the current state of its {@link TableCopy}. */
 public final class Segment {
+ /** Work must pay for itself within this many times the period that benefits are summed over. */
+ public static final int PAYBACK_RATIO = 4;
+
+
   private static final int OVERHEAD_BYTE_COUNT = 256;
 
   private final Region region;
@@ -65,7 +69,9 @@ public final class Segment {
     benefitNanos.addAndGet(nanos);
   }
 
-  /** Returns an immutable list, which is the same instance for as long as the rows are the same. */
+  void chargeUpkeep(long nanos) { addBenefit(-nanos / PAYBACK_RATIO); }
+
+ /** Returns an immutable list, which is the same instance for as long as the rows are the same. */
   List<VisibleRows> getChunks() {
     return chunks;
   }

@@ -9,13 +9,11 @@ import java.util.function.Supplier;
 public interface BackendAccess {
   Connector getConnector();
 
-  /**
-   * Runs {@code action} in one of the backend's slots.
-   *
-   * @param expectedNanos the action's size in the backend's queue
-   * @throws dev.shunter.core.error.SqlException if there is no slot by {@code deadlineNanos}
-   */
-  <T> T runInSlot(long expectedNanos, long deadlineNanos, Supplier<T> action);
+  /** Runs {@code action} in a slot of the backend, or throws if it gets none by the deadline. */
+ <T> T runBarrier(long deadlineNanos, Supplier<T> action);
+
+ /** As {@link #runBarrier}, for an action of any duration. */
+ <T> T runLoad(long deadlineNanos, Supplier<T> action);
 
   default CopySource getCopySource() {
     return Objects.requireNonNull(getConnector().findCopySource());

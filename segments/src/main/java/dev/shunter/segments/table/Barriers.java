@@ -85,8 +85,7 @@ public final class Barriers {
     CopySource.Scope scope = new CopySource.Scope(table, null);
     long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
     return backend
-        .runInSlot(
-            duration.getNanos(),
+        .runBarrier(
             deadlineNanos,
             () -> backend.getCopySource().readBarrier(Set.of(scope), deadlineNanos))
         .get(scope);
@@ -97,8 +96,7 @@ public final class Barriers {
       long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
       try {
         round.states.complete(
-            backend.runInSlot(
-                0,
+            backend.runBarrier(
                 deadlineNanos,
                 () ->
                     backend

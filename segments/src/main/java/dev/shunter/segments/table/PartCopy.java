@@ -181,8 +181,9 @@ final class PartCopy extends TableCopy {
    Map<Object, Set<?>> divided = new HashMap<>(heldParts);
    divided.putAll(piecesByPart);
    divided.keySet().retainAll(target.parts());
-   Set<?> newParts = Set.copyOf(Sets.difference(target.parts(), divided.keySet()));
-   if (!newParts.isEmpty()) { divided.putAll(backend.runInSlot(0, deadlineNanos, () -> backend.getCopySource().divideParts(getTable(), newParts, deadlineNanos))); }
+   // An equal part can have a new name.
+ target.parts().forEach(part -> divided.replace(part, Set.of(part), Set.of(part))); Set<?> newParts = Set.copyOf(Sets.difference(target.parts(), divided.keySet()));
+   if (!newParts.isEmpty()) { divided.putAll(backend.runLoad( deadlineNanos, () -> backend.getCopySource().divideParts(getTable(), newParts, deadlineNanos))); }
    return divided;
  }
 

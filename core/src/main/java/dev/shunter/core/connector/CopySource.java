@@ -1,7 +1,5 @@
 package dev.shunter.core.connector;
 
-import java.util.stream.Collectors;
-
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +117,9 @@ public interface CopySource {
    *
    * @throws SnapshotChangedException if a part no longer exists
    */
-  default Map<Object, Set<?>> divideParts(Table table, Set<?> parts, long deadlineNanos) { return parts.stream().collect(Collectors.toMap(part -> part, Set::of)); }
+  default Map<Object, Set<?>> divideParts(Table table, Set<?> parts, long deadlineNanos) {
+    return parts.stream().collect(Collectors.toMap(part -> part, Set::of));
+  }
 
   /**
    * Evaluates a load fragment on each of {@code parts}, and passes each batch to {@code sink} with

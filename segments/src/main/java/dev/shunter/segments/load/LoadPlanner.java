@@ -267,9 +267,11 @@ final class LoadPlanner {
             Math.min(
                 getByteLimit(table.getBackend()),
                 MINIMUM_LOAD_BYTE_LIMIT + SIZE_TOLERANCE * byteCount),
-            loadNanos,
             System.nanoTime()
-                + Math.clamp(Math.max(TIMEOUT_RATIO * loadNanos, (long) batch.getFirst().benefitNanos()), SHORTEST_TIMEOUT_NANOS, LONGEST_TIMEOUT_NANOS)));
+                + Math.clamp(
+                    Math.max(TIMEOUT_RATIO * loadNanos, (long) batch.getFirst().benefitNanos()),
+                    SHORTEST_TIMEOUT_NANOS,
+                    LONGEST_TIMEOUT_NANOS)));
   }
 
   private long getByteLimit(BackendCopies backend) {

@@ -42,7 +42,7 @@ final class RegionEstimator {
   RegionEstimator(@Nullable Type type, int targetRowCount) {
     this.targetRowCount = targetRowCount;
     // One day or integer, or about an hour.
- shift = type == null || type.kind() == TypeKind.DATE || Types.isInteger(type) ? 0 : 32;
+    shift = type == null || type.kind() == TypeKind.DATE || Types.isInteger(type) ? 0 : 32;
   }
 
   /** Returns the binary logarithm of a bucket's width. */
@@ -70,7 +70,9 @@ final class RegionEstimator {
 
   /** Records the rows of a region, and returns whether the width of buckets has changed. */
   boolean recordRowCount(Region region, double rowCount) {
-    if (region.low() == Long.MIN_VALUE || region.high() == Long.MAX_VALUE || (rowCount == 0 && (shift > 0 || hasMeasuredDensity()))) {
+    if (region.low() == Long.MIN_VALUE
+        || region.high() == Long.MAX_VALUE
+        || (rowCount == 0 && (shift > 0 || hasMeasuredDensity()))) {
       return false;
     }
     keyCount += countKeys(region);

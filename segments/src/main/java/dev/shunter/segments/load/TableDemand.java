@@ -19,14 +19,13 @@ import java.util.stream.Stream;
 
 /** The recent misses of one table, by the regions that would have served them. Not thread-safe. */
 final class TableDemand {
-  
 
   private static final double MINIMUM_MISS_COUNT = 4;
-  
- /** A table is observed for this multiple of a load's duration, so that small regions go first. */
- private static final int OBSERVATION_RATIO = 3;
 
- private static final int MAXIMUM_REGION_COUNT = 1 << 15;
+  /** A table is observed for this multiple of a load's duration, so that small regions go first. */
+  private static final int OBSERVATION_RATIO = 3;
+
+  private static final int MAXIMUM_REGION_COUNT = 1 << 15;
 
   /** A column is loaded if its scans have at least this share of the table's backend time. */
   private static final double MINIMUM_COLUMN_SHARE = 0.005;
@@ -37,7 +36,10 @@ final class TableDemand {
   private static final double INDEX_OVERHEAD = 1.15;
   private static final long MINIMUM_BYTE_COUNT = 2048;
 
-  private static final class Demand {
+  /** The largest load from a table that the model has not measured. */
+ private static final long MAXIMUM_UNMEASURED_BYTE_COUNT = 2 << 20;
+
+ private static final class Demand {
     double nanos;
     double missCount;
   }
@@ -53,7 +55,8 @@ final class TableDemand {
   /** The sizes of evicted segments, and lower bounds from loads that exceeded their limit. */
   private final Map<Region, Long> knownByteCounts = new HashMap<>();
 
-  private final long creationNanos = System.nanoTime(); private double totalNanos;
+  private final long creationNanos = System.nanoTime();
+  private double totalNanos;
   private double tableRowCount = Double.NaN;
   private double bytesPerValue = PRIOR_BYTES_PER_VALUE;
   private int resetCount;
@@ -135,15 +138,25 @@ final class TableDemand {
     double bytesPerRow = bytesPerValue * Math.max(1, selectColumns().cardinality());
     long statementNanos = copy.getStatementDuration().getNanos();
     long ageNanos = System.nanoTime() - creationNanos;
- demands.forEach((region, demand) -> { RegionEstimator estimator = getEstimator(region.columnIndex());
- // The first, narrow regions of a column measure its density, and may never be missed twice.
- Demand counted = estimator.hasMeasuredDensity() ? demand : demands.getOrDefault(Region.WHOLE_TABLE, demand);
- if (counted.missCount < MINIMUM_MISS_COUNT) { return; }
+    demands.forEach(
+        (region, demand) -> {
+          RegionEstimator estimator = getEstimator(region.columnIndex());
+          // The first, narrow regions of a column measure its density, and may never be missed
+          // twice.
+          Demand counted =
+              estimator.hasMeasuredDensity()
+                  ? demand
+                  : demands.getOrDefault(Region.WHOLE_TABLE, demand);
+          if (counted.missCount < MINIMUM_MISS_COUNT) {
+            return;
+          }
           double rowCount = estimateRowCount(region, bytesPerRow);
           long loadNanos = statementNanos + (long) (rowCount * estimator.getNanosPerRow());
-          if (Segment.PAYBACK_RATIO * demand.nanos >= loadNanos && ageNanos > OBSERVATION_RATIO * loadNanos && !estimator.isPaused()) {
+          if (Segment.PAYBACK_RATIO * demand.nanos >= loadNanos
+              && ageNanos > OBSERVATION_RATIO * loadNanos
+              && !estimator.isPaused()) {
             long byteCount = MINIMUM_BYTE_COUNT + (long) (rowCount * bytesPerRow);
-            List<Segment> replaced = copy.getSegmentMap().findConflicting(region);
+            if (Double.isNaN(tableRowCount) && byteCount > MAXIMUM_UNMEASURED_BYTE_COUNT) { return; } List<Segment> replaced = copy.getSegmentMap().findConflicting(region);
             long addedByteCount =
                 Math.max(
                     MINIMUM_BYTE_COUNT,

@@ -101,8 +101,16 @@ public final class FragmentRead {
     return fragment;
   }
 
-  /** Returns the backend time that a hit saves. The model's estimate fits the parameters, but includes the load at the time of the search. */
- long getStatementNanos() { long unloadedNanos = fragment.getStatementDuration().getNanos(); return unloadedNanos == 0 ? estimateNanos : Math.max(unloadedNanos, (long) Math.sqrt((double) unloadedNanos * estimateNanos)); }
+  /**
+   * Returns the backend time that a hit saves. The model's estimate fits the parameters, but
+   * includes the load at the time of the search.
+   */
+  long getStatementNanos() {
+    long unloadedNanos = fragment.getStatementDuration().getNanos();
+    return unloadedNanos == 0
+        ? estimateNanos
+        : Math.max(unloadedNanos, (long) Math.sqrt((double) unloadedNanos * estimateNanos));
+  }
 
   List<ScanRead> listReads() {
     List<ScanRead> found = new ArrayList<>(reads.length);

@@ -10,10 +10,10 @@ public interface BackendAccess {
   Connector getConnector();
 
   /** Runs {@code action} in a slot of the backend, or throws if it gets none by the deadline. */
- <T> T runBarrier(long deadlineNanos, Supplier<T> action);
+  <T> T runBarrier(long deadlineNanos, Supplier<T> action);
 
- /** As {@link #runBarrier}, for an action of any duration. */
- <T> T runLoad(long deadlineNanos, Supplier<T> action);
+  /** As {@link #runBarrier}, for an action of any duration. */
+  <T> T runLoad(long deadlineNanos, Supplier<T> action);
 
   default CopySource getCopySource() {
     return Objects.requireNonNull(getConnector().findCopySource());

@@ -23,7 +23,7 @@ public final class Barriers {
 
   private static final int BARRIERS_PER_TIMEOUT = 8;
 
- /** One reading. Its scopes are constant once it has started. */
+  /** One reading. Its scopes are constant once it has started. */
   private static final class Round {
     final Set<CopySource.Scope> scopes = new HashSet<>();
     final CompletableFuture<Map<CopySource.Scope, TableState>> states = new CompletableFuture<>();
@@ -38,7 +38,8 @@ public final class Barriers {
   private @Nullable Round startedRound;
   private @Nullable Round nextRound;
   private boolean isReading;
-  private long roundCount; private volatile long recentNanos;
+  private long roundCount;
+  private volatile long recentNanos;
   private volatile long resumptionNanos = System.nanoTime();
 
   public Barriers(BackendAccess backend) {
@@ -74,9 +75,11 @@ public final class Barriers {
   }
 
   /** Extends a wait for changes as far as load would also delay a statement in their place. */
- long scaleTimeout(long unloadedNanos) { return Math.clamp(BARRIERS_PER_TIMEOUT * recentNanos, unloadedNanos, TIMEOUT_NANOS / 4); }
+  long scaleTimeout(long unloadedNanos) {
+    return Math.clamp(BARRIERS_PER_TIMEOUT * recentNanos, unloadedNanos, TIMEOUT_NANOS / 4);
+  }
 
- public synchronized long getRoundCount() {
+  public synchronized long getRoundCount() {
     return roundCount;
   }
 
@@ -86,8 +89,7 @@ public final class Barriers {
     long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
     return backend
         .runBarrier(
-            deadlineNanos,
-            () -> backend.getCopySource().readBarrier(Set.of(scope), deadlineNanos))
+            deadlineNanos, () -> backend.getCopySource().readBarrier(Set.of(scope), deadlineNanos))
         .get(scope);
   }
 
@@ -103,7 +105,8 @@ public final class Barriers {
                         .getCopySource()
                         .readBarrier(startRound(round), round.jointScopes, deadlineNanos)));
         long nanos = System.nanoTime() - round.startNanos;
-        duration.addSample(nanos); recentNanos = (3 * recentNanos + nanos) / 4;
+        duration.addSample(nanos);
+        recentNanos = (3 * recentNanos + nanos) / 4;
         if (hasNextRound()) {
           // Under load, barriers then take half of a connection's time instead of all.
           LockSupport.parkNanos(Math.min(duration.getNanos(), LONGEST_PAUSE_NANOS));

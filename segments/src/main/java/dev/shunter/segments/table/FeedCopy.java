@@ -43,7 +43,11 @@ final class FeedCopy extends TableCopy {
       return false;
     }
     if (findEarlierPosition(position) == null
-        || (!isLate() && applyChanges(position, barriers.scaleTimeout(FEED_TIMEOUT_NANOS), MAXIMUM_INLINE_CHANGE_COUNT))) {
+        || (!isLate()
+            && applyChanges(
+                position,
+                barriers.scaleTimeout(FEED_TIMEOUT_NANOS),
+                MAXIMUM_INLINE_CHANGE_COUNT))) {
       return true;
     }
     if (isCatchingUp.compareAndSet(false, true)) {

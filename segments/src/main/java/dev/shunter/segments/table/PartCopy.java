@@ -1,7 +1,5 @@
 package dev.shunter.segments.table;
 
-import java.util.stream.Collectors;
-
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
@@ -18,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +34,8 @@ final class PartCopy extends TableCopy {
 
   private static final long MINIMUM_REFRESH_BYTE_LIMIT = 4 << 20;
 
-  private record Refresh(CountDownLatch completion, long lateNanos) { boolean waitForCompletion() {
+  private record Refresh(CountDownLatch completion, long lateNanos) {
+    boolean waitForCompletion() {
       return Uninterruptibles.awaitUninterruptibly(
           completion, lateNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
@@ -43,8 +43,8 @@ final class PartCopy extends TableCopy {
 
   private final AtomicReference<@Nullable Refresh> runningRefresh = new AtomicReference<>();
 
- /** The pieces of each part of the copy's state. */
- private volatile Map<Object, Set<?>> piecesByPart = Map.of();
+  /** The pieces of each part of the copy's state. */
+  private volatile Map<Object, Set<?>> piecesByPart = Map.of();
 
   PartCopy(Table table, BackendAccess backend, Barriers barriers) {
     super(table, ChangeTracking.Coarse.PARTS, backend, barriers);
@@ -55,7 +55,10 @@ final class PartCopy extends TableCopy {
     if (isEmpty() || hasSameParts(findState(), target)) {
       return true;
     }
-    Refresh refresh = new Refresh(new CountDownLatch(1), System.nanoTime() + barriers.scaleTimeout(AWAITED_REFRESH_NANOS));
+    Refresh refresh =
+        new Refresh(
+            new CountDownLatch(1),
+            System.nanoTime() + barriers.scaleTimeout(AWAITED_REFRESH_NANOS));
     if (runningRefresh.compareAndExchange(null, refresh) instanceof Refresh other) {
       return other.waitForCompletion();
     }
@@ -91,7 +94,8 @@ final class PartCopy extends TableCopy {
     updateLock.lock();
     try {
       if (isEmpty()) {
-        commitState(findState(), rows.state, Map.of()); piecesByPart = rows.piecesByPart;
+        commitState(findState(), rows.state, Map.of());
+        piecesByPart = rows.piecesByPart;
       } else if (!hasSameParts(findState(), rows.state)) {
         refreshSegments();
       }
@@ -106,7 +110,10 @@ final class PartCopy extends TableCopy {
   }
 
   /** The chunks in {@code state} of the segments that have changed. */
-  private record PartRows(TableState.Parts state, Map<Object, Set<?>> piecesByPart, Map<Segment, List<VisibleRows>> chunks) {}
+  private record PartRows(
+      TableState.Parts state,
+      Map<Object, Set<?>> piecesByPart,
+      Map<Segment, List<VisibleRows>> chunks) {}
 
   private void runRefresh(Refresh refresh) {
     updateLock.lock();
@@ -132,10 +139,10 @@ final class PartCopy extends TableCopy {
         new SegmentLoad(
             getSegmentMap().getSegments(),
             Math.max(MINIMUM_REFRESH_BYTE_LIMIT, 2 * getByteCount()),
-            0,
             startNanos + REFRESH_TIMEOUT_NANOS);
     PartRows rows = readLatestParts(load, piecesByPart);
-    commitState(oldState, rows.state, rows.chunks); piecesByPart = rows.piecesByPart;
+    commitState(oldState, rows.state, rows.chunks);
+    piecesByPart = rows.piecesByPart;
     double nanosPerByte =
         (System.nanoTime() - startNanos)
             / (1.0 + rows.chunks.keySet().stream().mapToLong(Segment::getByteCount).sum());
@@ -158,36 +165,46 @@ final class PartCopy extends TableCopy {
   }
 
   /** Returns the chunks in {@code target} of those segments that differ from {@code heldParts}. */
-  private PartRows readParts(SegmentLoad load, Map<Object, Set<?>> heldParts, TableState.Parts target) {
- Map<Object, Set<?>> targetParts = divideParts(target, heldParts, load.deadlineNanos());
- Set<?> pieces = collectPieces(targetParts);
- Set<?> addedPieces = Set.copyOf(Sets.difference(pieces, collectPieces(heldParts)));
+  private PartRows readParts(
+      SegmentLoad load, Map<Object, Set<?>> heldParts, TableState.Parts target) {
+    Map<Object, Set<?>> targetParts = divideParts(target, heldParts, load.deadlineNanos());
+    Set<?> pieces = collectPieces(targetParts);
+    Set<?> addedPieces = Set.copyOf(Sets.difference(pieces, collectPieces(heldParts)));
     Map<Segment, List<VisibleRows>> chunks =
         addedPieces.isEmpty() || load.segments().isEmpty()
             ? new HashMap<>()
             : new SegmentReader(this, load).readParts(addedPieces);
     for (Segment segment : load.segments()) {
       List<VisibleRows> kept = new ArrayList<>(segment.getChunks());
-      if (kept.removeIf(rows -> !pieces.contains(rows.part()))
-          || chunks.containsKey(segment)) {
+      if (kept.removeIf(rows -> !pieces.contains(rows.part())) || chunks.containsKey(segment)) {
         kept.addAll(chunks.getOrDefault(segment, List.of()));
         chunks.put(segment, kept);
       }
     }
-    return new PartRows(target, targetParts, chunks); }
+    return new PartRows(target, targetParts, chunks);
+  }
 
- /** Keeps the copy's division of a part, since all its segments must have the same. */
- private Map<Object, Set<?>> divideParts(TableState.Parts target, Map<Object, Set<?>> heldParts, long deadlineNanos) {
-   Map<Object, Set<?>> divided = new HashMap<>(heldParts);
-   divided.putAll(piecesByPart);
-   divided.keySet().retainAll(target.parts());
-   // An equal part can have a new name.
- target.parts().forEach(part -> divided.replace(part, Set.of(part), Set.of(part))); Set<?> newParts = Set.copyOf(Sets.difference(target.parts(), divided.keySet()));
-   if (!newParts.isEmpty()) { divided.putAll(backend.runLoad( deadlineNanos, () -> backend.getCopySource().divideParts(getTable(), newParts, deadlineNanos))); }
-   return divided;
- }
+  /** Keeps the copy's division of a part, since all its segments must have the same. */
+  private Map<Object, Set<?>> divideParts(
+      TableState.Parts target, Map<Object, Set<?>> heldParts, long deadlineNanos) {
+    Map<Object, Set<?>> divided = new HashMap<>(heldParts);
+    divided.putAll(piecesByPart);
+    divided.keySet().retainAll(target.parts());
+    // An equal part can have a new name.
+    target.parts().forEach(part -> divided.replace(part, Set.of(part), Set.of(part)));
+    Set<?> newParts = Set.copyOf(Sets.difference(target.parts(), divided.keySet()));
+    if (!newParts.isEmpty()) {
+      divided.putAll(
+          backend.runLoad(
+              deadlineNanos,
+              () -> backend.getCopySource().divideParts(getTable(), newParts, deadlineNanos)));
+    }
+    return divided;
+  }
 
- private static Set<?> collectPieces(Map<Object, Set<?>> parts) { return parts.values().stream().flatMap(Set::stream).collect(Collectors.toSet()); }
+  private static Set<?> collectPieces(Map<Object, Set<?>> parts) {
+    return parts.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
+  }
 
   /** Compares the state of a whole table with {@code target}, within the latter's scope. */
   private static boolean hasSameParts(@Nullable TableState whole, TableState target) {

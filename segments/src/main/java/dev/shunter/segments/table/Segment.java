@@ -10,9 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Some columns of all rows of a region, in the current state of its {@link TableCopy}. */
 public final class Segment {
- /** Work must pay for itself within this many times the period that benefits are summed over. */
- public static final int PAYBACK_RATIO = 4;
-
+  /** Work must pay for itself within this many times the period that benefits are summed over. */
+  public static final int PAYBACK_RATIO = 4;
 
   private static final int OVERHEAD_BYTE_COUNT = 256;
 
@@ -69,9 +68,11 @@ public final class Segment {
     benefitNanos.addAndGet(nanos);
   }
 
-  void chargeUpkeep(long nanos) { addBenefit(-nanos / PAYBACK_RATIO); }
+  void chargeUpkeep(long nanos) {
+    addBenefit(-nanos / PAYBACK_RATIO);
+  }
 
- /** Returns an immutable list, which is the same instance for as long as the rows are the same. */
+  /** Returns an immutable list, which is the same instance for as long as the rows are the same. */
   List<VisibleRows> getChunks() {
     return chunks;
   }

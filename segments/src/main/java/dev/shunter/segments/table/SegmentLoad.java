@@ -9,4 +9,4 @@ import java.util.List;
  * @param deadlineNanos the {@link System#nanoTime} at which it fails
  */
 public record SegmentLoad(
-    List<Segment> segments, long byteLimit, long expectedNanos, long deadlineNanos) {}
+    List<Segment> segments, long byteLimit,  long deadlineNanos) {}

@@ -1,5 +1,7 @@
 package dev.shunter.connector.sql.network;
 
+import dev.shunter.core.connector.CopySource;
+
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
@@ -144,7 +146,10 @@ public abstract class FailoverConnector implements Connector {
     return getConnector().canSortByIndex();
   }
 
-  @Override
+  /** States of different hosts cannot be compared, so only an engine's own wrapper has a source. */
+ @Override public @Nullable CopySource findCopySource() { return null; }
+
+ @Override
   public boolean allowsConcurrentStatements() {
     return getConnector().allowsConcurrentStatements();
   }

@@ -14,12 +14,18 @@ record CopyAccess(Backend backend) implements BackendAccess {
   }
 
   @Override
-  public <T> T runBarrier(long deadlineNanos, Supplier<T> action) { return runInSlot(0, deadlineNanos, action); }
+  public <T> T runBarrier(long deadlineNanos, Supplier<T> action) {
+    return runInSlot(0, deadlineNanos, action);
+  }
 
- /** A flow of its own keeps a load from waiting behind the statements that it will replace. */
- @Override public <T> T runLoad(long deadlineNanos, Supplier<T> action) { return runInSlot(deadlineNanos, deadlineNanos, action); }
+  /** A flow of its own keeps a load from waiting behind the statements that it will replace. */
+  @Override
+  public <T> T runLoad(long deadlineNanos, Supplier<T> action) {
+    return runInSlot(deadlineNanos, deadlineNanos, action);
+  }
 
- private <T> T runInSlot(long flowKey, long deadlineNanos, Supplier<T> action) { SlotRequest request = new SlotRequest("", flowKey, 0, false);
+  private <T> T runInSlot(long flowKey, long deadlineNanos, Supplier<T> action) {
+    SlotRequest request = new SlotRequest("", flowKey, 0, false);
     return backend.runInSlot(
         request,
         deadlineNanos,

@@ -61,7 +61,8 @@ public final class QueryExecutor {
   /** Records a query of a client, as opposed to the node's own work. */
   public void recordClientQuery() {
     if (!hasReceivedQuery) {
-      hasReceivedQuery = true; store.discountDemand();
+      hasReceivedQuery = true;
+      store.discountDemand();
     }
   }
 

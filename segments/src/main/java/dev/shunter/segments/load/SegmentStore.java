@@ -24,7 +24,8 @@ public final class SegmentStore {
   private static final long PLANNING_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final long DECAY_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
   private static final double HALF_LIFE_NANOS = Duration.ofMinutes(1).toNanos();
-  private static final double DISCOUNT_FACTOR = 0.005; private static final int MAXIMUM_QUEUED_MISS_COUNT = 4096;
+  private static final double DISCOUNT_FACTOR = 0.005;
+  private static final int MAXIMUM_QUEUED_MISS_COUNT = 4096;
 
   private final long byteLimit;
   private final LongConsumer memoryAccount;
@@ -58,9 +59,11 @@ public final class SegmentStore {
   }
 
   /** Lets the demand from now on displace whatever earlier queries have caused to be held. */
- public void discountDemand() { events.add(() -> planner.decayDemand(DISCOUNT_FACTOR)); }
+  public void discountDemand() {
+    events.add(() -> planner.decayDemand(DISCOUNT_FACTOR));
+  }
 
- /** Takes {@code byteCount} from the budget for an index, unless it is exhausted. */
+  /** Takes {@code byteCount} from the budget for an index, unless it is exhausted. */
   public boolean reserveIndex(long byteCount) {
     return freeByteCount.addAndGet(-byteCount) >= 0;
   }

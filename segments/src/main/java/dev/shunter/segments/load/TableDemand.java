@@ -37,9 +37,9 @@ final class TableDemand {
   private static final long MINIMUM_BYTE_COUNT = 2048;
 
   /** The largest load from a table that the model has not measured. */
- private static final long MAXIMUM_UNMEASURED_BYTE_COUNT = 2 << 20;
+  private static final long MAXIMUM_UNMEASURED_BYTE_COUNT = 2 << 20;
 
- private static final class Demand {
+  private static final class Demand {
     double nanos;
     double missCount;
   }
@@ -156,7 +156,10 @@ final class TableDemand {
               && ageNanos > OBSERVATION_RATIO * loadNanos
               && !estimator.isPaused()) {
             long byteCount = MINIMUM_BYTE_COUNT + (long) (rowCount * bytesPerRow);
-            if (Double.isNaN(tableRowCount) && byteCount > MAXIMUM_UNMEASURED_BYTE_COUNT) { return; } List<Segment> replaced = copy.getSegmentMap().findConflicting(region);
+            if (Double.isNaN(tableRowCount) && byteCount > MAXIMUM_UNMEASURED_BYTE_COUNT) {
+              return;
+            }
+            List<Segment> replaced = copy.getSegmentMap().findConflicting(region);
             long addedByteCount =
                 Math.max(
                     MINIMUM_BYTE_COUNT,

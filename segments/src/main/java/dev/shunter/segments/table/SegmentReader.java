@@ -94,7 +94,7 @@ final class SegmentReader {
   }
 
   private <T> T runInSlot(Supplier<T> action) {
-    return copy.backend.runLoad( load.deadlineNanos(), action);
+    return copy.backend.runLoad(load.deadlineNanos(), action);
   }
 
   private Map<Table, TableState> runSession(PreparedFragment prepared) {

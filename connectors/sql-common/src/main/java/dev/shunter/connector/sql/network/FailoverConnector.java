@@ -1,12 +1,11 @@
 package dev.shunter.connector.sql.network;
 
-import dev.shunter.core.connector.CopySource;
-
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.FragmentArguments;
@@ -147,9 +146,12 @@ public abstract class FailoverConnector implements Connector {
   }
 
   /** States of different hosts cannot be compared, so only an engine's own wrapper has a source. */
- @Override public @Nullable CopySource findCopySource() { return null; }
+  @Override
+  public @Nullable CopySource findCopySource() {
+    return null;
+  }
 
- @Override
+  @Override
   public boolean allowsConcurrentStatements() {
     return getConnector().allowsConcurrentStatements();
   }

@@ -86,7 +86,7 @@ final class LoggedDatabase extends LifecycleAdapter {
     return database.getDependencyResolver().resolveDependency(ElementIdMapper.class);
   }
 
-  /** Neo4j clears its schema state whenever an index or a constraint changes. */
+  /** Neo4j clears its schema state whenever an index or a constraint is dropped. */
   long getSchemaVersion() {
     return database
         .getDependencyResolver()

@@ -9,14 +9,14 @@ import java.util.List;
  *
  * @param epochNumber increases with each server start that this process sees
  * @param signature authorizes reads of the changes after {@code sequence}
- * @param schemaVersion changes with any index or constraint
+ * @param schemaVersion changes at least when an index or a constraint is dropped
  */
 record LogPosition(long epochNumber, long sequence, long signature, long schemaVersion)
     implements TableState.Position {
   private static final Comparator<LogPosition> ORDER =
       Comparator.comparingLong(LogPosition::epochNumber).thenComparingLong(LogPosition::sequence);
 
-  /** Returns a value that is equal for states with the same indexes and constraints. */
+  /** Returns a value that differs after a constraint has been dropped. */
   Object identifySchema() {
     return List.of(epochNumber, schemaVersion);
   }

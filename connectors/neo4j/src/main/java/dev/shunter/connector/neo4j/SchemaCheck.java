@@ -66,6 +66,11 @@ final class SchemaCheck {
       constraintCheck.runUnlessCovered(
           reading, runner::throwIfCancelled, () -> readConstraints(runner));
     }
+    if (!uniqueKeys.containsAll(keys)) {
+      // The plugin's schema version need not change when a constraint is added.
+      constraintCheck.runUnlessCovered(
+          new SharedCheck.Reading(null, reading.nanos()), runner::throwIfCancelled, () -> readConstraints(runner));
+    }
     return uniqueKeys.containsAll(keys);
   }
 

@@ -1,5 +1,7 @@
 package dev.shunter.connector.neo4j;
 
+import dev.shunter.connector.neo4j.bolt.BoltFailureException;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
 import dev.shunter.connector.neo4j.schema.GraphQueries;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -105,6 +107,15 @@ final class ServerPlugin {
   }
 
   private static boolean hasRows(GraphQueries queries, String text) {
-    return !queries.queryRows(text).isEmpty();
+    try {
+      return !queries.queryRows(text).isEmpty();
+    } catch (SqlException exception) {
+      // A reader needs no right to call procedures.
+      if (exception.getCause() instanceof BoltFailureException failure
+          && failure.getCode().endsWith(".Security.Forbidden")) {
+        return false;
+      }
+      throw exception;
+    }
   }
 }

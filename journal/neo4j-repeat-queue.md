@@ -1,5 +1,7 @@
 # Repeats of graph reads under a backlog
 
+Superseded by [neo4j-plugin](neo4j-plugin.md).
+
 ## Problem
 
 Reads of duration T beside r commits/s need e^(rT) runs ([neo4j-snapshots](neo4j-snapshots.md)). On a cold or busy

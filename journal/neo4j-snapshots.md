@@ -1,6 +1,6 @@
 # One state of a graph that is written
 
-The bounds and the order of repeats are superseded by [neo4j-repeat-queue](neo4j-repeat-queue.md).
+The bounds of repeats are superseded by [neo4j-plugin](neo4j-plugin.md).
 
 ## Problem
 

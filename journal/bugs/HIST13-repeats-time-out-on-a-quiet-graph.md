@@ -11,3 +11,6 @@
 **Cost.** Such repeats run one after the other. Releasing them together was rejected, because they have lent their slots to others.
 
 **Test.** `Neo4jSnapshotTest.repeatsAReadBeyondTheTimeBudgetOnceWritersHaveStopped`.
+
+**Superseded** by [the plugin](../neo4j-plugin.md), which also deleted the queue of repeats, its time budget and their tests.
+The current tests are `Neo4jPluginTest`, `Neo4jWriterTest` and `Neo4jSnapshotTest`.

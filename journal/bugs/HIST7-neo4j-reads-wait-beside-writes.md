@@ -64,3 +64,6 @@ The cost is that up to 50,000 rows move to the planner in place of a pushed resu
 `Neo4jSnapshotTest.endsLongRepeatsOfAShortReadBeyondTheTimeBudget` and `sharesOneRepeatBetweenTheScansOfABacklog`. For the earlier fixes:
 `Neo4jWriterTest`, `SiteQueueTest.lendsALongSlotDuringTheWait`, and in `Neo4jSnapshotTest` `repeatsAShortReadThirtyTimes*`, `repeatsALongReadOnceBeyondTheTimeBudget` and
 `measuresAPipelinedStatementWhoseResponseIsBuffered`. `answersALookUpOnAServerThatIsSlowerThanItsWriter` is an expected failure.
+
+**Superseded** by [the plugin](../neo4j-plugin.md), which also deleted the queue of repeats, its time budget and their tests.
+The current tests are `Neo4jPluginTest`, `Neo4jWriterTest` and `Neo4jSnapshotTest`.

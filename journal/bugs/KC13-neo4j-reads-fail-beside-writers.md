@@ -1,6 +1,6 @@
 # KC13 = KA21, KC6: reads of Neo4j fail beside a writer of any label
 
-**Found by** the benchmark with writers, and the fault runs. **Open.**
+**Found by** the benchmark with writers, and the fault runs. **Open without the plugin.**
 
 **Symptom.** A read that is longer than the intervals between commits gets 40001, even if the commits concern other labels. After an outage, 8 queries got 53000 (KC6).
 
@@ -11,3 +11,6 @@ KC6 is the documented limit of 64 waiting repeats, which the backlog after an ou
 **What changed.** The refusal is [prompt](HIST7-neo4j-reads-wait-beside-writes.md). The limit of 64 does not apply for 25 s after a refused connection; a slow server that refuses none can still reach it.
 
 **Tests**, expected to fail: `Neo4jWriterTest.queryBesideAWriterOfAnotherLabelIsAnswered`, `Neo4jSnapshotTest.refusesNoReadOfTheBacklogAfterAnOutage`.
+
+**Superseded** by [the plugin](../neo4j-plugin.md), which also deleted the queue of repeats, its time budget and their tests.
+The current tests are `Neo4jPluginTest`, `Neo4jWriterTest` and `Neo4jSnapshotTest`.

@@ -1,24 +1,25 @@
 package dev.shunter.systemtest.liveness;
 
-import java.sql.SQLException;
-import dev.shunter.sandbox.engine.Neo4jServer;
-import java.util.concurrent.ScheduledFuture;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.concurrent.TimeUnit;
-import dev.shunter.sandbox.data.BackendKind;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.shunter.systemtest.support.EmptyBackend;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.AutoClose;
-import java.util.concurrent.ScheduledExecutorService;
-import dev.shunter.systemtest.support.Queries;
-import java.util.List;
+
 import dev.shunter.sandbox.Sandbox;
-import java.sql.Connection;
-import dev.shunter.systemtest.support.SharedFixtures;
-import java.util.concurrent.Executors;
-import org.junit.jupiter.params.ParameterizedTest;
+import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.engine.Neo4jServer;
+import dev.shunter.systemtest.support.EmptyBackend;
+import dev.shunter.systemtest.support.Queries;
+import dev.shunter.systemtest.support.SharedFixtures;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.neo4j.driver.Driver;
 
 /** Queries through a planner, on a table that takes 200 transfers per second. */
@@ -45,7 +46,8 @@ class Neo4jWrittenTableTest {
     driver = ((Neo4jServer) sandbox.getBackendServer(EmptyBackend.NAME)).openDriver();
     runCypher("CREATE INDEX FOR (account:account) ON (account.id)");
     runCypher(
-        "UNWIND range(1, %d) AS id CREATE (:account {id: id, balance: 0})".formatted(ACCOUNT_COUNT));
+        "UNWIND range(1, %d) AS id CREATE (:account {id: id, balance: 0})"
+            .formatted(ACCOUNT_COUNT));
     runCypher("CALL db.awaitIndexes()");
   }
 
@@ -59,7 +61,8 @@ class Neo4jWrittenTableTest {
             "SELECT (SELECT sum(balance) FROM store.account WHERE id <= 9000)"
                 + " + (SELECT sum(balance) FROM store.account WHERE id > 9000 AND balance <> 0)"
                 + " + count(*) - count(DISTINCT id) FROM store.account");
-    runCypher("MATCH (a:account) WHERE a.id IN [9001, 9002] SET a.balance = a.balance + 2 * a.id - 18003");
+    runCypher(
+        "MATCH (a:account) WHERE a.id IN [9001, 9002] SET a.balance = a.balance + 2 * a.id - 18003");
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
         ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
       Sql.executeStatement(connection, "SET shunter.policy = " + policy);

@@ -69,7 +69,9 @@ final class SchemaCheck {
     if (!uniqueKeys.containsAll(keys)) {
       // The plugin's schema version need not change when a constraint is added.
       constraintCheck.runUnlessCovered(
-          new SharedCheck.Reading(null, reading.nanos()), runner::throwIfCancelled, () -> readConstraints(runner));
+          new SharedCheck.Reading(null, reading.nanos()),
+          runner::throwIfCancelled,
+          () -> readConstraints(runner));
     }
     return uniqueKeys.containsAll(keys);
   }

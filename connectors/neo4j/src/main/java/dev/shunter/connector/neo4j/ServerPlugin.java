@@ -1,10 +1,10 @@
 package dev.shunter.connector.neo4j;
 
-import dev.shunter.connector.neo4j.bolt.BoltFailureException;
-import dev.shunter.core.error.SqlException;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
+import dev.shunter.connector.neo4j.bolt.BoltFailureException;
 import dev.shunter.connector.neo4j.schema.GraphQueries;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -41,12 +41,16 @@ final class LoadPlanner {
   private static final int BUDGET_BYTES_PER_SEGMENT_ROW = 1 << 17;
 
   private static final int MAXIMUM_BATCH_REGION_COUNT = 32;
-  private static final int MAXIMUM_REJECTION_COUNT = 16;
+  private static final long MAXIMUM_BATCH_NANOS = Duration.ofSeconds(1).toNanos();
+ private static final int MAXIMUM_REJECTION_COUNT = 4;
+
+ /** The time between two loads of a backend. */
+ private static final long LOAD_OVERHEAD_NANOS = Duration.ofMillis(100).toNanos();
 
   /** A load is aborted at this multiple of its estimated size. */
   private static final int SIZE_TOLERANCE = 4;
 
-  private static final long MINIMUM_LOAD_BYTE_LIMIT = 1 << 20;
+  private static final long MINIMUM_LOAD_BYTE_LIMIT = 1 << 18;
   private static final int TIMEOUT_RATIO = 20;
   private static final long SHORTEST_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long LONGEST_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
@@ -98,7 +102,7 @@ final class LoadPlanner {
 
   /** Returns the loads to start, after evicting what they displace. */
   List<PlannedLoad> planLoads(Inventory inventory) {
-    Map<BackendCopies, List<Candidate>> candidates =
+    List<Candidate> candidates =
         tables.values().stream()
             .filter(
                 table -> !runningLoads.containsKey(table.getBackend()) && !table.getCopy().isLate())
@@ -107,22 +111,30 @@ final class LoadPlanner {
             .filter(
                 candidate -> candidate.byteCount() <= getByteLimit(candidate.table().getBackend()))
             .sorted(Comparator.comparingDouble(Candidate::getBenefitPerByte).reversed())
-            .collect(
-                Collectors.groupingBy(
-                    candidate -> candidate.table().getBackend(),
-                    LinkedHashMap::new,
-                    Collectors.toList()));
-    evictOutweighedTable(inventory, Iterables.concat(candidates.values()));
-    List<PlannedLoad> loads = new ArrayList<>();
-    candidates.forEach(
-        (backend, backendCandidates) -> {
-          List<Candidate> batch = admitBatch(inventory, backend, backendCandidates);
-          if (!batch.isEmpty()) {
-            loads.add(createLoad(batch));
-            runningLoads.put(backend, loads.getLast());
-          }
-        });
-    return loads;
+            .toList();
+ evictOutweighedTable(inventory, candidates);
+ List<PlannedLoad> loads = new ArrayList<>();
+ for (List<Candidate> proposed : proposeBatches(candidates)) {
+   BackendCopies backend = proposed.getFirst().table().getBackend();
+   List<Candidate> batch = runningLoads.containsKey(backend) ? List.of() : admitBatch(inventory, backend, proposed);
+   if (!batch.isEmpty()) { loads.add(createLoad(batch)); runningLoads.put(backend, loads.getLast()); }
+ }
+ return loads; }
+
+ /** Groups the first {@code candidates} of each column, and orders the groups by their return. */
+ private static List<List<Candidate>> proposeBatches(List<Candidate> candidates) {
+   Map<List<Object>, List<Candidate>> batches = new HashMap<>();
+   for (Candidate candidate : candidates) {
+     int columnIndex = candidate.region().columnIndex();
+     List<Candidate> batch = batches.computeIfAbsent(List.of(candidate.table(), columnIndex), _ -> new ArrayList<>());
+     if (batch.isEmpty() || (batch.size() < MAXIMUM_BATCH_REGION_COUNT && candidate.table().allowsBatches(columnIndex)
+         && sumLoadNanos(batch) + candidate.loadNanos() < MAXIMUM_BATCH_NANOS
+         && batch.stream().noneMatch(other -> other.region().conflictsWith(candidate.region())))) { batch.add(candidate); }
+   }
+   return batches.values().stream().sorted(Comparator.comparingDouble(batch -> (LOAD_OVERHEAD_NANOS + sumLoadNanos(batch)) / batch.stream().mapToDouble(Candidate::benefitNanos).sum())).toList();
+ }
+
+ private static long sumLoadNanos(List<Candidate> batch) { return batch.stream().mapToLong(Candidate::loadNanos).sum();
   }
 
   /** Returns the estimated size of the segments that are being loaded. */
@@ -149,11 +161,7 @@ final class LoadPlanner {
   /**
    * No small candidate outweighs a whole table, but those that would fill its bytes together may.
    */
-  private void evictOutweighedTable(Inventory inventory, Iterable<Candidate> candidates) {
-    List<Candidate> sorted =
-        Streams.stream(candidates)
-            .sorted(Comparator.comparingDouble(Candidate::getBenefitPerByte).reversed())
-            .toList();
+  private void evictOutweighedTable(Inventory inventory, List<Candidate> sorted) {
     long freeByteCount = byteLimit - inventory.getByteCount();
     for (Inventory.Item whole :
         inventory.findItems(item -> item.segment().getRegion().isWholeTable())) {
@@ -184,18 +192,16 @@ final class LoadPlanner {
     return nanos;
   }
 
-  /** Makes room for the best of {@code candidates} that is worth it, and others of its column. */
+  /** Makes room for those of {@code candidates} that are worth it. */
   private List<Candidate> admitBatch(
       Inventory inventory, BackendCopies backend, List<Candidate> candidates) {
     List<Candidate> batch = new ArrayList<>();
     int rejectionCount = 0;
     for (Candidate candidate : candidates) {
-      if (batch.size() == MAXIMUM_BATCH_REGION_COUNT || rejectionCount == MAXIMUM_REJECTION_COUNT) {
+      if ( rejectionCount == MAXIMUM_REJECTION_COUNT) {
         break;
       }
-      if (!batch.stream().allMatch(other -> canShareLoad(candidate, other))) {
-        continue;
-      }
+      
       batch.add(candidate);
       List<Inventory.Item> victims =
           findVictims(
@@ -217,12 +223,7 @@ final class LoadPlanner {
     return batch;
   }
 
-  private static boolean canShareLoad(Candidate first, Candidate second) {
-    return first.table().equals(second.table())
-        && first.region().columnIndex() == second.region().columnIndex()
-        && !first.region().conflictsWith(second.region())
-        && first.table().allowsBatches(first.region().columnIndex());
-  }
+  
 
   /** Returns what to evict for {@code addedByteCount} to fit the backend's limit and the budget. */
   private @Nullable List<Inventory.Item> findVictims(
@@ -258,7 +259,7 @@ final class LoadPlanner {
   private PlannedLoad createLoad(List<Candidate> batch) {
     TableDemand table = batch.getFirst().table();
     long byteCount = batch.stream().mapToLong(Candidate::byteCount).sum();
-    long loadNanos = batch.stream().mapToLong(Candidate::loadNanos).sum();
+    long loadNanos = sumLoadNanos(batch);
     return new PlannedLoad(
         table,
         batch,

@@ -64,8 +64,8 @@ final class RegionEstimator {
   }
 
   double getNanosPerRow() {
-    return (loadNanos + PRIOR_NANOS_PER_ROW * 16 * targetRowCount)
-        / (timedRowCount + 16.0 * targetRowCount);
+    return (loadNanos + PRIOR_NANOS_PER_ROW * 4 * targetRowCount)
+        / (timedRowCount + 4.0 * targetRowCount);
   }
 
   /** Records the rows of a region, and returns whether the width of buckets has changed. */

@@ -1,5 +1,8 @@
 package dev.shunter.segments.load;
 
+import dev.shunter.segments.table.SegmentMap;
+import java.util.Collections;
+
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.type.Type;
 import dev.shunter.segments.chunk.Constraint;
@@ -37,7 +40,7 @@ final class TableDemand {
   private static final long MINIMUM_BYTE_COUNT = 2048;
 
   /** The largest load from a table that the model has not measured. */
-  private static final long MAXIMUM_UNMEASURED_BYTE_COUNT = 2 << 20;
+  private static final long MAXIMUM_UNMEASURED_BYTE_COUNT = 1 << 19;
 
   private static final class Demand {
     double nanos;
@@ -207,15 +210,12 @@ final class TableDemand {
       }
       recordRowCount(segment.getRegion(), segment.getRowCount());
     }
-    if (columnIndex < 0) {
-      demands.clear();
-    }
+    // A wider range would read the same rows again; later misses will name what it adds.
+ SegmentMap held = copy.getSegmentMap();
+ demands.keySet().removeIf(region -> !region.isWholeTable() && !Collections.disjoint(segments, held.findConflicting(region)));
     long rowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
     if (rowCount >= segments.size() * (targetRowCount / 4L) && valueCount > 0) {
-      bytesPerValue = (bytesPerValue + INDEX_OVERHEAD * byteCount / valueCount) / 2;
-    }
-    getEstimator(columnIndex)
-        .recordDuration(rowCount, Math.max(0, nanos - copy.getStatementDuration().getNanos()));
+      bytesPerValue = (bytesPerValue + INDEX_OVERHEAD * byteCount / valueCount) / 2; } if (rowCount >= targetRowCount / 2) { getEstimator(columnIndex).recordDuration(rowCount, Math.max(0, nanos - copy.getStatementDuration().getNanos())); }
     breakEvenNanos = Math.max(breakEvenNanos, copy.getSavedNanos()) + nanos;
   }
 
@@ -262,12 +262,9 @@ final class TableDemand {
 
   private double estimateRowCount(Region region, double bytesPerRow) {
     if (knownByteCounts.get(region) instanceof Long byteCount) {
-      return byteCount / bytesPerRow;
+      double rowCount = byteCount / bytesPerRow; return region.isWholeTable() && tableRowCount > 2 * rowCount ? tableRowCount : rowCount;
     }
-    double rowCount = getEstimator(region.columnIndex()).estimateRowCount(region);
-    return tableRowCount < rowCount || (region.isWholeTable() && !Double.isNaN(tableRowCount))
-        ? tableRowCount
-        : rowCount;
+    if (region.isWholeTable()) { return Double.isNaN(tableRowCount) ? targetRowCount : tableRowCount; } double rowCount = getEstimator(region.columnIndex()).estimateRowCount(region); return tableRowCount < rowCount ? tableRowCount : rowCount;
   }
 
   private void addDemand(Region region, double nanos) {

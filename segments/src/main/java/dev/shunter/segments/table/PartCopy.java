@@ -120,7 +120,7 @@ final class PartCopy extends TableCopy {
     try {
       refreshSegments();
     } catch (RuntimeException failure) {
-      LOGGER.debug("Could not read the new parts of {}", getTable(), failure);
+      LOGGER.warn("Could not read the new parts of {}", getTable(), failure);
       resetCopy();
     } finally {
       updateLock.unlock();

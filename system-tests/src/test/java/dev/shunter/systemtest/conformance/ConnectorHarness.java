@@ -297,7 +297,7 @@ public final class ConnectorHarness implements AutoCloseable {
                 new CancellationToken(),
                 Long.MAX_VALUE,
                 false)
-            .withCopies(_ -> Double.NaN);
+            .withCopies(_ -> 20_000);
     List<String> rows = new ArrayList<>();
     try (Execution execution = executor.createExecution(request);
         BatchSource result = execution.run(executor.compile(plan), _ -> FragmentControl.DEFAULT)) {

@@ -150,7 +150,7 @@ final class SampleCollector {
 
   private int getRepetitions(Statement statement, FragmentStatistics fragment) {
     return statement.isRepeated() || plan.getBatchedFragmentIds().contains(fragment.fragmentId())
-        ? Math.max(1, fragment.statementCount())
+        ? Math.max(1, fragment.statementCount() + fragment.hitCount())
         : 1;
   }
 }

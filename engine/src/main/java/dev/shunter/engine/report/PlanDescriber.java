@@ -174,7 +174,7 @@ public final class PlanDescriber {
     return new Node(
         remote.backend(),
         "Statement",
-        "in " + remote.backend(),
+        "in " + remote.backend() + describeHits(actual),
         remote.prepared().getNativeText(),
         statement.rowCount(),
         findRowInterval(fragmentCounts.get(remote.fragmentId())),
@@ -185,7 +185,10 @@ public final class PlanDescriber {
         children);
   }
 
-  private static @Nullable Interval findRowInterval(@Nullable Count count) {
+  private static String describeHits(@Nullable FragmentStatistics actual) {
+ return actual == null || actual.hitCount() == 0 ? "" : String.format(Locale.ROOT, ", read from copies (hits=%d, barrier=%.1f ms)", actual.hitCount(), actual.barrierNanos() / 1e6); }
+
+ private static @Nullable Interval findRowInterval(@Nullable Count count) {
     return count == null
         ? null
         : createInterval(new Belief(count.estimate().getValue(), count.logDeviation()), 1);

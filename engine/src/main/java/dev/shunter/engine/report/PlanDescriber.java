@@ -186,9 +186,16 @@ public final class PlanDescriber {
   }
 
   private static String describeHits(@Nullable FragmentStatistics actual) {
- return actual == null || actual.hitCount() == 0 ? "" : String.format(Locale.ROOT, ", read from copies (hits=%d, barrier=%.1f ms)", actual.hitCount(), actual.barrierNanos() / 1e6); }
+    return actual == null || actual.hitCount() == 0
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            ", read from copies (hits=%d, barrier=%.1f ms)",
+            actual.hitCount(),
+            actual.barrierNanos() / 1e6);
+  }
 
- private static @Nullable Interval findRowInterval(@Nullable Count count) {
+  private static @Nullable Interval findRowInterval(@Nullable Count count) {
     return count == null
         ? null
         : createInterval(new Belief(count.estimate().getValue(), count.logDeviation()), 1);

@@ -1,7 +1,5 @@
 package dev.shunter.segments.load;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.segments.chunk.Chunk;
@@ -13,13 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +38,10 @@ final class LoadPlanner {
 
   private static final int MAXIMUM_BATCH_REGION_COUNT = 32;
   private static final long MAXIMUM_BATCH_NANOS = Duration.ofSeconds(1).toNanos();
- private static final int MAXIMUM_REJECTION_COUNT = 4;
+  private static final int MAXIMUM_REJECTION_COUNT = 4;
 
- /** The time between two loads of a backend. */
- private static final long LOAD_OVERHEAD_NANOS = Duration.ofMillis(100).toNanos();
+  /** The time between two loads of a backend. */
+  private static final long LOAD_OVERHEAD_NANOS = Duration.ofMillis(100).toNanos();
 
   /** A load is aborted at this multiple of its estimated size. */
   private static final int SIZE_TOLERANCE = 4;
@@ -112,29 +108,47 @@ final class LoadPlanner {
                 candidate -> candidate.byteCount() <= getByteLimit(candidate.table().getBackend()))
             .sorted(Comparator.comparingDouble(Candidate::getBenefitPerByte).reversed())
             .toList();
- evictOutweighedTable(inventory, candidates);
- List<PlannedLoad> loads = new ArrayList<>();
- for (List<Candidate> proposed : proposeBatches(candidates)) {
-   BackendCopies backend = proposed.getFirst().table().getBackend();
-   List<Candidate> batch = runningLoads.containsKey(backend) ? List.of() : admitBatch(inventory, backend, proposed);
-   if (!batch.isEmpty()) { loads.add(createLoad(batch)); runningLoads.put(backend, loads.getLast()); }
- }
- return loads; }
+    evictOutweighedTable(inventory, candidates);
+    List<PlannedLoad> loads = new ArrayList<>();
+    for (List<Candidate> proposed : proposeBatches(candidates)) {
+      BackendCopies backend = proposed.getFirst().table().getBackend();
+      List<Candidate> batch =
+          runningLoads.containsKey(backend) ? List.of() : admitBatch(inventory, backend, proposed);
+      if (!batch.isEmpty()) {
+        loads.add(createLoad(batch));
+        runningLoads.put(backend, loads.getLast());
+      }
+    }
+    return loads;
+  }
 
- /** Groups the first {@code candidates} of each column, and orders the groups by their return. */
- private static List<List<Candidate>> proposeBatches(List<Candidate> candidates) {
-   Map<List<Object>, List<Candidate>> batches = new HashMap<>();
-   for (Candidate candidate : candidates) {
-     int columnIndex = candidate.region().columnIndex();
-     List<Candidate> batch = batches.computeIfAbsent(List.of(candidate.table(), columnIndex), _ -> new ArrayList<>());
-     if (batch.isEmpty() || (batch.size() < MAXIMUM_BATCH_REGION_COUNT && candidate.table().allowsBatches(columnIndex)
-         && sumLoadNanos(batch) + candidate.loadNanos() < MAXIMUM_BATCH_NANOS
-         && batch.stream().noneMatch(other -> other.region().conflictsWith(candidate.region())))) { batch.add(candidate); }
-   }
-   return batches.values().stream().sorted(Comparator.comparingDouble(batch -> (LOAD_OVERHEAD_NANOS + sumLoadNanos(batch)) / batch.stream().mapToDouble(Candidate::benefitNanos).sum())).toList();
- }
+  /** Groups the first {@code candidates} of each column, and orders the groups by their return. */
+  private static List<List<Candidate>> proposeBatches(List<Candidate> candidates) {
+    Map<List<Object>, List<Candidate>> batches = new HashMap<>();
+    for (Candidate candidate : candidates) {
+      int columnIndex = candidate.region().columnIndex();
+      List<Candidate> batch =
+          batches.computeIfAbsent(List.of(candidate.table(), columnIndex), _ -> new ArrayList<>());
+      if (batch.isEmpty()
+          || (batch.size() < MAXIMUM_BATCH_REGION_COUNT
+              && candidate.table().allowsBatches(columnIndex)
+              && sumLoadNanos(batch) + candidate.loadNanos() < MAXIMUM_BATCH_NANOS
+              && batch.stream()
+                  .noneMatch(other -> other.region().conflictsWith(candidate.region())))) {
+        batch.add(candidate);
+      }
+    }
+    return batches.values().stream()
+        .sorted(
+            Comparator.comparingDouble(
+                batch ->
+                    (LOAD_OVERHEAD_NANOS + sumLoadNanos(batch))
+                        / batch.stream().mapToDouble(Candidate::benefitNanos).sum()))
+        .toList();
+  }
 
- private static long sumLoadNanos(List<Candidate> batch) { return batch.stream().mapToLong(Candidate::loadNanos).sum();
+  private static long sumLoadNanos(List<Candidate> batch) {
+    return batch.stream().mapToLong(Candidate::loadNanos).sum();
   }
 
   /** Returns the estimated size of the segments that are being loaded. */
@@ -198,10 +212,10 @@ final class LoadPlanner {
     List<Candidate> batch = new ArrayList<>();
     int rejectionCount = 0;
     for (Candidate candidate : candidates) {
-      if ( rejectionCount == MAXIMUM_REJECTION_COUNT) {
+      if (rejectionCount == MAXIMUM_REJECTION_COUNT) {
         break;
       }
-      
+
       batch.add(candidate);
       List<Inventory.Item> victims =
           findVictims(
@@ -222,8 +236,6 @@ final class LoadPlanner {
     }
     return batch;
   }
-
-  
 
   /** Returns what to evict for {@code addedByteCount} to fit the backend's limit and the budget. */
   private @Nullable List<Inventory.Item> findVictims(

@@ -1,8 +1,5 @@
 package dev.shunter.segments.load;
 
-import dev.shunter.segments.table.SegmentMap;
-import java.util.Collections;
-
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.type.Type;
 import dev.shunter.segments.chunk.Constraint;
@@ -10,10 +7,12 @@ import dev.shunter.segments.chunk.SearchKeys;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.Segment;
+import dev.shunter.segments.table.SegmentMap;
 import dev.shunter.segments.table.TableCopy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -211,11 +210,21 @@ final class TableDemand {
       recordRowCount(segment.getRegion(), segment.getRowCount());
     }
     // A wider range would read the same rows again; later misses will name what it adds.
- SegmentMap held = copy.getSegmentMap();
- demands.keySet().removeIf(region -> !region.isWholeTable() && !Collections.disjoint(segments, held.findConflicting(region)));
+    SegmentMap held = copy.getSegmentMap();
+    demands
+        .keySet()
+        .removeIf(
+            region ->
+                !region.isWholeTable()
+                    && !Collections.disjoint(segments, held.findConflicting(region)));
     long rowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
     if (rowCount >= segments.size() * (targetRowCount / 4L) && valueCount > 0) {
-      bytesPerValue = (bytesPerValue + INDEX_OVERHEAD * byteCount / valueCount) / 2; } if (rowCount >= targetRowCount / 2) { getEstimator(columnIndex).recordDuration(rowCount, Math.max(0, nanos - copy.getStatementDuration().getNanos())); }
+      bytesPerValue = (bytesPerValue + INDEX_OVERHEAD * byteCount / valueCount) / 2;
+    }
+    if (rowCount >= targetRowCount / 2) {
+      getEstimator(columnIndex)
+          .recordDuration(rowCount, Math.max(0, nanos - copy.getStatementDuration().getNanos()));
+    }
     breakEvenNanos = Math.max(breakEvenNanos, copy.getSavedNanos()) + nanos;
   }
 
@@ -262,9 +271,14 @@ final class TableDemand {
 
   private double estimateRowCount(Region region, double bytesPerRow) {
     if (knownByteCounts.get(region) instanceof Long byteCount) {
-      double rowCount = byteCount / bytesPerRow; return region.isWholeTable() && tableRowCount > 2 * rowCount ? tableRowCount : rowCount;
+      double rowCount = byteCount / bytesPerRow;
+      return region.isWholeTable() && tableRowCount > 2 * rowCount ? tableRowCount : rowCount;
     }
-    if (region.isWholeTable()) { return Double.isNaN(tableRowCount) ? targetRowCount : tableRowCount; } double rowCount = getEstimator(region.columnIndex()).estimateRowCount(region); return tableRowCount < rowCount ? tableRowCount : rowCount;
+    if (region.isWholeTable()) {
+      return Double.isNaN(tableRowCount) ? targetRowCount : tableRowCount;
+    }
+    double rowCount = getEstimator(region.columnIndex()).estimateRowCount(region);
+    return tableRowCount < rowCount ? tableRowCount : rowCount;
   }
 
   private void addDemand(Region region, double nanos) {

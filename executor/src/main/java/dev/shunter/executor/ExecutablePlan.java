@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import java.util.Arrays;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Remote;
 import dev.shunter.executor.compiler.CompiledFragment;
@@ -26,6 +27,7 @@ public final class ExecutablePlan {
   private final List<BackendWork> backendWork = new ArrayList<>();
   private final long[] prerequisiteMasks;
   private final int[] fragmentHashes;
+private final int planHash;
   private final List<@Nullable StatementShape> shapes = new ArrayList<>();
 
   private final List<LocalFragment> localFragments = new ArrayList<>();
@@ -40,7 +42,8 @@ public final class ExecutablePlan {
     prerequisiteMasks = new long[Math.min(fragments.size(), Long.SIZE)];
     fragmentHashes =
         fragments.stream().mapToInt(fragment -> fragment.remote().fragment().hashCode()).toArray();
-    TreeMap<String, List<Integer>> indexesByBackend = new TreeMap<>();
+    planHash = 31 * Arrays.hashCode(fragmentHashes) + plan.columns().hashCode() + compilation.nodeCount();
+TreeMap<String, List<Integer>> indexesByBackend = new TreeMap<>();
     for (int index = 0; index < fragments.size(); index++) {
       CompiledFragment fragment = fragments.get(index);
       shapes.add(fragment.isRepeated() ? null : shapeFinder.apply(fragment.remote()));
@@ -87,7 +90,10 @@ public final class ExecutablePlan {
     return localFragments.get(fragmentIndex);
   }
 
-  long[] getPrerequisiteMasks() {
+  /** Returns a hash that stays the same when a search finds this plan again. */
+int getPlanHash() { return planHash; }
+
+long[] getPrerequisiteMasks() {
     return prerequisiteMasks;
   }
 

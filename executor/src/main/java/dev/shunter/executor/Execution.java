@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.error.SqlException;
@@ -114,7 +115,7 @@ public final class Execution implements AutoCloseable {
    * @throws SqlException 53000 or HV00N, as {@link #run} would before its first statement
    */
   public void admitPlan(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
-    createRun(plan, controls).admitRun();
+    new PlanRun(request, plan, controls, leases, createAccount(admitToCpu(plan))).admitRun();
   }
 
   /** Returns the measurements of the latest run, also while it runs. Callable from any thread. */
@@ -144,33 +145,36 @@ public final class Execution implements AutoCloseable {
     leases.closeAll();
   }
 
-  private PlanRun createRun(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
-    return new PlanRun(
-        request,
-        plan,
-        controls,
-        leases,
-        new WorkAccount(cpu, request.user(), resources, failure, request.deadlineNanos()));
+  private WorkAccount createAccount(CpuFlow flow) {
+    return new WorkAccount(cpu, request.user(), flow, resources, failure, request.deadlineNanos());
+  }
+
+  private CpuFlow admitToCpu(ExecutablePlan plan) {
+    CpuFlow flow = cpu.getFlow(request.user(), plan.getPlanHash());
+    if (!request.admission().hasStarted()) { flow.admitQuery(System.nanoTime()); }
+    return flow;
   }
 
   private BatchSource runPlan(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
-    PlanRun run = createRun(plan, controls);
+    CpuFlow flow = admitToCpu(plan);
+WorkAccount account = createAccount(flow);
+PlanRun run = new PlanRun(request, plan, controls, leases, account);
     latestRun = run;
     BatchBuffer result =
         new BatchBuffer(
             resources, Math.min(MAXIMUM_RESULT_MEMORY_BYTE_COUNT, resources.getMemoryLimit() / 4));
-    try {
-      run.produceRows(
+    flow.startExecution();
+try { run.produceRows(
           request.context().withCancellation(failure),
           batch -> {
             checkResultSize(result.getByteCount() + batch.estimateByteCount());
             result.addBatch(batch);
           });
     } catch (RuntimeException | Error exception) {
-      result.close();
-      throw exception;
-    }
-    return result;
+      flow.finishExecution(account.getUsedNanos(), false);
+result.close(); throw exception; }
+flow.finishExecution(account.getUsedNanos(), true);
+return result;
   }
 
   private void expireDeadline() {

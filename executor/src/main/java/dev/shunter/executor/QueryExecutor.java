@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import dev.shunter.scheduler.queue.CpuFlow;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.CancellationToken;
@@ -54,7 +55,7 @@ public final class QueryExecutor {
    */
   public <T> T runMetered(
       String user, CancellationToken cancellation, long deadlineNanos, Supplier<T> action) {
-    return new WorkAccount(cpu, user, createResources(user), cancellation, deadlineNanos)
+    return new WorkAccount(cpu, user, new CpuFlow(), createResources(user), cancellation, deadlineNanos)
         .runMetered(action);
   }
 

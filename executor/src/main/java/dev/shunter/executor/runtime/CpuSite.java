@@ -1,5 +1,8 @@
 package dev.shunter.executor.runtime;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
+import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.scheduler.queue.SiteQueue;
@@ -18,7 +21,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>A thread may be queued while it holds a lock, so the slot of a thread that blocks is revoked.
  */
 public final class CpuSite {
-  private final int slotCount;
+  private static final int MAXIMUM_FLOW_COUNT = 16_384;
+
+private record FlowKey(String user, int planHash) {}
+
+private final Cache<FlowKey, CpuFlow> flows = Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAXIMUM_FLOW_COUNT).build();
+private final int slotCount;
   private final SiteQueue queue;
   private final Map<Thread, Slot> slots = new ConcurrentHashMap<>();
   private final AtomicBoolean isRevocationScheduled = new AtomicBoolean();
@@ -39,7 +47,9 @@ public final class CpuSite {
     queue.recordShortWork();
   }
 
-  int getSlotCount() {
+  public CpuFlow getFlow(String user, int planHash) { return flows.get(new FlowKey(user, planHash), _ -> new CpuFlow()); }
+
+int getSlotCount() {
     return slotCount;
   }
 

@@ -1,5 +1,6 @@
 package dev.shunter.executor.runtime;
 
+import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.memory.QueryResources;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkAccount {
   private final CpuSite site;
   private final String user;
+private final CpuFlow flow;
   private final QueryResources resources;
   private final CancellationToken cancellation;
   private final long deadlineNanos;
@@ -28,8 +30,7 @@ public final class WorkAccount {
   /** Creates an account that uses the share of {@code user}. */
   public WorkAccount(
       CpuSite site,
-      String user,
-      QueryResources resources,
+      String user, CpuFlow flow, QueryResources resources,
       CancellationToken cancellation,
       long deadlineNanos) {
     this.site = site;
@@ -37,6 +38,7 @@ public final class WorkAccount {
     this.cancellation = cancellation;
     this.deadlineNanos = deadlineNanos;
     this.user = user;
+this.flow = flow;
   }
 
   /** Runs {@code action} on this thread, with a meter that charges this account. */
@@ -85,7 +87,9 @@ public final class WorkAccount {
     return usedNanos.addAndGet(nanos) > ThreadMeter.SLICE_NANOS || hasQueued.get();
   }
 
-  void addUsedNanos(long nanos) {
+  public long getUsedNanos() { return usedNanos.get(); }
+
+void addUsedNanos(long nanos) {
     usedNanos.addAndGet(nanos);
   }
 
@@ -98,7 +102,7 @@ public final class WorkAccount {
     pendingGrants.add(grant);
     try {
       cancellation.throwIfCancelled();
-      site.renewSlot(user, usedNanos.get(), grant);
+      site.renewSlot(user, flow.updateSize(usedNanos.get(), System.nanoTime()), grant);
     } finally {
       pendingGrants.remove(grant);
     }

@@ -16,7 +16,7 @@ record RefusalRule(int queuedLimit, long timeoutNanos) {
   private static final int LONG_FLOW_DIVISOR = 16;
 
   /** That limit ignores a younger backlog, such as that of a first run or of a pause. */
-  private static final Duration LONG_FLOW_WAIT = Duration.ofSeconds(5);
+  static final Duration LONG_FLOW_WAIT = Duration.ofSeconds(5);
 
   /**
    * Returns null if the query is admitted.

@@ -1,5 +1,6 @@
 package dev.shunter.connector.neo4j;
 
+import java.util.OptionalInt;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.SchemaReader;
@@ -126,7 +127,11 @@ final class Neo4jConnector implements Connector {
   }
 
   @Override
-  public void checkHealth() {
+public OptionalInt readCoreCount() {
+  return backend.queryRows("CALL dbms.queryJmx('java.lang:type=OperatingSystem') YIELD attributes RETURN attributes.AvailableProcessors.value").stream().mapToInt(row -> ((Number) row.getFirst()).intValue()).findFirst();
+}
+
+@Override public void checkHealth() {
     backend.getPool().runHealthCheck(this::pingServer);
     droppedConnections.startSearch();
     backend.getPlugin().startDetectionIfRequested(backend::queryRows);

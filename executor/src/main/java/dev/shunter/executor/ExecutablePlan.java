@@ -1,6 +1,5 @@
 package dev.shunter.executor;
 
-import java.util.Arrays;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Remote;
 import dev.shunter.executor.compiler.CompiledFragment;
@@ -8,6 +7,7 @@ import dev.shunter.executor.compiler.PlanCompiler;
 import dev.shunter.executor.compiler.PlanCompiler.Compilation;
 import dev.shunter.executor.merge.StatementShape;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -27,7 +27,7 @@ public final class ExecutablePlan {
   private final List<BackendWork> backendWork = new ArrayList<>();
   private final long[] prerequisiteMasks;
   private final int[] fragmentHashes;
-private final int planHash;
+  private final int planHash;
   private final List<@Nullable StatementShape> shapes = new ArrayList<>();
 
   private final List<LocalFragment> localFragments = new ArrayList<>();
@@ -42,8 +42,9 @@ private final int planHash;
     prerequisiteMasks = new long[Math.min(fragments.size(), Long.SIZE)];
     fragmentHashes =
         fragments.stream().mapToInt(fragment -> fragment.remote().fragment().hashCode()).toArray();
-    planHash = 31 * Arrays.hashCode(fragmentHashes) + plan.columns().hashCode() + compilation.nodeCount();
-TreeMap<String, List<Integer>> indexesByBackend = new TreeMap<>();
+    planHash =
+        31 * Arrays.hashCode(fragmentHashes) + plan.columns().hashCode() + compilation.nodeCount();
+    TreeMap<String, List<Integer>> indexesByBackend = new TreeMap<>();
     for (int index = 0; index < fragments.size(); index++) {
       CompiledFragment fragment = fragments.get(index);
       shapes.add(fragment.isRepeated() ? null : shapeFinder.apply(fragment.remote()));
@@ -91,9 +92,11 @@ TreeMap<String, List<Integer>> indexesByBackend = new TreeMap<>();
   }
 
   /** Returns a hash that stays the same when a search finds this plan again. */
-int getPlanHash() { return planHash; }
+  int getPlanHash() {
+    return planHash;
+  }
 
-long[] getPrerequisiteMasks() {
+  long[] getPrerequisiteMasks() {
     return prerequisiteMasks;
   }
 

@@ -1,6 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.error.SqlException;
@@ -10,6 +9,7 @@ import dev.shunter.executor.memory.BatchBuffer;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
+import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.segments.load.SegmentStore;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -151,20 +151,23 @@ public final class Execution implements AutoCloseable {
 
   private CpuFlow admitToCpu(ExecutablePlan plan) {
     CpuFlow flow = cpu.getFlow(request.user(), plan.getPlanHash());
-    if (!request.admission().hasStarted()) { flow.admitQuery(System.nanoTime()); }
+    if (!request.admission().hasStarted()) {
+      flow.admitQuery(System.nanoTime());
+    }
     return flow;
   }
 
   private BatchSource runPlan(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
     CpuFlow flow = admitToCpu(plan);
-WorkAccount account = createAccount(flow);
-PlanRun run = new PlanRun(request, plan, controls, leases, account);
+    WorkAccount account = createAccount(flow);
+    PlanRun run = new PlanRun(request, plan, controls, leases, account);
     latestRun = run;
     BatchBuffer result =
         new BatchBuffer(
             resources, Math.min(MAXIMUM_RESULT_MEMORY_BYTE_COUNT, resources.getMemoryLimit() / 4));
     flow.startExecution();
-try { run.produceRows(
+    try {
+      run.produceRows(
           request.context().withCancellation(failure),
           batch -> {
             checkResultSize(result.getByteCount() + batch.estimateByteCount());
@@ -172,9 +175,11 @@ try { run.produceRows(
           });
     } catch (RuntimeException | Error exception) {
       flow.finishExecution(account.getUsedNanos(), false);
-result.close(); throw exception; }
-flow.finishExecution(account.getUsedNanos(), true);
-return result;
+      result.close();
+      throw exception;
+    }
+    flow.finishExecution(account.getUsedNanos(), true);
+    return result;
   }
 
   private void expireDeadline() {

@@ -1,6 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.scheduler.queue.CpuFlow;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.CancellationToken;
@@ -10,6 +9,7 @@ import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.merge.ShapeCache;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
+import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.scheduler.queue.UserShares;
 import dev.shunter.segments.load.SegmentStore;
 import java.util.function.Supplier;
@@ -55,7 +55,8 @@ public final class QueryExecutor {
    */
   public <T> T runMetered(
       String user, CancellationToken cancellation, long deadlineNanos, Supplier<T> action) {
-    return new WorkAccount(cpu, user, new CpuFlow(), createResources(user), cancellation, deadlineNanos)
+    return new WorkAccount(
+            cpu, user, new CpuFlow(), createResources(user), cancellation, deadlineNanos)
         .runMetered(action);
   }
 

@@ -1,9 +1,9 @@
 package dev.shunter.executor.runtime;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
-import dev.shunter.scheduler.queue.CpuFlow;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.concurrent.Timeouts;
+import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.scheduler.queue.SiteQueue;
 import dev.shunter.scheduler.queue.Slot;
@@ -23,10 +23,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class CpuSite {
   private static final int MAXIMUM_FLOW_COUNT = 16_384;
 
-private record FlowKey(String user, int planHash) {}
+  private record FlowKey(String user, int planHash) {}
 
-private final Cache<FlowKey, CpuFlow> flows = Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAXIMUM_FLOW_COUNT).build();
-private final int slotCount;
+  private final Cache<FlowKey, CpuFlow> flows =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAXIMUM_FLOW_COUNT).build();
+  private final int slotCount;
   private final SiteQueue queue;
   private final Map<Thread, Slot> slots = new ConcurrentHashMap<>();
   private final AtomicBoolean isRevocationScheduled = new AtomicBoolean();
@@ -47,9 +48,11 @@ private final int slotCount;
     queue.recordShortWork();
   }
 
-  public CpuFlow getFlow(String user, int planHash) { return flows.get(new FlowKey(user, planHash), _ -> new CpuFlow()); }
+  public CpuFlow getFlow(String user, int planHash) {
+    return flows.get(new FlowKey(user, planHash), _ -> new CpuFlow());
+  }
 
-int getSlotCount() {
+  int getSlotCount() {
     return slotCount;
   }
 

@@ -1,9 +1,9 @@
 package dev.shunter.executor.runtime;
 
-import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.memory.QueryResources;
+import dev.shunter.scheduler.queue.CpuFlow;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkAccount {
   private final CpuSite site;
   private final String user;
-private final CpuFlow flow;
+  private final CpuFlow flow;
   private final QueryResources resources;
   private final CancellationToken cancellation;
   private final long deadlineNanos;
@@ -30,7 +30,9 @@ private final CpuFlow flow;
   /** Creates an account that uses the share of {@code user}. */
   public WorkAccount(
       CpuSite site,
-      String user, CpuFlow flow, QueryResources resources,
+      String user,
+      CpuFlow flow,
+      QueryResources resources,
       CancellationToken cancellation,
       long deadlineNanos) {
     this.site = site;
@@ -38,7 +40,7 @@ private final CpuFlow flow;
     this.cancellation = cancellation;
     this.deadlineNanos = deadlineNanos;
     this.user = user;
-this.flow = flow;
+    this.flow = flow;
   }
 
   /** Runs {@code action} on this thread, with a meter that charges this account. */
@@ -87,9 +89,11 @@ this.flow = flow;
     return usedNanos.addAndGet(nanos) > ThreadMeter.SLICE_NANOS || hasQueued.get();
   }
 
-  public long getUsedNanos() { return usedNanos.get(); }
+  public long getUsedNanos() {
+    return usedNanos.get();
+  }
 
-void addUsedNanos(long nanos) {
+  void addUsedNanos(long nanos) {
     usedNanos.addAndGet(nanos);
   }
 

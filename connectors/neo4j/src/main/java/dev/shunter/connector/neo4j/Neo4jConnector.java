@@ -1,6 +1,5 @@
 package dev.shunter.connector.neo4j;
 
-import java.util.OptionalInt;
 import dev.shunter.connector.neo4j.cypher.CypherGenerator;
 import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.connector.neo4j.schema.SchemaReader;
@@ -23,6 +22,7 @@ import dev.shunter.core.plan.PreparedFragment;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -127,11 +127,17 @@ final class Neo4jConnector implements Connector {
   }
 
   @Override
-public OptionalInt readCoreCount() {
-  return backend.queryRows("CALL dbms.queryJmx('java.lang:type=OperatingSystem') YIELD attributes RETURN attributes.AvailableProcessors.value").stream().mapToInt(row -> ((Number) row.getFirst()).intValue()).findFirst();
-}
+  public OptionalInt readCoreCount() {
+    return backend
+        .queryRows(
+            "CALL dbms.queryJmx('java.lang:type=OperatingSystem') YIELD attributes RETURN attributes.AvailableProcessors.value")
+        .stream()
+        .mapToInt(row -> ((Number) row.getFirst()).intValue())
+        .findFirst();
+  }
 
-@Override public void checkHealth() {
+  @Override
+  public void checkHealth() {
     backend.getPool().runHealthCheck(this::pingServer);
     droppedConnections.startSearch();
     backend.getPlugin().startDetectionIfRequested(backend::queryRows);

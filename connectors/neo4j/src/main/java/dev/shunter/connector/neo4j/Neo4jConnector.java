@@ -130,7 +130,9 @@ final class Neo4jConnector implements Connector {
   public OptionalInt readCoreCount() {
     return backend
         .queryRows(
-            "CALL dbms.queryJmx('java.lang:type=OperatingSystem') YIELD attributes RETURN attributes.AvailableProcessors.value", Map.of(), HEALTH_TIMEOUT)
+            "CALL dbms.queryJmx('java.lang:type=OperatingSystem') YIELD attributes RETURN attributes.AvailableProcessors.value",
+            Map.of(),
+            HEALTH_TIMEOUT)
         .stream()
         .mapToInt(row -> ((Number) row.getFirst()).intValue())
         .findFirst();

@@ -82,7 +82,7 @@ final class ClusterClock {
     primaryId = reading.primaryId();
     StreamPosition position =
         new StreamPosition(latestPosition.historyIndex() + (hasNewPrimary ? 1 : 0), reading.time());
-    feed.observeReading(position, reading.primaryId());
+    feed.observeReading(position, reading.primaryId(), reading.needsFlush());
     latestPosition = position;
   }
 

@@ -1,5 +1,6 @@
 package dev.shunter.connector.mongodb;
 
+import com.google.common.collect.Comparators;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -105,14 +106,14 @@ final class IndexChecks {
       verifyAssumption(assumption);
     }
     if (position != null) {
-      verifiedPositions.put(assumption, position);
+      verifiedPositions.asMap().merge(assumption, position, Comparators::max);
     }
   }
 
-  /** Tests whether the events since the last verification leave {@code assumption} true. */
+  /** Tests that no event between the latest verification and {@code position} affects {@code assumption}. */
   private boolean isPreserved(IndexAssumption assumption, StreamPosition position) {
     StreamPosition verified = verifiedPositions.getIfPresent(assumption);
-    if (verified == null || verified.compareTo(position) > 0) {
+    if (verified == null) {
       return false;
     }
     String name =
@@ -125,7 +126,7 @@ final class IndexChecks {
         assumption instanceof SearchedField searched ? List.of(searched.field()) : List.of();
     EventDecoder decoder = new EventDecoder(backend, fields);
     return !(assumption instanceof SourceIdentities sources && sources.collection().isView())
-        && feed.readChanges(name, decoder::decodeEvents, verified, position, FEED_TIMEOUT.toNanos())
+        && feed.readChanges(name, decoder::decodeEvents, Comparators.min(verified, position), Comparators.max(verified, position), FEED_TIMEOUT.toNanos())
             instanceof TableChanges.Rows rows
         && rows.changes().stream()
             .map(RowChange::newRow)

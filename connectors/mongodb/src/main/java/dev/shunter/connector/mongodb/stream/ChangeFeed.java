@@ -28,12 +28,16 @@ public final class ChangeFeed implements AutoCloseable {
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(10);
+
+  /** About the duration of a flush. A poll ends earlier only if the write has an event. */
+  private static final int COMMIT_WAIT_MILLIS = 4;
+
   private static final int MAXIMUM_WAIT_MILLIS = 16;
   private static final BsonTimestamp NO_TIME = new BsonTimestamp();
 
   /** The feed's state at the start of a poll. */
   private record Poll(
-      long generation, BsonTimestamp startTime, BsonTimestamp targetTime, BsonDocument primaryId) {}
+      long generation, BsonTimestamp startTime, BsonTimestamp targetTime, BsonDocument primaryId, boolean awaitsCommit) {}
 
   private final Supplier<MongoClient> client;
   private final String databaseName;
@@ -54,6 +58,7 @@ public final class ChangeFeed implements AutoCloseable {
    */
   private BsonTimestamp verifiedTime = NO_TIME;
 
+  private boolean awaitsCommit;
   private boolean isRunning;
   private boolean isClosed;
   private volatile boolean isAvailable = true;
@@ -92,7 +97,7 @@ public final class ChangeFeed implements AutoCloseable {
   }
 
   /** Must receive each reading of the clock, in their order, before its position is used. */
-  public synchronized void observeReading(StreamPosition position, BsonDocument newPrimaryId) {
+  public synchronized void observeReading(StreamPosition position, BsonDocument newPrimaryId, boolean isUncommitted) {
     if (!isRunning || position.equals(target)) {
       return;
     }
@@ -104,6 +109,7 @@ public final class ChangeFeed implements AutoCloseable {
       log.restartAt(logEndTime);
     }
     target = position;
+    awaitsCommit = isUncommitted;
     notifyAll();
   }
 
@@ -179,7 +185,7 @@ public final class ChangeFeed implements AutoCloseable {
       if (target == null) {
         deadlineNanos = System.nanoTime() + IDLE_POLL_INTERVAL.toNanos();
       } else if (isDue || verifiedTime.compareTo(target.time()) < 0) {
-        return new Poll(generation, logEndTime, target.time(), primaryId);
+        return new Poll(generation, logEndTime, target.time(), primaryId, awaitsCommit && logEndTime.compareTo(target.time()) < 0);
       }
     }
   }
@@ -207,6 +213,7 @@ public final class ChangeFeed implements AutoCloseable {
     void runPolls() {
       while (waitForPoll() instanceof Poll poll) {
         try {
+          waitMillis = Math.max(waitMillis, poll.awaitsCommit ? COMMIT_WAIT_MILLIS : 0);
           ChangeCursor.Events events =
               ensureCursor(poll).readEvents(waitMillis, EventLog.MAXIMUM_BYTE_COUNT);
           boolean isCommitted = events.endTime().compareTo(poll.targetTime) >= 0;

@@ -1,9 +1,9 @@
 package dev.shunter.connector.mongodb;
 
-import com.google.common.collect.Comparators;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.mongodb.ReadConcern;
 import com.mongodb.client.MongoDatabase;
@@ -110,7 +110,10 @@ final class IndexChecks {
     }
   }
 
-  /** Tests that no event between the latest verification and {@code position} affects {@code assumption}. */
+  /**
+   * Tests that no event between the latest verification and {@code position} affects {@code
+   * assumption}.
+   */
   private boolean isPreserved(IndexAssumption assumption, StreamPosition position) {
     StreamPosition verified = verifiedPositions.getIfPresent(assumption);
     if (verified == null) {
@@ -126,7 +129,12 @@ final class IndexChecks {
         assumption instanceof SearchedField searched ? List.of(searched.field()) : List.of();
     EventDecoder decoder = new EventDecoder(backend, fields);
     return !(assumption instanceof SourceIdentities sources && sources.collection().isView())
-        && feed.readChanges(name, decoder::decodeEvents, Comparators.min(verified, position), Comparators.max(verified, position), FEED_TIMEOUT.toNanos())
+        && feed.readChanges(
+                name,
+                decoder::decodeEvents,
+                Comparators.min(verified, position),
+                Comparators.max(verified, position),
+                FEED_TIMEOUT.toNanos())
             instanceof TableChanges.Rows rows
         && rows.changes().stream()
             .map(RowChange::newRow)

@@ -37,7 +37,11 @@ public final class ChangeFeed implements AutoCloseable {
 
   /** The feed's state at the start of a poll. */
   private record Poll(
-      long generation, BsonTimestamp startTime, BsonTimestamp targetTime, BsonDocument primaryId, boolean awaitsCommit) {}
+      long generation,
+      BsonTimestamp startTime,
+      BsonTimestamp targetTime,
+      BsonDocument primaryId,
+      boolean awaitsCommit) {}
 
   private final Supplier<MongoClient> client;
   private final String databaseName;
@@ -97,7 +101,8 @@ public final class ChangeFeed implements AutoCloseable {
   }
 
   /** Must receive each reading of the clock, in their order, before its position is used. */
-  public synchronized void observeReading(StreamPosition position, BsonDocument newPrimaryId, boolean isUncommitted) {
+  public synchronized void observeReading(
+      StreamPosition position, BsonDocument newPrimaryId, boolean isUncommitted) {
     if (!isRunning || position.equals(target)) {
       return;
     }
@@ -185,7 +190,12 @@ public final class ChangeFeed implements AutoCloseable {
       if (target == null) {
         deadlineNanos = System.nanoTime() + IDLE_POLL_INTERVAL.toNanos();
       } else if (isDue || verifiedTime.compareTo(target.time()) < 0) {
-        return new Poll(generation, logEndTime, target.time(), primaryId, awaitsCommit && logEndTime.compareTo(target.time()) < 0);
+        return new Poll(
+            generation,
+            logEndTime,
+            target.time(),
+            primaryId,
+            awaitsCommit && logEndTime.compareTo(target.time()) < 0);
       }
     }
   }

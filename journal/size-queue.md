@@ -49,7 +49,8 @@ refused. `CpuFlow` now applies inheritance and a limit to whole executions. That
 
 - Long statements first counted as one while the site had no short work. A backend cannot take cores back, so a load that began a moment later found none. Only the CPU,
   whose slices last 2 ms, and parallel ranges still borrow idle cores. The price: a backend with nothing but long, serial statements uses a quarter of its cores by default.
-- The limit on one long statement's waiters also refused 10 queries of the cold cluster, whose backlog lasted over 20 s. A planner cannot tell the two apart.
+- The limit on one long statement's waiters also refused 10 queries of the cold cluster, whose backlog lasted over 20 s. After a restart of Neo4j (KC3),
+  5 to 111 queries got 53000. The limit now requires that the statement fills half of the queue, and its 5 s count only while the site completes short statements.
 - Uniform look-ups at twice the capacity get almost no answer within 1 s unless the client sets `queue_timeout`: 1,402 in a simulated minute, against over 43,200.
   The old detector handled that behind 3,500 connections. A backlog of over 1,000 queries per planner and backend now needs a higher `max_queued`. `SiteQueueTest` declares both.
 - Sharing only during a wait gives up the gathering delay. [An earlier comparison](statement-merging.md) measured that at 1.37 to 1.61 ms of planner CPU per saturated look-up, against

@@ -153,6 +153,17 @@ class SiteQueueTest {
     assertThat(queue.getActiveCount()).isEqualTo(16);
   }
 
+  /** KC3: the first runs after a restart take many seconds. */
+  @Test
+  void restartedSiteRefusesNoExecutionOfAFrequentStatement() {
+    site.openPool(200);
+    site.speed = 0.001;
+    site.runSeconds(15, () -> site.addArrivals("pool", 0, 100, LOOKUP_MILLIS));
+    site.speed = 1;
+    site.runSeconds(10, () -> site.addArrivals("pool", 0, 100, LOOKUP_MILLIS));
+    assertThat(site.queries).noneMatch(query -> query.isRefused);
+  }
+
   /** KC10. */
   @Test
   void overloadIsRefusedBeforeQueriesTimeOut() {

@@ -18,18 +18,23 @@ record RefusalRule(int queuedLimit, long timeoutNanos) {
   /** That limit ignores a younger backlog, such as that of a first run or of a pause. */
   static final Duration LONG_FLOW_WAIT = Duration.ofSeconds(5);
 
-/** The same while the site completes no short statements either, as after its restart. */
-private static final Duration SLOW_SITE_WAIT = Duration.ofSeconds(30);
+  /** The same while the site completes no short statements either, as after its restart. */
+  private static final Duration SLOW_SITE_WAIT = Duration.ofSeconds(30);
 
   /**
    * Returns null if the query is admitted.
    *
    * @param queuedCount the queries that wait at the site
    * @param backlogCount the pairs of user and flow that have waiters
- * @param shortWorkNanos how long the site has been completing short statements
- */
+   * @param shortWorkNanos how long the site has been completing short statements
+   */
   @Nullable String findReason(
-      SlotRequest request, UserQueue user, int queuedCount, int backlogCount, long shortWorkNanos, long nowNanos) {
+      SlotRequest request,
+      UserQueue user,
+      int queuedCount,
+      int backlogCount,
+      long shortWorkNanos,
+      long nowNanos) {
     int ownCount = 0;
     long waitNanos = 0;
     boolean isLong = false;
@@ -50,7 +55,9 @@ private static final Duration SLOW_SITE_WAIT = Duration.ofSeconds(30);
     }
     if (isLong
         && ownCount >= Math.ceilDiv(queuedLimit, LONG_FLOW_DIVISOR)
-        && 2 * ownCount >= queuedCount && (Math.min(waitNanos, shortWorkNanos) > LONG_FLOW_WAIT.toNanos() || waitNanos > SLOW_SITE_WAIT.toNanos())) {
+        && 2 * ownCount >= queuedCount
+        && (Math.min(waitNanos, shortWorkNanos) > LONG_FLOW_WAIT.toNanos()
+            || waitNanos > SLOW_SITE_WAIT.toNanos())) {
       return "%d executions of this long statement are waiting, and the limit is max_queued / %d"
           .formatted(ownCount, LONG_FLOW_DIVISOR);
     }

@@ -144,7 +144,13 @@ public final class SiteQueue {
     if (queuedCount > 0
         && users.get(request.user()) instanceof UserQueue user
         && new RefusalRule(queuedLimit, timeoutNanos)
-                .findReason(request, user, queuedQueryCount, countWaitingFlows(), rule.getShortWorkDuration(clock.getAsLong()), clock.getAsLong())
+                .findReason(
+                    request,
+                    user,
+                    queuedQueryCount,
+                    countWaitingFlows(),
+                    rule.getShortWorkDuration(clock.getAsLong()),
+                    clock.getAsLong())
             instanceof String reason
         && !(user.getWaiters(request.toHeld()).isEmpty()
             && testArrival(request, slot -> canStart(slot, slot.arrivalNanos)))) {

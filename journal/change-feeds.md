@@ -42,3 +42,4 @@ for one table and 0.22 for three, and a look-up by key 0.05.
 
 An asynchronous commit is visible before it is flushed, and only flushed WAL is streamed. We found no way to flush it without writing:
 a commit that has only an id is asynchronous too. An empty logical message does, but other consumers would receive it, so it is sent only if there are none.
+It was on by default at first. Shunter promises only to read, so the database's owner now has to allow it with a setting. The hit rate without it is not measured.

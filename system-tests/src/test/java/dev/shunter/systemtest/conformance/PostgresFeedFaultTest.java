@@ -156,6 +156,20 @@ final class PostgresFeedFaultTest extends PostgresFeedFixture {
   }
 
   @Test
+  void writesNoMessageUnlessAllowed() throws Exception {
+    executeStatement("CREATE EXTENSION pg_walinspect; ALTER ROLE reader SET shunter.flush_wal = ''");
+    replaceHarness(Map.of());
+    executeStatement("SET synchronous_commit = off");
+    replica = new FeedReplica(harness, "item");
+    long startLsn = queryLong("SELECT pg_current_wal_insert_lsn() - '0/0'");
+    for (int index = 0; index < 5; index++) {
+      executeStatement(UPDATE);
+      assertThat(replica.compareWithLoad()).isZero();
+    }
+    assertThat(queryLong("SELECT count(*) FROM pg_get_wal_records_info('0/0'::pg_lsn + %d, pg_current_wal_flush_lsn()) WHERE resource_manager = 'LogicalMessage'".formatted(startLsn))).isZero();
+  }
+
+  @Test
   void sendsNoMessageToAnotherConsumer() throws Exception {
     executeStatement("SELECT pg_create_logical_replication_slot('other', 'test_decoding')");
     replaceHarness(Map.of());

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What a server allows a {@link ReplicationStream} to do.
  *
  * @param obstacle why the stream must not run, with the remedy; null if it may
- * @param canFlush whether {@link #flushWal} works, and no other consumer would get its message
+ * @param canFlush whether the operator allows {@link #flushWal}, it works, and no other consumer would get its message
  */
 public record ServerStatus(
     @Nullable String obstacle, boolean hasSlot, boolean canFlush, long recentXid) {
@@ -48,6 +48,7 @@ public record ServerStatus(
         EXISTS (SELECT FROM slots WHERE slot_name = $1::name),
         pg_catalog.has_function_privilege(
             pg_catalog.to_regprocedure('pg_catalog.pg_logical_emit_message(bool, text, text, bool)'), 'EXECUTE') IS TRUE
+          AND pg_catalog.current_setting('shunter.flush_wal', true) IS NOT DISTINCT FROM 'on'
           AND NOT EXISTS (SELECT FROM slots WHERE NOT is_planner AND database = pg_catalog.current_database()),
         pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::text::int8
       FROM (SELECT pg_catalog.current_setting('server_version_num')::int4) v(version)
@@ -79,7 +80,9 @@ public record ServerStatus(
 
   /**
    * A stream gets only flushed WAL, and PostgreSQL flushes an asynchronous commit or an abort up to
-   * 600 ms later. An empty logical message flushes at once, and needs no transaction id.
+   * 600 ms later. An empty logical message flushes at once, and needs no transaction id. That keeps
+   * copies in use beside asynchronous commits. It is a write to the WAL, so it is off unless the
+   * server sets {@code shunter.flush_wal}; see journal/change-feeds.md.
    */
   public static void flushWal(WireBackend backend) {
     backend.queryPreparedRows(FLUSH);

@@ -37,7 +37,11 @@ public final class PostgresServer extends BackendServer {
 
   /** Planners use at most half of the slots. */
   private static final List<String> FEED_SETTINGS =
-      List.of("--wal_level=logical", "--shunter.flush_wal=on", "--max_replication_slots=128", "--max_wal_senders=128");
+      List.of(
+          "--wal_level=logical",
+          "--shunter.flush_wal=on",
+          "--max_replication_slots=128",
+          "--max_wal_senders=128");
 
   private final String version;
   private final List<String> addedSettings;

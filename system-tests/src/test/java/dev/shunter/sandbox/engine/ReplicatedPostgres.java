@@ -49,7 +49,8 @@ public final class ReplicatedPostgres implements AutoCloseable {
               "-k",
               "",
               "--fsync=off",
-              "--wal_level=logical", "--shunter.flush_wal=on",
+              "--wal_level=logical",
+              "--shunter.flush_wal=on",
               "--max_prepared_transactions=1"));
       process.waitUntilReady(() -> openConnection().close());
     }

@@ -157,7 +157,8 @@ final class PostgresFeedFaultTest extends PostgresFeedFixture {
 
   @Test
   void writesNoMessageUnlessAllowed() throws Exception {
-    executeStatement("CREATE EXTENSION pg_walinspect; ALTER ROLE reader SET shunter.flush_wal = ''");
+    executeStatement(
+        "CREATE EXTENSION pg_walinspect; ALTER ROLE reader SET shunter.flush_wal = ''");
     replaceHarness(Map.of());
     executeStatement("SET synchronous_commit = off");
     replica = new FeedReplica(harness, "item");
@@ -166,7 +167,11 @@ final class PostgresFeedFaultTest extends PostgresFeedFixture {
       executeStatement(UPDATE);
       assertThat(replica.compareWithLoad()).isZero();
     }
-    assertThat(queryLong("SELECT count(*) FROM pg_get_wal_records_info('0/0'::pg_lsn + %d, pg_current_wal_flush_lsn()) WHERE resource_manager = 'LogicalMessage'".formatted(startLsn))).isZero();
+    assertThat(
+            queryLong(
+                "SELECT count(*) FROM pg_get_wal_records_info('0/0'::pg_lsn + %d, pg_current_wal_flush_lsn()) WHERE resource_manager = 'LogicalMessage'"
+                    .formatted(startLsn)))
+        .isZero();
   }
 
   @Test

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * What a server allows a {@link ReplicationStream} to do.
  *
  * @param obstacle why the stream must not run, with the remedy; null if it may
- * @param canFlush whether the operator allows {@link #flushWal}, it works, and no other consumer would get its message
+ * @param canFlush whether the operator allows {@link #flushWal}, it works, and no other consumer
+ *     would get its message
  */
 public record ServerStatus(
     @Nullable String obstacle, boolean hasSlot, boolean canFlush, long recentXid) {

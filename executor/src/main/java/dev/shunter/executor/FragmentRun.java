@@ -88,7 +88,9 @@ final class FragmentRun {
     reusedBatches = batches;
   }
 
-  LocalFragment getLocalFragment() {
+  boolean expectsHit() { return lease != null && lease.findCopyReads() != null && localFragment.getScans().expectsHit(); }
+
+ LocalFragment getLocalFragment() {
     return localFragment;
   }
 

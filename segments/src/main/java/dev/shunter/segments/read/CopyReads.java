@@ -281,7 +281,7 @@ public final class CopyReads {
   private List<CopySource.Scope> listPlannedScopes() {
     List<CopySource.Scope> planned = new ArrayList<>();
     for (FragmentScans fragment : isMultiStatement ? plannedFragments : List.<FragmentScans>of()) {
-      if (findCopies(fragment, fragment.wasHit() ? Long.MAX_VALUE : 0)
+      if (findCopies(fragment, fragment.expectsHit() ? Long.MAX_VALUE : 0)
           instanceof List<@Nullable TableCopy> copies) {
         for (TableCopy copy : copies) {
           if (copy != null && !copy.isEmpty()) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The scans of a fragment, and what its executions have shown about them. Thread-safe. */
 public final class FragmentScans {
-  private static final int WAIT_COUNT_PER_CONFLICT = 32;
+  private static final int PREDICTIVE_HIT_COUNT = 3; private static final int WAIT_COUNT_PER_CONFLICT = 32;
   private static final int MAXIMUM_WAIT_COUNT = 256;
 
   private final FragmentLeaves leaves;
@@ -20,7 +20,7 @@ public final class FragmentScans {
 
   private final AtomicInteger remainingWaitCount = new AtomicInteger();
 
-  private volatile boolean wasHit;
+  private final AtomicInteger hitStreak = new AtomicInteger();
 
   public FragmentScans(PlanNode fragment) {
     leaves = new FragmentLeaves(fragment);
@@ -44,16 +44,10 @@ public final class FragmentScans {
     return FragmentLeaves.isLeaf(node);
   }
 
-  /** Tests whether segments served the latest execution. */
-  public boolean wasHit() {
-    return wasHit;
-  }
+  /** Tests whether segments have served the last few executions. */
+ public boolean expectsHit() { return hitStreak.get() >= PREDICTIVE_HIT_COUNT; }
 
-  void recordOutcome(boolean isHit) {
-    if (wasHit != isHit) {
-      wasHit = isHit;
-    }
-  }
+ void recordOutcome(boolean isHit) { if (!isHit) { hitStreak.set(0); } else if (!expectsHit()) { hitStreak.incrementAndGet(); } }
 
   FragmentLeaves getLeaves() {
     return leaves;

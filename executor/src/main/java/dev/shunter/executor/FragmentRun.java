@@ -88,9 +88,11 @@ final class FragmentRun {
     reusedBatches = batches;
   }
 
-  boolean expectsHit() { return lease != null && lease.findCopyReads() != null && localFragment.getScans().expectsHit(); }
+  boolean expectsHit() {
+    return lease != null && lease.findCopyReads() != null && localFragment.getScans().expectsHit();
+  }
 
- LocalFragment getLocalFragment() {
+  LocalFragment getLocalFragment() {
     return localFragment;
   }
 

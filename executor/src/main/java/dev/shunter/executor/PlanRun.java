@@ -133,9 +133,16 @@ final class PlanRun implements FragmentRunner {
     return fragments.get(fragmentIndex).getControl().inputCap();
   }
 
-  @Override public long getLocalFragmentMask() { long mask = 0; for (int index = 0; index < fragments.size(); index++) { mask |= fragments.get(index).expectsHit() ? 1L << index : 0; } return mask; }
+  @Override
+  public long getLocalFragmentMask() {
+    long mask = 0;
+    for (int index = 0; index < fragments.size(); index++) {
+      mask |= fragments.get(index).expectsHit() ? 1L << index : 0;
+    }
+    return mask;
+  }
 
- @Override
+  @Override
   public void runFragment(int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
     fragments.get(fragmentIndex).produceRows(inputs, scope, sink);
   }

@@ -30,7 +30,8 @@ public record Branch(long fragmentMask, Runnable work) {
 
   /** Returns the branch with the fewest unfinished fragments that can go first, or -1. */
   private static int findLeadingBranch(Scope scope, List<Branch> branches) {
-    long unfinishedMask = ~(scope.getFinishedFragmentMask() | scope.run().getFragmentRunner().getLocalFragmentMask());
+    long unfinishedMask =
+        ~(scope.getFinishedFragmentMask() | scope.run().getFragmentRunner().getLocalFragmentMask());
     long allMask = 0;
     for (Branch branch : branches) {
       allMask |= branch.fragmentMask & unfinishedMask;

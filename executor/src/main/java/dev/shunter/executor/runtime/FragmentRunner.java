@@ -18,8 +18,12 @@ public interface FragmentRunner {
 
   long getInputCap(int fragmentIndex);
 
- /** Returns the {@link CompiledNode#fragmentMask} of the fragments that will probably not block. */
- default long getLocalFragmentMask() { return 0; }
+  /**
+   * Returns the {@link CompiledNode#fragmentMask} of the fragments that will probably not block.
+   */
+  default long getLocalFragmentMask() {
+    return 0;
+  }
 
   /** Passes the fragment's rows to {@code sink}, from one thread at a time. */
   void runFragment(int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink);

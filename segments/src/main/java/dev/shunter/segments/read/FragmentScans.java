@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The scans of a fragment, and what its executions have shown about them. Thread-safe. */
 public final class FragmentScans {
-  private static final int PREDICTIVE_HIT_COUNT = 3; private static final int WAIT_COUNT_PER_CONFLICT = 32;
+  private static final int PREDICTIVE_HIT_COUNT = 3;
+  private static final int WAIT_COUNT_PER_CONFLICT = 32;
   private static final int MAXIMUM_WAIT_COUNT = 256;
 
   private final FragmentLeaves leaves;
@@ -45,9 +46,17 @@ public final class FragmentScans {
   }
 
   /** Tests whether segments have served the last few executions. */
- public boolean expectsHit() { return hitStreak.get() >= PREDICTIVE_HIT_COUNT; }
+  public boolean expectsHit() {
+    return hitStreak.get() >= PREDICTIVE_HIT_COUNT;
+  }
 
- void recordOutcome(boolean isHit) { if (!isHit) { hitStreak.set(0); } else if (!expectsHit()) { hitStreak.incrementAndGet(); } }
+  void recordOutcome(boolean isHit) {
+    if (!isHit) {
+      hitStreak.set(0);
+    } else if (!expectsHit()) {
+      hitStreak.incrementAndGet();
+    }
+  }
 
   FragmentLeaves getLeaves() {
     return leaves;

@@ -57,6 +57,24 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"ReplacingMergeTree, 2|12, 2|-3", "SummingMergeTree, 2|13, 1|5"})
+  void copiesTheFinalRowsOfATable(String engine, String earlierRow, String laterRow)
+      throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, v Int64) ENGINE = " + engine + " ORDER BY k",
+        "SYSTEM STOP MERGES @.t",
+        "INSERT INTO @.t VALUES (1, 1), (2, 5)",
+        "INSERT INTO @.t VALUES (1, 7)");
+    String query = "SELECT count(*), sum(v) FROM t";
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRowsFromCopies(query)).containsExactly(earlierRow);
+      executeStatement("INSERT INTO @.t VALUES (1, -8)");
+      assertThat(own.readRows(query)).containsExactly(laterRow);
+      assertThat(own.readRowsFromCopies(query)).containsExactly(laterRow);
+    }
+  }
+
   /** This server reads row policies only at its start. */
   @Test
   void noticesANewRowPolicy() throws Exception {

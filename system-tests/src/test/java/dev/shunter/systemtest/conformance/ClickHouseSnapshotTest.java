@@ -269,14 +269,22 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
     }
   }
 
-  /**
-   * The writer inserts 1 into t before -1 into u, so the sum is 0 or 1 in every state. On a busy
-   * machine, every two readings of the tokens can have an insert between them.
-   */
+  @Test
+  void readsTwoChangingTablesAtOneMoment() throws Exception {
+    sumChangingTables("default", false);
+  }
+
+  /** On a busy machine, every two scans for the parts can have an insert between them. */
   @ParameterizedTest
   @KnownBug(id = "KA8", symptom = "the writes to .* never pause", isIntermittent = true)
-  @CsvSource({"default, false", "unprivileged, false", "default, true"})
-  void readsTwoChangingTablesAtOneMoment(String user, boolean isDistributed) throws Exception {
+  @CsvSource({"unprivileged, false", "default, true"})
+  void readsTwoChangingTablesWithUnlistedPartsAtOneMoment(String user, boolean isDistributed)
+      throws Exception {
+    sumChangingTables(user, isDistributed);
+  }
+
+  /** The writer inserts 1 into t before -1 into u, so the sum is 0 or 1 in every state. */
+  private void sumChangingTables(String user, boolean isDistributed) throws Exception {
     createDatabase();
     for (String table : List.of("t", "u")) {
       for (String database : isDistributed ? List.of("shard1", "shard2") : List.of("@")) {

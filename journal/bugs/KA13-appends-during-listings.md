@@ -10,3 +10,5 @@ the responses are the same whether z or x was created first, so "with z, without
 listings, would be exact and help partitioned tables. It is not built.
 
 **Test.** `SnapshotTest.readsATableThatGrowsDuringEveryListing`, which is expected to fail.
+
+**Since then,** [the changed partitions are listed alone](../part-barriers.md#cuts-beside-inserts). The bug remains for one directory that changes during every listing of it.

@@ -14,3 +14,6 @@ The pin would also be evaluated only on rows that pass the filter, so it could n
 **Cost.** None.
 
 **Test.** `ClickHouseRaceTest.acceptsAMergeOnAShardAfterTheLastStatement`, which is expected to fail. `ClickHouseSnapshotTest.readsTwoChangingTablesAtOneMoment` finds no pause at times, on a busy machine.
+
+**Since then,** [local tables need no pause of a round trip, and a merge on a shard after a statement is no conflict](../part-barriers.md#cuts-beside-inserts). The first test passes.
+The second remains, as `readsTwoChangingTablesWithUnlistedPartsAtOneMoment`, for shards and for a user who may not read `system.parts`.

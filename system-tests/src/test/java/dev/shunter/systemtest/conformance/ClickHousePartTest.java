@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -68,6 +69,36 @@ final class ClickHousePartTest extends ClickHouseFixture {
       }
       assertThat(loadKeys(own, Sets.difference(readParts(own), earlierParts)).values())
           .containsExactly(List.of(2L));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE v = NULL WHERE k = 40000, 32768",
+    "UPDATE v = 1 - v WHERE k BETWEEN 40000 AND 40001, 32768",
+    "UPDATE f = -f WHERE k = 40000, 32768",
+    "UPDATE _row_exists = 0 WHERE k = 40000, 32767"
+  })
+  void loadsOnlyThePieceThatAMutationChanges(String mutation, int rowCount) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, v Nullable(Decimal(9, 2)), f Float64, s LowCardinality(String), d DateTime64(3), u UUID) ORDER BY k SETTINGS min_bytes_for_wide_part = 0",
+        "INSERT INTO @.t (k, v) SELECT number, number % 2 FROM numbers(200000)",
+        "DELETE FROM @.t WHERE k = 0");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      Set<?> earlierPieces = readPieces(own);
+      assertThat(earlierPieces).hasSize(7);
+      executeStatement("ALTER TABLE @.t " + mutation + " SETTINGS mutations_sync = 1");
+      Set<?> changedPieces = Sets.difference(readPieces(own), earlierPieces);
+      Set<?> earlierParts = readParts(own);
+      // The first statement only renames the part of those pieces.
+      executeStatements("DELETE FROM @.t WHERE k = -1", "INSERT INTO @.t (k) SELECT -2");
+      Set<?> added = Sets.union(changedPieces, Sets.difference(readParts(own), earlierParts));
+
+      long earlierCount = countSelectedRows();
+      assertThat(loadKeys(own, added).values())
+          .map(keys -> keys.getFirst() + " " + keys.size())
+          .containsExactlyInAnyOrder("32768 " + rowCount, "-2 1");
+      assertThat(countSelectedRows() - earlierCount).isLessThan(60_000);
     }
   }
 
@@ -178,6 +209,15 @@ final class ClickHousePartTest extends ClickHouseFixture {
     return ((TableState.Parts)
             getSource(own).readBarrier(Set.of(scope), createDeadline()).get(scope))
         .parts();
+  }
+
+  private static Set<?> readPieces(ConnectorHarness own) {
+    return getSource(own)
+        .divideParts(own.getTable("t"), readParts(own), createDeadline())
+        .values()
+        .stream()
+        .flatMap(Set::stream)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the values of the first column of table t, by part. */

@@ -100,14 +100,15 @@ public record ClickHouseTable(
     return merging != RowMerging.NONE;
   }
 
-  /** Returns {@code table} with the virtual column {@code _part} after its own columns. */
-  public static Table addPartColumn(Table table) {
+  /** Returns {@code table} with {@code _part} and {@code _part_offset} after its own columns. */
+  public static Table addPartColumns(Table table) {
     ClickHouseTable handle = getHandle(table);
     SqlTable stored = handle.sqlTable;
     List<String> storageTypes = new ArrayList<>(stored.storageTypes());
-    storageTypes.add("LowCardinality(String)");
+    storageTypes.addAll(List.of("LowCardinality(String)", "UInt64"));
     List<TableColumn> columns = new ArrayList<>(table.columns());
     columns.add(new TableColumn("_part", Type.TEXT, false));
+    columns.add(new TableColumn("_part_offset", Type.BIGINT, false));
     return new Table(
         table.backend(),
         table.schema(),

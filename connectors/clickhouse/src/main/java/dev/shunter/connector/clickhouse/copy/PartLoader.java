@@ -1,5 +1,8 @@
 package dev.shunter.connector.clickhouse.copy;
 
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
 import static java.util.Objects.requireNonNull;
@@ -14,6 +17,7 @@ import dev.shunter.connector.clickhouse.snapshot.Part;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.TokenReader;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PushdownRejectedException;
@@ -21,15 +25,19 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
+import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.Vector;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -39,51 +47,60 @@ import java.util.stream.Stream;
  * subquery still lists, is in the snapshot, and later merges and mutations do not matter.
  */
 public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunner runner) {
-  private static final String SNAPSHOT_CHECK =
+  private record PieceKey(String partName, long index) {}
+
+  private static final String PART_CONDITION =
       """
       toUInt8(if((SELECT countIf(%3$s = %4$s) FROM system.tables WHERE database = %1$s AND name = %2$s) = 1 \
-      AND (SELECT countIf(%5$s IN (%6$s)) = %7$d AND countIf(%8$s) = 0 FROM system.parts WHERE database = %1$s AND table = %2$s AND active) \
-      AND (SELECT count() FROM system.row_policies WHERE database = %1$s AND table IN ('', %2$s)) = 0, '1', '%9$s'))\
+      AND (SELECT countIf(%5$s IN (%6$s)) = %7$d AND countIf(startsWith(name, 'patch-')) = 0 FROM system.parts WHERE database = %1$s AND table = %2$s AND active) \
+      AND (SELECT count() FROM system.row_policies WHERE database = %1$s AND table IN ('', %2$s)) = 0, '1', '%8$s')) AND _part IN (%9$s)\
       """;
 
   /** Implements {@link CopySource#loadParts}. */
   public void loadParts(PlanNode fragment, Set<?> parts, BiConsumer<Object, Batch> sink) {
-    Map<String, StoredPart> partsByName =
-        parts.stream()
-            .map(StoredPart.class::cast)
-            .collect(Collectors.toMap(stored -> stored.part().name(), stored -> stored));
-    String check =
-        formatSnapshotCheck(
-            partsByName.values().stream().map(StoredPart::part).toList(),
-            "startsWith(name, 'patch-')");
-    runStatement(
-        addPartColumn(fragment),
-        "%s AND _part IN (%s)".formatted(check, quoteNames(partsByName.keySet().stream())),
-        batch ->
-            splitByPart(
-                batch, (name, rows) -> sink.accept(requireNonNull(partsByName.get(name)), rows)));
+    Map<String, StoredPart> wholePartsByName = new HashMap<>();
+    Map<StoredPart, Map<Long, PartPiece>> piecesByPart = new HashMap<>();
+    for (Object element : parts) {
+      if (element instanceof PartPiece piece) {
+        piecesByPart.computeIfAbsent(piece.stored(), _ -> new HashMap<>()).put(piece.index(), piece);
+      } else {
+        StoredPart stored = (StoredPart) element;
+        wholePartsByName.put(stored.part().name(), stored);
+      }
+    }
+    PlanNode plan = addPartColumns(fragment);
+    // These include the small parts, which merges replace soonest.
+    if (!wholePartsByName.isEmpty()) {
+      runStatement(plan, formatPartCondition(wholePartsByName.values().stream().map(StoredPart::part).toList()),
+          batch -> splitByPiece(batch, key -> wholePartsByName.get(key.partName), sink));
+    }
+    // ClickHouse prunes by offsets only if they are the same for all parts of a statement.
+    piecesByPart.forEach((stored, pieces) -> {
+      String offsets = pieces.values().stream().map(PartPiece::formatOffsetCondition).collect(Collectors.joining(" OR ", " AND (", ")"));
+      runStatement(plan, formatPartCondition(List.of(table.findLatestName(stored))) + offsets,
+          batch -> splitByPiece(batch, key -> pieces.get(key.index), sink));
+    });
   }
 
-  /** Evaluates {@code fragment} on the whole table, which must still have exactly {@code parts}. */
-  void loadTable(PlanNode fragment, List<Part> parts, BatchSink sink) {
-    String isOtherPart = "name NOT IN (" + quoteNames(parts.stream().map(Part::name)) + ")";
-    runStatement(
-        fragment,
-        formatSnapshotCheck(parts, isOtherPart)
-            + " AND _part IN ("
-            + quoteNames(parts.stream().map(Part::name))
-            + ")",
-        sink);
+  /** Formats a condition that selects {@code parts}, and fails unless they are still as listed. */
+  String formatPartCondition(List<Part> parts) {
+    Source.Definition definition = table.getDefinition();
+    return PART_CONDITION.formatted(
+        quoteText(definition.name().database()),
+        quoteText(definition.name().table()),
+        definition.aspect().getExpression(),
+        quoteText(definition.fingerprint()),
+        Part.LISTED_NAME,
+        quoteNames(parts.stream().map(part -> part.name() + part.hash())),
+        parts.size(),
+        PartReplacedException.MESSAGE,
+        quoteNames(parts.stream().map(Part::name)));
   }
 
-  private void runStatement(PlanNode plan, String condition, BatchSink sink) {
-    ScanTranslator translator = new ScanTranslator(runner.getSettings(), Map.of());
-    translator.setSampleCondition(condition);
-    FilteredScan.listScans(plan)
-        .getFirst()
-        .addTemporalRanges(FragmentArguments.NONE.context(), translator);
+  /** Runs a {@code statement} that has a {@link #formatPartCondition}. */
+  void runChecked(Runnable statement) {
     try {
-      ClickHouseDialect.runPlan(plan, FragmentArguments.NONE, translator, runner, sink);
+      statement.run();
     } catch (PartReplacedException _) {
       throw new SnapshotChangedException(runner.getBackendName());
     }
@@ -93,19 +110,19 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
     }
   }
 
-  /** {@code isConflicting} selects the rows of {@code system.parts} that must not exist. */
-  private String formatSnapshotCheck(List<Part> parts, String isConflicting) {
-    Source.Definition definition = table.getDefinition();
-    return SNAPSHOT_CHECK.formatted(
-        quoteText(definition.name().database()),
-        quoteText(definition.name().table()),
-        definition.aspect().getExpression(),
-        quoteText(definition.fingerprint()),
-        Part.LISTED_NAME,
-        quoteNames(parts.stream().map(part -> part.name() + part.hash())),
-        parts.size(),
-        isConflicting,
-        PartReplacedException.MESSAGE);
+  /** Evaluates {@code fragment} on a table that consists of {@code parts}. */
+  void loadTable(PlanNode fragment, List<Part> parts, BatchSink sink) {
+    runStatement(fragment, formatPartCondition(parts), sink);
+  }
+
+  private void runStatement(PlanNode plan, String condition, BatchSink sink) {
+    ScanTranslator translator = new ScanTranslator(runner.getSettings(), Map.of());
+    translator.setSampleCondition(condition);
+    FilteredScan.listScans(plan)
+        .getFirst()
+        .addTemporalRanges(FragmentArguments.NONE.context(), translator);
+    runChecked(
+        () -> ClickHouseDialect.runPlan(plan, FragmentArguments.NONE, translator, runner, sink));
   }
 
   /** The list of an IN must not be empty. */
@@ -113,9 +130,9 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
     return quoteTexts(Stream.concat(Stream.of(""), names));
   }
 
-  private PlanNode addPartColumn(PlanNode node) {
+  private PlanNode addPartColumns(PlanNode node) {
     if (!(node instanceof PlanNode.Scan scan)) {
-      return Plans.mapChildren(node, this::addPartColumn);
+      return Plans.mapChildren(node, this::addPartColumns);
     }
     for (int index : scan.columnIndexes()) {
       String name = scan.table().columns().get(index).name();
@@ -127,29 +144,35 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
                 + "\" has a default expression, so its parts do not determine its values");
       }
     }
-    Table extended = ClickHouseTable.addPartColumn(scan.table());
+    Table extended = ClickHouseTable.addPartColumns(scan.table());
 
-    int columnId = scan.columns().stream().mapToInt(Column::id).max().orElse(0) + 1;
-    return new PlanNode.Scan(
-        extended,
-        Stream.concat(scan.columns().stream(), Stream.of(new Column(columnId, "_part", Type.TEXT)))
-            .toList(),
-        Stream.concat(scan.columnIndexes().stream(), Stream.of(scan.table().columns().size()))
-            .toList());
+    int columnId = scan.columns().stream().mapToInt(Column::id).max().orElse(0);
+    List<Column> columns = new ArrayList<>(scan.columns());
+    List<Integer> indexes = new ArrayList<>(scan.columnIndexes());
+    for (int index = scan.table().columns().size(); index < extended.columns().size(); index++) {
+      TableColumn column = extended.columns().get(index);
+      columns.add(new Column(++columnId, column.name(), column.type()));
+      indexes.add(index);
+    }
+    return new PlanNode.Scan(extended, columns, indexes);
   }
 
-  /** Passes on each run of rows with one value in the last column, without that column. */
-  private static void splitByPart(Batch batch, BiConsumer<String, Batch> sink) {
-    Vector names = batch.columns().getLast();
-    Batch rows =
-        new Batch(batch.columns().subList(0, batch.columns().size() - 1), batch.rowCount());
+  /** Passes on each run of rows of one piece, without the last two columns, which locate it. */
+  private static void splitByPiece(Batch batch, Function<PieceKey, @Nullable Object> pieceFinder, BiConsumer<Object, Batch> sink) {
+    int columnCount = batch.columns().size() - 2;
+    Vector names = batch.getColumn(columnCount);
+    long[] offsets = ((LongVector) batch.getColumn(columnCount + 1)).values();
+    Batch rows = new Batch(batch.columns().subList(0, columnCount), batch.rowCount());
     for (int start = 0, end = 0; start < batch.rowCount(); start = end) {
-      Object name = requireNonNull(names.getValue(start));
-      while (end < batch.rowCount() && name.equals(names.getValue(end))) {
+      PieceKey key =
+          new PieceKey(
+              (String) requireNonNull(names.getValue(start)), offsets[start] / PartPiece.ROW_COUNT);
+      while (end < batch.rowCount()
+          && offsets[end] / PartPiece.ROW_COUNT == key.index
+          && key.partName.equals(names.getValue(end))) {
         end++;
       }
-      sink.accept(
-          (String) name,
+      sink.accept(requireNonNull(pieceFinder.apply(key)),
           end - start == batch.rowCount()
               ? rows
               : rows.gather(IntStream.range(start, end).toArray(), end - start));

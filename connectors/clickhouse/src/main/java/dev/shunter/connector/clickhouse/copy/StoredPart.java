@@ -10,14 +10,19 @@ import dev.shunter.connector.clickhouse.snapshot.Part;
  * @param definition the fingerprint of the table, which gives the files their meaning
  */
 record StoredPart(String definition, Part part) {
+  /** Tests whether {@code other} starts at the same block of a table with the same definition. */
+  boolean hasSamePosition(StoredPart other) {
+    return part.firstBlock() == other.part.firstBlock()
+        && part.partition().equals(other.part.partition())
+        && definition.equals(other.definition);
+  }
+
   @Override
   public boolean equals(Object other) {
-    return other instanceof StoredPart(String otherDefinition, Part otherPart)
-        && part.hash().equals(otherPart.hash())
-        && part.firstBlock() == otherPart.firstBlock()
-        && part.partition().equals(otherPart.partition())
-        && (part.isWide() || part.name().equals(otherPart.name()))
-        && definition.equals(otherDefinition);
+    return other instanceof StoredPart stored
+        && part.hash().equals(stored.part.hash())
+        && hasSamePosition(stored)
+        && (part.isWide() || part.name().equals(stored.part.name()));
   }
 
   @Override

@@ -39,6 +39,8 @@ public final class ClickHouseValues {
     String canonical =
         switch (type.kind()) {
           case NUMERIC -> nativeType.name().equals("Decimal") ? text : formatDecimal(text, type);
+          // Only a virtual column of that type is a bigint.
+          case BIGINT -> storageType.equals("UInt64") ? "toInt64(" + text + ")" : text;
           case TEXT -> nativeType.name().equals("String") ? text : "toString(" + text + ")";
           case OPAQUE ->
               nativeType.isNullable()

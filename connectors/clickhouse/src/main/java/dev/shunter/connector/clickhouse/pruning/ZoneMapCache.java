@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The zone maps of the columns that look-ups keep scanning. A maintenance task builds a map after a
  * number of such scans, and in no more time than they took. Look-ups then extend it to the parts
- * that they are pinned to. Thread-safe.
+ * that they are pinned to. The scans that a map has saved count towards its next build.
+ * Thread-safe.
  */
 public final class ZoneMapCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(ZoneMapCache.class);
@@ -72,6 +73,13 @@ public final class ZoneMapCache {
   private static final class Entry {
     final ReentrantLock extensionLock = new ReentrantLock();
     volatile ZoneMap map = ZoneMap.EMPTY;
+
+    /** Whether a merge or a mutation has replaced more rows than a look-up may map. */
+    volatile boolean isOutdated;
+
+    /** The look-ups that the map has narrowed since its last build, each of which saved a scan. */
+    long useCount;
+
     long scanThreshold = INITIAL_SCAN_THRESHOLD;
     long scanCount;
     long scanNanos;
@@ -90,12 +98,8 @@ public final class ZoneMapCache {
 
   /** Tests, without I/O, whether the last map of its column narrows {@code lookup}. */
   public boolean isNarrowed(KeyLookup lookup) {
-    return predictKeyRanges(lookup) != null;
-  }
-
-  /** As {@link #findKeyRanges}, but without I/O, and for parts that may be outdated. */
-  public @Nullable List<KeyRange> predictKeyRanges(KeyLookup lookup) {
-    return getEntry(lookup).map.findKeyRanges(lookup.valueRanges());
+    Entry entry = getEntry(lookup);
+    return !entry.isOutdated && entry.map.findKeyRanges(lookup.valueRanges()) != null;
   }
 
   /**
@@ -106,23 +110,25 @@ public final class ZoneMapCache {
       KeyLookup lookup, ChangeToken token, QueryRunner runner) {
     Entry entry = getEntry(lookup);
     ZoneMap map = entry.map;
+    long maximumRowCount = Part.countRows(token.parts()) / MAPPING_COST_RATIO;
     if (!map.getToken().equals(token)) {
       runner.acquireLock(entry.extensionLock);
       try {
-        map =
-            extendMap(
-                entry.map,
-                lookup,
-                token,
-                Part.countRows(token.parts()) / MAPPING_COST_RATIO,
-                runner);
+        map = extendMap(entry.map, lookup, token, maximumRowCount, runner);
 
         entry.map = map;
       } finally {
         entry.extensionLock.unlock();
       }
     }
-    return map.getToken().equals(token) ? map.findKeyRanges(lookup.valueRanges()) : null;
+    if (!map.getToken().equals(token)) {
+      entry.isOutdated = Part.countRows(map.listUnmappedParts(token)) > maximumRowCount;
+      return null;
+    }
+    synchronized (entry) {
+      entry.useCount++;
+    }
+    return map.findKeyRanges(lookup.valueRanges());
   }
 
   public @Nullable MaintenanceTask findPendingBuild() {
@@ -134,8 +140,12 @@ public final class ZoneMapCache {
     Entry entry = getEntry(lookup);
     synchronized (entry) {
       entry.scanNanos += elapsedNanos;
-      if (++entry.scanCount >= entry.scanThreshold && pendingBuild.get() == null) {
-        long timeoutNanos = entry.scanNanos;
+      entry.scanCount++;
+      long lookupCount = entry.scanCount + (entry.isOutdated ? entry.useCount : 0);
+      if (lookupCount >= entry.scanThreshold && pendingBuild.get() == null) {
+        long timeoutNanos =
+            entry.scanNanos / entry.scanCount * Math.max(entry.scanCount, entry.scanThreshold);
+        entry.useCount = 0;
         entry.scanCount = 0;
         entry.scanNanos = 0;
         entry.scanThreshold *= 2;
@@ -167,6 +177,7 @@ public final class ZoneMapCache {
                 ? extendMap(ZoneMap.EMPTY, lookup, token, Long.MAX_VALUE, runner)
                 : map;
       }
+      entry.isOutdated = false;
       if (entry.map.getToken().equals(token) && isNarrowed(lookup)) {
         synchronized (entry) {
           entry.scanThreshold = INITIAL_SCAN_THRESHOLD;

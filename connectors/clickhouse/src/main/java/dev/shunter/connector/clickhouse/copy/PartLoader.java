@@ -1,8 +1,5 @@
 package dev.shunter.connector.clickhouse.copy;
 
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteTexts;
 import static java.util.Objects.requireNonNull;
@@ -31,15 +28,15 @@ import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.Vector;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the rows of listed parts. ClickHouse takes a statement's storage snapshot before it
@@ -62,7 +59,9 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
     Map<StoredPart, Map<Long, PartPiece>> piecesByPart = new HashMap<>();
     for (Object element : parts) {
       if (element instanceof PartPiece piece) {
-        piecesByPart.computeIfAbsent(piece.stored(), _ -> new HashMap<>()).put(piece.index(), piece);
+        piecesByPart
+            .computeIfAbsent(piece.stored(), _ -> new HashMap<>())
+            .put(piece.index(), piece);
       } else {
         StoredPart stored = (StoredPart) element;
         wholePartsByName.put(stored.part().name(), stored);
@@ -71,15 +70,23 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
     PlanNode plan = addPartColumns(fragment);
     // These include the small parts, which merges replace soonest.
     if (!wholePartsByName.isEmpty()) {
-      runStatement(plan, formatPartCondition(wholePartsByName.values().stream().map(StoredPart::part).toList()),
+      runStatement(
+          plan,
+          formatPartCondition(wholePartsByName.values().stream().map(StoredPart::part).toList()),
           batch -> splitByPiece(batch, key -> wholePartsByName.get(key.partName), sink));
     }
     // ClickHouse prunes by offsets only if they are the same for all parts of a statement.
-    piecesByPart.forEach((stored, pieces) -> {
-      String offsets = pieces.values().stream().map(PartPiece::formatOffsetCondition).collect(Collectors.joining(" OR ", " AND (", ")"));
-      runStatement(plan, formatPartCondition(List.of(table.findLatestName(stored))) + offsets,
-          batch -> splitByPiece(batch, key -> pieces.get(key.index), sink));
-    });
+    piecesByPart.forEach(
+        (stored, pieces) -> {
+          String offsets =
+              pieces.values().stream()
+                  .map(PartPiece::formatOffsetCondition)
+                  .collect(Collectors.joining(" OR ", " AND (", ")"));
+          runStatement(
+              plan,
+              formatPartCondition(List.of(table.findLatestName(stored))) + offsets,
+              batch -> splitByPiece(batch, key -> pieces.get(key.index), sink));
+        });
   }
 
   /** Formats a condition that selects {@code parts}, and fails unless they are still as listed. */
@@ -158,7 +165,10 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
   }
 
   /** Passes on each run of rows of one piece, without the last two columns, which locate it. */
-  private static void splitByPiece(Batch batch, Function<PieceKey, @Nullable Object> pieceFinder, BiConsumer<Object, Batch> sink) {
+  private static void splitByPiece(
+      Batch batch,
+      Function<PieceKey, @Nullable Object> pieceFinder,
+      BiConsumer<Object, Batch> sink) {
     int columnCount = batch.columns().size() - 2;
     Vector names = batch.getColumn(columnCount);
     long[] offsets = ((LongVector) batch.getColumn(columnCount + 1)).values();
@@ -172,7 +182,8 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
           && key.partName.equals(names.getValue(end))) {
         end++;
       }
-      sink.accept(requireNonNull(pieceFinder.apply(key)),
+      sink.accept(
+          requireNonNull(pieceFinder.apply(key)),
           end - start == batch.rowCount()
               ? rows
               : rows.gather(IntStream.range(start, end).toArray(), end - start));

@@ -22,7 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -149,8 +148,14 @@ public final class TrackedTable {
 
   /** Returns {@code stored} under the name that it has in the latest state. */
   Part findLatestName(StoredPart stored) {
-    Set<?> latestParts = latestState instanceof KnownState(_, TableState.Parts state) ? state.parts() : Set.of();
-    return latestParts.stream().filter(stored::equals).map(StoredPart.class::cast).findAny().orElse(stored).part();
+    Set<?> latestParts =
+        latestState instanceof KnownState(_, TableState.Parts state) ? state.parts() : Set.of();
+    return latestParts.stream()
+        .filter(stored::equals)
+        .map(StoredPart.class::cast)
+        .findAny()
+        .orElse(stored)
+        .part();
   }
 
   boolean hasRowPolicy(TokenReader reader, QueryRunner runner) {

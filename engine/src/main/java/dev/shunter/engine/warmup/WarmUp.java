@@ -66,7 +66,7 @@ public final class WarmUp implements AutoCloseable {
   private static final int ROUND_COUNT = 1000;
   private static final int SEARCH_COUNT = 300;
   private static final Duration MAXIMUM_DURATION = Duration.ofSeconds(45);
-  private static final Duration MAXIMUM_DELAY = Duration.ofSeconds(7);
+  private static final Duration MAXIMUM_DELAY = Duration.ofSeconds(6);
   private static final int RECORDS_PER_TRAINING = 20;
   private static final int JOIN_INPUT_COUNT = 3;
   private static final long ROW_CAP = 10_000;

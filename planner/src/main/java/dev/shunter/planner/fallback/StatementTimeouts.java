@@ -24,11 +24,8 @@ public final class StatementTimeouts {
   }
 
   int countTimeouts(Statement statement, long nowNanos) {
-    int count = 0;
-    for (long key : listKeys(statement)) {
-      count = Math.max(count, timeouts.countTimeouts(key, nowNanos));
-    }
-    return count;
+    // One timeout implicates only its own statement, not all others with its operator.
+return Math.max(timeouts.countTimeouts(listKeys(statement).getFirst(), nowNanos), countOperatorTimeouts(statement, nowNanos) - 1);
   }
 
   long measureStall(Statement statement, long startNanos) {

@@ -81,15 +81,7 @@ class PlanSimulationTest {
     stalledOperatorDelaysNoQueryForLong(4);
   }
 
-  static LongStream listDailySeeds() {
-    return listSeeds().filter(seed -> seed != 7);
-  }
-
-  @Test
-  @KnownBug(id = "KC17", symptom = "to be less than")
-  void dailyQueryOfTenMinutesIsFastByItsThirdRunWithSeed7() {
-    dailyQueryOfTenMinutesIsFastByItsThirdRun(7);
-  }
+  
 
   static LongStream listConvergenceSeeds() {
     return listSeeds().filter(seed -> seed != 11);
@@ -239,7 +231,7 @@ class PlanSimulationTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listDailySeeds")
+  @MethodSource("listSeeds")
   void dailyQueryOfTenMinutesIsFastByItsThirdRun(long seed) {
     simulation = new Simulation(FIXTURE, seed);
     String text =

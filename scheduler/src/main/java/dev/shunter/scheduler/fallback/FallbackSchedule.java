@@ -31,7 +31,7 @@ public final class FallbackSchedule {
   /** A first run also pays for connections, compilation and cold caches. */
   private static final long MINIMUM_FIRST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A fallback is due this long before its bound, for the delay of the caller's timer. */
+  /** A fallback is due at least this long before its bound, for the delay of the caller's timer. */
   public static final long TIMER_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Keeps sums and small multiples of durations within a {@code long}. */
@@ -160,6 +160,8 @@ public final class FallbackSchedule {
   }
 
   private long computeAllowance(long boundNanos, long nowNanos) {
-    return 2 * boundNanos - TIMER_MARGIN_NANOS - (nowNanos - startNanos);
+// A lack of CPU, which raises the bound, also delays the timer.
+long marginNanos = TIMER_MARGIN_NANOS + Math.max(0, boundNanos - MINIMUM_TIMEOUT_NANOS) / 4;
+    return 2 * boundNanos - marginNanos - (nowNanos - startNanos);
   }
 }

@@ -105,16 +105,14 @@ final class BudgetAudit implements AutoCloseable {
     double queryShare =
         Double.parseDouble(
             cluster.executeQuery("SELECT max(query_share) FROM shunter.budget").rows().getFirst());
-    checks.requireAtMost(
-        "experiments beyond the query share, worst interval",
-        TokenBucketCheck.findLargestExcess(
+    // The leader counts a query just before its client does, so only whole experiments are exact.
+checks.requireAtMost("experiments beyond the query share, worst interval", Math.floor(TokenBucketCheck.findLargestExcess(
             Stream.concat(
                 Arrays.stream(querySeconds)
                     .mapToObj(second -> new TokenBucketCheck.Change(second, -queryShare)),
                 Arrays.stream(experimentSeconds)
                     .mapToObj(second -> new TokenBucketCheck.Change(second, 1))),
-            0),
-        queryShare == 0 ? 0 : QUERY_BURST);
+            0)), queryShare == 0 ? 0 : QUERY_BURST);
     checks.requireAtMost("statements missing from the stand-ins' accounting", missedCount.get(), 0);
     TextTable table =
         new TextTable(

@@ -1,5 +1,6 @@
 package dev.shunter.bench.learning;
 
+import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
@@ -116,7 +117,7 @@ public final class ExplorationCommand implements Callable<Integer> {
   public Integer call() throws SQLException {
     loadOptions.validateOptions(phaseSeconds, roundCount);
     try (BenchEnvironment environment =
-        new BenchEnvironment(environmentOptions, BudgetAudit::declareBudget)) {
+        new BenchEnvironment(environmentOptions, this::configureSandbox)) {
       ClusterControl cluster = new ClusterControl(environment);
       if (cluster.getPlannerNames().size() < 3) {
         throw new SandboxException("this benchmark needs at least 3 planners");
@@ -156,7 +157,15 @@ public final class ExplorationCommand implements Callable<Integer> {
     return checks.printChecks("exploration");
   }
 
-  /** Runs the load of one phase after another. */
+  private void configureSandbox(SandboxOptions.Builder builder) {
+  BudgetAudit.declareBudget(builder);
+  if (steps.contains(Step.LONG_QUERY) || steps.contains(Step.SLOWDOWNS)) {
+    // Copies would hide the slowed operators.
+    builder.copyShare(0.0);
+  }
+}
+
+/** Runs the load of one phase after another. */
   private final class PhaseRunner {
     private final ClusterControl cluster;
     private final LoadDriver driver;

@@ -112,3 +112,23 @@ first clients need. If the cluster gets no queries, the warm-up goes on for up t
 A planner sends each backend up to 3,000 such queries, one at a time. Each reads at
 most 50 rows per table, and only tables that have an index, sort key or partition key. A table
 is not read again after a failure or timeout. These queries train nothing and appear in no view or audit log.
+
+## Replaying the peers' queries
+
+Replay had been rejected because it stores users' values. It need not: each planner keeps 1,024 recent short queries in memory, and a starting planner fetches them.
+Templates with sampled values would avoid sending them, but would miss the real classes.
+
+`bench overload --planners 3 --engines real --scale 1 --mix portal --part cold_start,planner_restart --warm-up 1 --duration 15`, on 32 quiet cores, with writers
+and an early version of the copies. Single runs; p50 / p99 in ms. The options applied to the driver too.
+
+| | Seconds 0-5 | 5-10 | 10-15 | Errors |
+|---|---|---|---|---|
+| A restarted planner, with replay | 37 / 345 | 19 / 102 | 20 / 140 | 0 |
+| The same without any warm-up, so that its peers were colder too | 164 / 14,502 | 554 / 13,265 | 1,753 / 10,392 | 0 |
+| A new cluster | 2,824 / 25,283 | 6,125 / 22,564 | 7,832 / 13,662 | 0 |
+| Without any warm-up | 7,350 / 23,033 | 13,751 / 24,148 | 17,272 / 23,420 | 0 |
+| `CICompilerCount=3` | 2,964 / 17,801 | 8,935 / 24,462 | 13,997 / 23,618 | 1 |
+| `ThreadPriorityPolicy=1`, `CompilerThreadPriority=10` | 1,476 / 11,223 | 3,278 / 10,099 | 3,572 / 7,558 | 0 |
+
+A new cluster has nothing to replay, and still misses its target by far. A lower priority for the compilers may halve its latency. It is not the default:
+the evidence is one pair, whose first run also followed the data load, and on a machine that stays saturated the code would hardly be compiled.

@@ -34,7 +34,8 @@ class PromisesTest {
 
   @BeforeAll
   static void startSandbox() {
-    sandbox = Sandbox.up(SharedFixtures.createSandboxOptions("promises").build());
+    // Copies would hide the operators that the tests slow down.
+sandbox = Sandbox.up(SharedFixtures.createSandboxOptions("promises").copyShare(0.0).build());
   }
 
   @AfterAll

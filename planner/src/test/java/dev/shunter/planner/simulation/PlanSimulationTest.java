@@ -114,7 +114,11 @@ private List<SimulatedQuery> listSlowQueriesOfBurst(long seed) {
       String text = MIX.get(index % MIX.size()).text();
       simulation.loop.scheduleTask(index * 4e6, () -> pairs.add(simulation.startPair(text)));
     }
-    drainBurst(runBurst());
+    List<SimulatedQuery> queries = new ArrayList<>(runBurst());
+pairs.forEach(queries::addAll);
+drainBurst(queries);
+// The pairs add two thirds to the burst's long queries.
+runMix(30);
     assertThat(pairs).allMatch(pair -> pair.getFirst().isAnswered && pair.getLast().isAnswered);
     return pairs.stream().filter(
                     pair ->

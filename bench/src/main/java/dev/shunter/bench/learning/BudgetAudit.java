@@ -106,13 +106,17 @@ final class BudgetAudit implements AutoCloseable {
         Double.parseDouble(
             cluster.executeQuery("SELECT max(query_share) FROM shunter.budget").rows().getFirst());
     // The leader counts a query just before its client does, so only whole experiments are exact.
-checks.requireAtMost("experiments beyond the query share, worst interval", Math.floor(TokenBucketCheck.findLargestExcess(
-            Stream.concat(
-                Arrays.stream(querySeconds)
-                    .mapToObj(second -> new TokenBucketCheck.Change(second, -queryShare)),
-                Arrays.stream(experimentSeconds)
-                    .mapToObj(second -> new TokenBucketCheck.Change(second, 1))),
-            0)), queryShare == 0 ? 0 : QUERY_BURST);
+    checks.requireAtMost(
+        "experiments beyond the query share, worst interval",
+        Math.floor(
+            TokenBucketCheck.findLargestExcess(
+                Stream.concat(
+                    Arrays.stream(querySeconds)
+                        .mapToObj(second -> new TokenBucketCheck.Change(second, -queryShare)),
+                    Arrays.stream(experimentSeconds)
+                        .mapToObj(second -> new TokenBucketCheck.Change(second, 1))),
+                0)),
+        queryShare == 0 ? 0 : QUERY_BURST);
     checks.requireAtMost("statements missing from the stand-ins' accounting", missedCount.get(), 0);
     TextTable table =
         new TextTable(

@@ -1,6 +1,5 @@
 package dev.shunter.bench.learning;
 
-import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.bench.answer.AnswerCheck;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.environment.ClusterControl;
@@ -29,6 +28,7 @@ import dev.shunter.bench.workload.Query;
 import dev.shunter.bench.workload.QueryClass;
 import dev.shunter.bench.workload.Template;
 import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.SQLException;
@@ -158,14 +158,14 @@ public final class ExplorationCommand implements Callable<Integer> {
   }
 
   private void configureSandbox(SandboxOptions.Builder builder) {
-  BudgetAudit.declareBudget(builder);
-  if (steps.contains(Step.LONG_QUERY) || steps.contains(Step.SLOWDOWNS)) {
-    // Copies would hide the slowed operators.
-    builder.copyShare(0.0);
+    BudgetAudit.declareBudget(builder);
+    if (steps.contains(Step.LONG_QUERY) || steps.contains(Step.SLOWDOWNS)) {
+      // Copies would hide the slowed operators.
+      builder.copyShare(0.0);
+    }
   }
-}
 
-/** Runs the load of one phase after another. */
+  /** Runs the load of one phase after another. */
   private final class PhaseRunner {
     private final ClusterControl cluster;
     private final LoadDriver driver;

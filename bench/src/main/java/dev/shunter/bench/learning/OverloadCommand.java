@@ -75,7 +75,7 @@ public final class OverloadCommand implements Callable<Integer> {
     OVERLOAD,
     BACKEND_PAUSE,
     BACKEND_RESTART,
-PLANNER_RESTART,
+    PLANNER_RESTART,
     CLUSTER_RESTART
   }
 
@@ -244,14 +244,14 @@ PLANNER_RESTART,
       }
     }
     if (parts.contains(Part.PLANNER_RESTART)) {
-  String name = sandbox.getCluster().planners().getFirst().name();
-  sandbox.kill(name);
-  sandbox.start(name);
-  try (LoadDriver driver = createDriver(environment, loadOptions.connectionCount)) {
-    startCheck.checkStart("planner restart", driver);
-  }
-}
-if (parts.contains(Part.CLUSTER_RESTART)) {
+      String name = sandbox.getCluster().planners().getFirst().name();
+      sandbox.kill(name);
+      sandbox.start(name);
+      try (LoadDriver driver = createDriver(environment, loadOptions.connectionCount)) {
+        startCheck.checkStart("planner restart", driver);
+      }
+    }
+    if (parts.contains(Part.CLUSTER_RESTART)) {
       List<String> names =
           sandbox.getCluster().planners().stream().map(PlannerDescription::name).toList();
       names.forEach(sandbox::kill);

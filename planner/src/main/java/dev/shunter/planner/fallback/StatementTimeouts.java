@@ -25,7 +25,9 @@ public final class StatementTimeouts {
 
   int countTimeouts(Statement statement, long nowNanos) {
     // One timeout implicates only its own statement, not all others with its operator.
-return Math.max(timeouts.countTimeouts(listKeys(statement).getFirst(), nowNanos), countOperatorTimeouts(statement, nowNanos) - 1);
+    return Math.max(
+        timeouts.countTimeouts(listKeys(statement).getFirst(), nowNanos),
+        countOperatorTimeouts(statement, nowNanos) - 1);
   }
 
   long measureStall(Statement statement, long startNanos) {

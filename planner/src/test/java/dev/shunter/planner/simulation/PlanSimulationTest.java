@@ -81,8 +81,6 @@ class PlanSimulationTest {
     stalledOperatorDelaysNoQueryForLong(4);
   }
 
-  
-
   static LongStream listConvergenceSeeds() {
     return listSeeds().filter(seed -> seed != 11);
   }
@@ -94,19 +92,25 @@ class PlanSimulationTest {
   }
 
   @ParameterizedTest
-@MethodSource("listSeeds")
-void noFallbackInABurstTakesThreeTimesItsPinnedTwin(long seed) {
-  assertThat(listSlowQueriesOfBurst(seed).stream().filter(query -> query.hasUsedFallback).count()).isZero();
-}
+  @MethodSource("listSeeds")
+  void noFallbackInABurstTakesThreeTimesItsPinnedTwin(long seed) {
+    assertThat(listSlowQueriesOfBurst(seed).stream().filter(query -> query.hasUsedFallback).count())
+        .isZero();
+  }
 
-@Test
-@KnownBug(id = "KC5", symptom = "queries above the bound", isIntermittent = true)
-void noQueryOfABurstTakesThreeTimesItsPinnedTwin() {
-  listSeeds().forEach(seed -> assertThat(listSlowQueriesOfBurst(seed).size()).as("queries above the bound").isZero());
-}
+  @Test
+  @KnownBug(id = "KC5", symptom = "queries above the bound", isIntermittent = true)
+  void noQueryOfABurstTakesThreeTimesItsPinnedTwin() {
+    listSeeds()
+        .forEach(
+            seed ->
+                assertThat(listSlowQueriesOfBurst(seed).size())
+                    .as("queries above the bound")
+                    .isZero());
+  }
 
-/** Twins with the same plan differ only by chance, as does any statement by up to 200 ms. */
-private List<SimulatedQuery> listSlowQueriesOfBurst(long seed) {
+  /** Twins with the same plan differ only by chance, as does any statement by up to 200 ms. */
+  private List<SimulatedQuery> listSlowQueriesOfBurst(long seed) {
     simulation = new Simulation(FIXTURE, seed);
     runMix(60);
     List<List<SimulatedQuery>> pairs = new ArrayList<>();
@@ -115,19 +119,20 @@ private List<SimulatedQuery> listSlowQueriesOfBurst(long seed) {
       simulation.loop.scheduleTask(index * 4e6, () -> pairs.add(simulation.startPair(text)));
     }
     List<SimulatedQuery> queries = new ArrayList<>(runBurst());
-pairs.forEach(queries::addAll);
-drainBurst(queries);
-// The pairs add two thirds to the burst's long queries.
-runMix(30);
+    pairs.forEach(queries::addAll);
+    drainBurst(queries);
+    // The pairs add two thirds to the burst's long queries.
+    runMix(30);
     assertThat(pairs).allMatch(pair -> pair.getFirst().isAnswered && pair.getLast().isAnswered);
-    return pairs.stream().filter(
-                    pair ->
-                        pair.getFirst().hasUsedFallback
-                            || pair.getFirst().decision.plan().getPlanId()
-                                != pair.getLast().decision.plan().getPlanId())
-                .filter(
-                    pair ->
-                        pair.getFirst().latencyNanos > 3.0 * pair.getLast().latencyNanos + 200e6).map(List::getFirst).toList();
+    return pairs.stream()
+        .filter(
+            pair ->
+                pair.getFirst().hasUsedFallback
+                    || pair.getFirst().decision.plan().getPlanId()
+                        != pair.getLast().decision.plan().getPlanId())
+        .filter(pair -> pair.getFirst().latencyNanos > 3.0 * pair.getLast().latencyNanos + 200e6)
+        .map(List::getFirst)
+        .toList();
   }
 
   @ParameterizedTest

@@ -160,8 +160,8 @@ public final class FallbackSchedule {
   }
 
   private long computeAllowance(long boundNanos, long nowNanos) {
-// A lack of CPU, which raises the bound, also delays the timer.
-long marginNanos = TIMER_MARGIN_NANOS + Math.max(0, boundNanos - MINIMUM_TIMEOUT_NANOS) / 4;
+    // A lack of CPU, which raises the bound, also delays the timer.
+    long marginNanos = TIMER_MARGIN_NANOS + Math.max(0, boundNanos - MINIMUM_TIMEOUT_NANOS) / 4;
     return 2 * boundNanos - marginNanos - (nowNanos - startNanos);
   }
 }

@@ -35,7 +35,7 @@ class PromisesTest {
   @BeforeAll
   static void startSandbox() {
     // Copies would hide the operators that the tests slow down.
-sandbox = Sandbox.up(SharedFixtures.createSandboxOptions("promises").copyShare(0.0).build());
+    sandbox = Sandbox.up(SharedFixtures.createSandboxOptions("promises").copyShare(0.0).build());
   }
 
   @AfterAll

@@ -60,3 +60,8 @@ Accepting a listing whose additions all sort after the previous additions would 
 ## The lake's barrier
 
 A listing now serves every query that began before it did, also one that asks later. The right to list does not imply the right to read, so a barrier reads one byte per table.
+
+## What remains
+
+One run of `bench peak --mix portal` at scale 0.1, with one planner, 120 queries/s and a load average of 90, had no error and no wrong answer in 6,834. ClickHouse took 4.9 ms of CPU per query and S3 2.2, with the writers.
+Both together received 1.5 requests per query. The largest were ClickHouse's barriers, 27 per second, and listings of whole partitioned tables, 18 per second. At that rate they are hardly shared.

@@ -120,7 +120,7 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
   @Test
   void readsOnlyTheNewPartAfterAnInsert() throws Exception {
     createCopiedTable().close();
-    try (CuttingProxy proxy = new CuttingProxy(ServerSocketFactory.getDefault(), getServer().getAddress().port());
+    try (CuttingProxy proxy = createProxy();
         ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
       // This copies the whole table, so that no miss causes a further load.
       String query = "SELECT count(k), sum(v), max(e::text) FROM t";

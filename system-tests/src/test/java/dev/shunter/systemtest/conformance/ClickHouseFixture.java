@@ -1,5 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
+import java.io.IOException;
+import javax.net.ServerSocketFactory;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.engine.ClickHouseServer;
@@ -46,7 +48,9 @@ abstract class ClickHouseFixture extends ConnectorFixture {
     executeStatements(statements);
   }
 
-  String getDatabase() {
+  CuttingProxy createProxy() throws IOException { return new CuttingProxy(ServerSocketFactory.getDefault(), getServer().getAddress().port()); }
+
+String getDatabase() {
     return database;
   }
 

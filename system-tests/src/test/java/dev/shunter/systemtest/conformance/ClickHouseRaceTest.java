@@ -514,7 +514,5 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
     return proxy;
   }
 
-  private CuttingProxy createProxy() throws IOException {
-    return new CuttingProxy(ServerSocketFactory.getDefault(), getServer().getAddress().port());
-  }
+  
 }

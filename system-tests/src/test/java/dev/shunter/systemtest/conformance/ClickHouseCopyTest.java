@@ -1,9 +1,5 @@
 package dev.shunter.systemtest.conformance;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
-import javax.net.ServerSocketFactory;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,11 +7,14 @@ import dev.shunter.core.connector.BackendSession;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -127,10 +126,11 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
       own.readRowsFromCopies(query);
       Set<String> loadedParts = ConcurrentHashMap.newKeySet();
       Pattern load = Pattern.compile("AND _part IN \\('', ?(.*?)\\)");
-      proxy.setInterceptor(chunk -> {
-        load.matcher(chunk).results().forEach(match -> loadedParts.add(match.group(1)));
-        return true;
-      });
+      proxy.setInterceptor(
+          chunk -> {
+            load.matcher(chunk).results().forEach(match -> loadedParts.add(match.group(1)));
+            return true;
+          });
       executeStatements("SYSTEM STOP MERGES @.t", "INSERT INTO @.t VALUES (7, 10, 'a')");
       assertThat(own.readRowsFromCopies(query)).containsExactly("50001|50010|a");
       assertThat(loadedParts).containsExactly("'0_3_3_0'");
@@ -139,17 +139,19 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
 
   @Test
   void followsSuccessiveMutationsOfALargePart() throws Exception {
-    createDatabase("CREATE TABLE @.t (k Int32, v Int32) ORDER BY k SETTINGS min_bytes_for_wide_part = 0 AS SELECT number, 1 FROM numbers(200000)");
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, v Int32) ORDER BY k SETTINGS min_bytes_for_wide_part = 0 AS SELECT number, 1 FROM numbers(200000)");
     String query = "SELECT count(*), sum(v), sum(k) FROM ";
     try (ConnectorHarness own = createHarness(Map.of())) {
-      for (String change : List.of(
-          "ALTER TABLE @.t UPDATE v = 2 WHERE k = 5",
-          "ALTER TABLE @.t UPDATE v = 3 WHERE k IN (32767, 32768, 199999)",
-          "DELETE FROM @.t WHERE k BETWEEN 60000 AND 100000",
-          "ALTER TABLE @.t UPDATE v = 1 WHERE k = 32768",
-          "ALTER TABLE @.t DELETE WHERE k = 150000",
-          "INSERT INTO @.t SELECT 140000, 9",
-          "OPTIMIZE TABLE @.t FINAL")) {
+      for (String change :
+          List.of(
+              "ALTER TABLE @.t UPDATE v = 2 WHERE k = 5",
+              "ALTER TABLE @.t UPDATE v = 3 WHERE k IN (32767, 32768, 199999)",
+              "DELETE FROM @.t WHERE k BETWEEN 60000 AND 100000",
+              "ALTER TABLE @.t UPDATE v = 1 WHERE k = 32768",
+              "ALTER TABLE @.t DELETE WHERE k = 150000",
+              "INSERT INTO @.t SELECT 140000, 9",
+              "OPTIMIZE TABLE @.t FINAL")) {
         executeStatement(change + " SETTINGS mutations_sync = 1");
         String expected = executeStatement(query + "@.t").strip().replace('\t', '|');
         assertThat(own.readRowsFromCopies(query + "t")).as(change).containsExactly(expected);

@@ -1,15 +1,15 @@
 package dev.shunter.systemtest.conformance;
 
-import java.io.IOException;
-import javax.net.ServerSocketFactory;
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.engine.ClickHouseServer;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.support.LocalFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.BeforeAll;
 
 /**
@@ -48,9 +48,11 @@ abstract class ClickHouseFixture extends ConnectorFixture {
     executeStatements(statements);
   }
 
-  CuttingProxy createProxy() throws IOException { return new CuttingProxy(ServerSocketFactory.getDefault(), getServer().getAddress().port()); }
+  CuttingProxy createProxy() throws IOException {
+    return new CuttingProxy(ServerSocketFactory.getDefault(), getServer().getAddress().port());
+  }
 
-String getDatabase() {
+  String getDatabase() {
     return database;
   }
 

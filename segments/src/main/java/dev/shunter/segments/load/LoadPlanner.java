@@ -20,12 +20,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which segments are held: those that save the most backend time per byte. Each backend has
- * at most one load at a time. Does no I/O, and is not thread-safe.
+ * Decides which segments are held: those that save the most backend time per byte. Each backend has at most one load of ranges and one of a whole table at a time. Does no I/O, and is not thread-safe.
  */
 final class LoadPlanner {
   /** The rest of the budget is for the indexes and inserted rows between two calls. */
-  private static final double FILL_RATIO = 0.97;
+  private static final double FILL_RATIO = 0.98;
+
+ /** A load leaves this share free, so that the growth of other segments does not evict it at once. */
+ private static final double HEADROOM_RATIO = 0.03;
 
   /** A candidate must save this many times what its victims do, so that equals do not alternate. */
   private static final double EVICTION_RATIO = 1.5;
@@ -47,16 +49,18 @@ final class LoadPlanner {
   private static final int SIZE_TOLERANCE = 4;
 
   private static final long MINIMUM_LOAD_BYTE_LIMIT = 1 << 18;
-  private static final int TIMEOUT_RATIO = 20;
+  private static final int TIMEOUT_RATIO = 5;
   private static final long SHORTEST_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long LONGEST_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** One statement for {@code candidates}, which are regions on the same column of a table. */
   record PlannedLoad(TableDemand table, List<Candidate> candidates, SegmentLoad load) {}
 
-  private final long byteLimit;
+  private record LoadKind(BackendCopies backend, boolean isWholeTable) { LoadKind(Candidate candidate) { this(candidate.table().getBackend(), candidate.region().isWholeTable()); } }
+
+ private final long byteLimit;
   private final Map<TableCopy, TableDemand> tables = new HashMap<>();
-  private final Map<BackendCopies, PlannedLoad> runningLoads = new HashMap<>();
+  private final Map<LoadKind, PlannedLoad> runningLoads = new HashMap<>();
 
   LoadPlanner(long byteLimit) {
     this.byteLimit = (long) (FILL_RATIO * byteLimit);
@@ -81,7 +85,7 @@ final class LoadPlanner {
     tables.values().forEach(table -> table.decayDemand(factor));
     tables
         .values()
-        .removeIf(table -> table.isIdle() && !runningLoads.containsKey(table.getBackend()));
+        .removeIf(table -> table.isIdle() && runningLoads.values().stream().noneMatch(load -> load.table.equals(table)));
   }
 
   /** Evicts what saves nothing or exceeds a limit, and returns what remains. */
@@ -101,9 +105,9 @@ final class LoadPlanner {
     List<Candidate> candidates =
         tables.values().stream()
             .filter(
-                table -> !runningLoads.containsKey(table.getBackend()) && !table.getCopy().isLate())
+                table ->  !table.getCopy().isLate())
             .flatMap(table -> table.listCandidates().stream())
-            .filter(candidate -> candidate.loadNanos() < LONGEST_TIMEOUT_NANOS / 2)
+            .filter(candidate -> !runningLoads.containsKey(new LoadKind(candidate))) .filter(candidate -> candidate.loadNanos() < LONGEST_TIMEOUT_NANOS / 2)
             .filter(
                 candidate -> candidate.byteCount() <= getByteLimit(candidate.table().getBackend()))
             .sorted(Comparator.comparingDouble(Candidate::getBenefitPerByte).reversed())
@@ -113,10 +117,10 @@ final class LoadPlanner {
     for (List<Candidate> proposed : proposeBatches(candidates)) {
       BackendCopies backend = proposed.getFirst().table().getBackend();
       List<Candidate> batch =
-          runningLoads.containsKey(backend) ? List.of() : admitBatch(inventory, backend, proposed);
+          runningLoads.containsKey(new LoadKind(proposed.getFirst())) ? List.of() : admitBatch(inventory, backend, proposed);
       if (!batch.isEmpty()) {
         loads.add(createLoad(batch));
-        runningLoads.put(backend, loads.getLast());
+        runningLoads.put(new LoadKind(batch.getFirst()), loads.getLast());
       }
     }
     return loads;
@@ -157,7 +161,7 @@ final class LoadPlanner {
   }
 
   void finishLoad(PlannedLoad planned, long nanos, @Nullable Throwable failure) {
-    runningLoads.remove(planned.table.getBackend());
+    runningLoads.remove(new LoadKind(planned.candidates.getFirst()));
     if (failure == null) {
       planned.table.recordLoad(planned.load.segments(), nanos);
     } else if (failure instanceof SqlException error
@@ -168,7 +172,7 @@ final class LoadPlanner {
               * planned.load.byteLimit()
               / planned.candidates.stream().mapToLong(Candidate::byteCount).sum());
     } else {
-      planned.table.recordFailedLoad(planned.candidates.getFirst().region().columnIndex(), nanos);
+      planned.table.recordFailedLoad(planned.candidates.getFirst().region().columnIndex(), nanos, sumLoadNanos(planned.candidates));
     }
   }
 
@@ -176,29 +180,14 @@ final class LoadPlanner {
    * No small candidate outweighs a whole table, but those that would fill its bytes together may.
    */
   private void evictOutweighedTable(Inventory inventory, List<Candidate> sorted) {
-    long freeByteCount = byteLimit - inventory.getByteCount();
-    for (Inventory.Item whole :
-        inventory.findItems(item -> item.segment().getRegion().isWholeTable())) {
-      if (sumBenefit(sorted, whole.table(), freeByteCount + whole.byteCount())
-                  - sumBenefit(sorted, whole.table(), freeByteCount)
-              > EVICTION_RATIO * whole.benefitNanos()
-          && List.of(whole).equals(inventory.findVictims(whole.byteCount(), _ -> true))) {
-        inventory.evictItems(List.of(whole));
-        return;
-      }
-    }
-  }
+    long freeByteCount = Math.max(0, byteLimit - inventory.getByteCount() - getReservedByteCount());
+ inventory.findItems(item -> item.segment().getRegion().isWholeTable() && item.byteCount() > HEADROOM_RATIO * byteLimit).stream()
+   .min(Comparator.comparingDouble(item -> (double) item.benefitNanos() / item.byteCount()))
+   .filter(whole -> sumBenefit(sorted, freeByteCount + whole.byteCount()) - sumBenefit(sorted, freeByteCount) > EVICTION_RATIO * whole.benefitNanos())
+   .ifPresent(whole -> inventory.evictItems(List.of(whole))); }
 
-  /** Sums the first candidates that fit. A miss counts on several columns, so only one is used. */
-  private static double sumBenefit(
-      List<Candidate> candidates, TableDemand excluded, long byteCount) {
-    Map<TableDemand, Integer> columnIndexes = new HashMap<>();
-    double nanos = 0;
-    for (Candidate candidate : candidates) {
-      int columnIndex = candidate.region().columnIndex();
-      if (!candidate.table().equals(excluded)
-          && candidate.addedByteCount() <= byteCount
-          && columnIndexes.computeIfAbsent(candidate.table(), _ -> columnIndex) == columnIndex) {
+  /** Sums the first ranges that fit into {@code byteCount}. */
+ private static double sumBenefit(List<Candidate> candidates, long byteCount) { double nanos = 0; for (Candidate candidate : candidates) { if (!candidate.region().isWholeTable() && candidate.addedByteCount() <= byteCount) {
         byteCount -= candidate.addedByteCount();
         nanos += candidate.benefitNanos();
       }
@@ -222,7 +211,7 @@ final class LoadPlanner {
               inventory,
               backend,
               batch.stream().mapToLong(Candidate::addedByteCount).sum(),
-              sumRunningLoads(Candidate::addedByteCount),
+              getReservedByteCount(),
               Set.copyOf(candidate.replacedSegments()));
       if (victims != null
           && EVICTION_RATIO * Inventory.sumBenefit(victims)
@@ -282,12 +271,14 @@ final class LoadPlanner {
                 MINIMUM_LOAD_BYTE_LIMIT + SIZE_TOLERANCE * byteCount),
             System.nanoTime()
                 + Math.clamp(
-                    Math.max(TIMEOUT_RATIO * loadNanos, (long) batch.getFirst().benefitNanos()),
+                    TIMEOUT_RATIO * loadNanos,
                     SHORTEST_TIMEOUT_NANOS,
                     LONGEST_TIMEOUT_NANOS)));
   }
 
-  private long getByteLimit(BackendCopies backend) {
+  private long getReservedByteCount() { return sumRunningLoads(Candidate::addedByteCount) + (long) (HEADROOM_RATIO * byteLimit); }
+
+ private long getByteLimit(BackendCopies backend) {
     return Math.min(byteLimit, backend.getByteLimit());
   }
 

@@ -22,7 +22,7 @@ final class RegionEstimator {
   private static final int MINIMUM_SHIFT_CHANGE = 2;
 
   private static final int MAXIMUM_SHIFT_INCREASE = 7;
-  private static final int MAXIMUM_SHIFT = 56;
+  private static final int MAXIMUM_DURATION_INCREASE = 4; private static final int MAXIMUM_SHIFT = 56;
   private static final long SHORTEST_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMinutes(10).toNanos();
 
@@ -93,7 +93,10 @@ final class RegionEstimator {
     loadNanos = loadNanos / 2 + nanos;
   }
 
-  boolean isPaused() {
+  /** Records a load that was unfinished after {@code ratio} times its expected duration. */
+ void raiseDuration(double ratio) { loadNanos += (Math.clamp(ratio, 1, MAXIMUM_DURATION_INCREASE) - 1) * getNanosPerRow() * (timedRowCount + 4.0 * targetRowCount); }
+
+ boolean isPaused() {
     return System.nanoTime() - resumptionNanos < 0;
   }
 

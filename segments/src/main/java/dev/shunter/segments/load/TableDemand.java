@@ -242,12 +242,14 @@ final class TableDemand {
     }
   }
 
-  void recordFailedLoad(int columnIndex, long nanos) {
+  void recordFailedLoad(int columnIndex, long nanos, long expectedNanos) { getEstimator(columnIndex).raiseDuration((double) nanos / Math.max(1, expectedNanos));
     getEstimator(columnIndex).pauseAfterFailure(nanos);
   }
 
   void evictSegments(List<Segment> segments) {
-    segments.forEach(segment -> knownByteCounts.put(segment.getRegion(), segment.getByteCount()));
+    for (Segment segment : segments) { knownByteCounts.put(segment.getRegion(), segment.getByteCount());
+ // Ranges will take over most of a whole table's benefit, so it must earn its demand anew.
+ if (!segment.getRegion().isWholeTable() && segment.getBenefitNanos() > copy.getStatementDuration().getNanos()) { addDemand(segment.getRegion(), segment.getBenefitNanos()); } }
     copy.dropSegments(segments);
   }
 

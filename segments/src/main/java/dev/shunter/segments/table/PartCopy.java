@@ -32,7 +32,10 @@ final class PartCopy extends TableCopy {
   /** Merges can replace a new part before it is read. */
   private static final int MAXIMUM_ATTEMPT_COUNT = 3;
 
-  private static final long MINIMUM_REFRESH_BYTE_LIMIT = 4 << 20;
+  /** Refreshes fail under overload, which dropping the copy at once would prolong. */
+ private static final int MAXIMUM_FAILURE_COUNT = 6;
+
+ private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos(); private static final long MINIMUM_REFRESH_BYTE_LIMIT = 4 << 20;
 
   private record Refresh(CountDownLatch completion, long lateNanos) {
     boolean waitForCompletion() {
@@ -45,6 +48,8 @@ final class PartCopy extends TableCopy {
 
   /** The pieces of each part of the copy's state. */
   private volatile Map<Object, Set<?>> piecesByPart = Map.of();
+
+ private volatile long retryNanos = System.nanoTime(); private int failureCount;
 
   PartCopy(Table table, BackendAccess backend, Barriers barriers) {
     super(table, ChangeTracking.Coarse.PARTS, backend, barriers);
@@ -78,8 +83,7 @@ final class PartCopy extends TableCopy {
 
   @Override
   public boolean isLate() {
-    return runningRefresh.get() instanceof Refresh refresh
-        && System.nanoTime() - refresh.lateNanos > 0;
+    return System.nanoTime() - retryNanos < 0 || (runningRefresh.get() instanceof Refresh refresh && System.nanoTime() - refresh.lateNanos > 0);
   }
 
   @Override
@@ -118,10 +122,10 @@ final class PartCopy extends TableCopy {
   private void runRefresh(Refresh refresh) {
     updateLock.lock();
     try {
-      refreshSegments();
-    } catch (RuntimeException failure) {
-      LOGGER.warn("Could not read the new parts of {}", getTable(), failure);
-      resetCopy();
+      refreshSegments(); failureCount = 0; } catch (RuntimeException failure) {
+ LOGGER.debug("Could not read the new parts of {}", getTable(), failure);
+ retryNanos = System.nanoTime() + (RETRY_DELAY_NANOS << failureCount);
+ if (++failureCount == MAXIMUM_FAILURE_COUNT) { failureCount = 0; resetCopy(); }
     } finally {
       updateLock.unlock();
       runningRefresh.set(null);

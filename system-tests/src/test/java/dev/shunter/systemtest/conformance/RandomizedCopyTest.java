@@ -1,5 +1,9 @@
 package dev.shunter.systemtest.conformance;
 
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.type.Type;
+import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -108,7 +112,14 @@ final class RandomizedCopyTest {
     }
   }
 
-  private void checkQueries(ConnectorHarness harness, AtomicBoolean isWriting) {
+  /** COPY1. An update left the old row in the copy, since two such keys were never equal. */
+ @Test void copiesNoTableWhoseRowKeyIsAnArray() {
+ Table table = new Table(VersionedConnector.NAME, "s", "t", List.of(new TableColumn("id", Type.createArray(Type.BYTEA), false)), List.of(0), List.of(), null);
+ try (ConnectorHarness harness = createHarness(VersionedConnector.Tracking.ROWS, () -> 0, _ -> false)) { harness.getCopies().setByteLimit(1 << 20);
+ assertThat(harness.getCopies().findCopy(VersionedConnector.TABLES.getFirst())).isNotNull();
+ assertThat(harness.getCopies().findCopy(table)).isNull(); } }
+
+ private void checkQueries(ConnectorHarness harness, AtomicBoolean isWriting) {
     RandomGenerator draws = ThreadLocalRandom.current();
     AtomicInteger referenceIndex = new AtomicInteger();
     try (ConnectorHarness reference =

@@ -20,14 +20,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which segments are held: those that save the most backend time per byte. Each backend has at most one load of ranges and one of a whole table at a time. Does no I/O, and is not thread-safe.
+ * Decides which segments are held: those that save the most backend time per byte. Each backend has
+ * at most one load of ranges and one of a whole table at a time. Does no I/O, and is not
+ * thread-safe.
  */
 final class LoadPlanner {
   /** The rest of the budget is for the indexes and inserted rows between two calls. */
   private static final double FILL_RATIO = 0.98;
 
- /** A load leaves this share free, so that the growth of other segments does not evict it at once. */
- private static final double HEADROOM_RATIO = 0.03;
+  /**
+   * A load leaves this share free, so that the growth of other segments does not evict it at once.
+   */
+  private static final double HEADROOM_RATIO = 0.03;
 
   /** A candidate must save this many times what its victims do, so that equals do not alternate. */
   private static final double EVICTION_RATIO = 1.5;
@@ -56,9 +60,13 @@ final class LoadPlanner {
   /** One statement for {@code candidates}, which are regions on the same column of a table. */
   record PlannedLoad(TableDemand table, List<Candidate> candidates, SegmentLoad load) {}
 
-  private record LoadKind(BackendCopies backend, boolean isWholeTable) { LoadKind(Candidate candidate) { this(candidate.table().getBackend(), candidate.region().isWholeTable()); } }
+  private record LoadKind(BackendCopies backend, boolean isWholeTable) {
+    LoadKind(Candidate candidate) {
+      this(candidate.table().getBackend(), candidate.region().isWholeTable());
+    }
+  }
 
- private final long byteLimit;
+  private final long byteLimit;
   private final Map<TableCopy, TableDemand> tables = new HashMap<>();
   private final Map<LoadKind, PlannedLoad> runningLoads = new HashMap<>();
 
@@ -85,7 +93,10 @@ final class LoadPlanner {
     tables.values().forEach(table -> table.decayDemand(factor));
     tables
         .values()
-        .removeIf(table -> table.isIdle() && runningLoads.values().stream().noneMatch(load -> load.table.equals(table)));
+        .removeIf(
+            table ->
+                table.isIdle()
+                    && runningLoads.values().stream().noneMatch(load -> load.table.equals(table)));
   }
 
   /** Evicts what saves nothing or exceeds a limit, and returns what remains. */
@@ -104,10 +115,10 @@ final class LoadPlanner {
   List<PlannedLoad> planLoads(Inventory inventory) {
     List<Candidate> candidates =
         tables.values().stream()
-            .filter(
-                table ->  !table.getCopy().isLate())
+            .filter(table -> !table.getCopy().isLate())
             .flatMap(table -> table.listCandidates().stream())
-            .filter(candidate -> !runningLoads.containsKey(new LoadKind(candidate))) .filter(candidate -> candidate.loadNanos() < LONGEST_TIMEOUT_NANOS / 2)
+            .filter(candidate -> !runningLoads.containsKey(new LoadKind(candidate)))
+            .filter(candidate -> candidate.loadNanos() < LONGEST_TIMEOUT_NANOS / 2)
             .filter(
                 candidate -> candidate.byteCount() <= getByteLimit(candidate.table().getBackend()))
             .sorted(Comparator.comparingDouble(Candidate::getBenefitPerByte).reversed())
@@ -117,7 +128,9 @@ final class LoadPlanner {
     for (List<Candidate> proposed : proposeBatches(candidates)) {
       BackendCopies backend = proposed.getFirst().table().getBackend();
       List<Candidate> batch =
-          runningLoads.containsKey(new LoadKind(proposed.getFirst())) ? List.of() : admitBatch(inventory, backend, proposed);
+          runningLoads.containsKey(new LoadKind(proposed.getFirst()))
+              ? List.of()
+              : admitBatch(inventory, backend, proposed);
       if (!batch.isEmpty()) {
         loads.add(createLoad(batch));
         runningLoads.put(new LoadKind(batch.getFirst()), loads.getLast());
@@ -172,7 +185,10 @@ final class LoadPlanner {
               * planned.load.byteLimit()
               / planned.candidates.stream().mapToLong(Candidate::byteCount).sum());
     } else {
-      planned.table.recordFailedLoad(planned.candidates.getFirst().region().columnIndex(), nanos, sumLoadNanos(planned.candidates));
+      planned.table.recordFailedLoad(
+          planned.candidates.getFirst().region().columnIndex(),
+          nanos,
+          sumLoadNanos(planned.candidates));
     }
   }
 
@@ -181,13 +197,26 @@ final class LoadPlanner {
    */
   private void evictOutweighedTable(Inventory inventory, List<Candidate> sorted) {
     long freeByteCount = Math.max(0, byteLimit - inventory.getByteCount() - getReservedByteCount());
- inventory.findItems(item -> item.segment().getRegion().isWholeTable() && item.byteCount() > HEADROOM_RATIO * byteLimit).stream()
-   .min(Comparator.comparingDouble(item -> (double) item.benefitNanos() / item.byteCount()))
-   .filter(whole -> sumBenefit(sorted, freeByteCount + whole.byteCount()) - sumBenefit(sorted, freeByteCount) > EVICTION_RATIO * whole.benefitNanos())
-   .ifPresent(whole -> inventory.evictItems(List.of(whole))); }
+    inventory
+        .findItems(
+            item ->
+                item.segment().getRegion().isWholeTable()
+                    && item.byteCount() > HEADROOM_RATIO * byteLimit)
+        .stream()
+        .min(Comparator.comparingDouble(item -> (double) item.benefitNanos() / item.byteCount()))
+        .filter(
+            whole ->
+                sumBenefit(sorted, freeByteCount + whole.byteCount())
+                        - sumBenefit(sorted, freeByteCount)
+                    > EVICTION_RATIO * whole.benefitNanos())
+        .ifPresent(whole -> inventory.evictItems(List.of(whole)));
+  }
 
   /** Sums the first ranges that fit into {@code byteCount}. */
- private static double sumBenefit(List<Candidate> candidates, long byteCount) { double nanos = 0; for (Candidate candidate : candidates) { if (!candidate.region().isWholeTable() && candidate.addedByteCount() <= byteCount) {
+  private static double sumBenefit(List<Candidate> candidates, long byteCount) {
+    double nanos = 0;
+    for (Candidate candidate : candidates) {
+      if (!candidate.region().isWholeTable() && candidate.addedByteCount() <= byteCount) {
         byteCount -= candidate.addedByteCount();
         nanos += candidate.benefitNanos();
       }
@@ -271,14 +300,14 @@ final class LoadPlanner {
                 MINIMUM_LOAD_BYTE_LIMIT + SIZE_TOLERANCE * byteCount),
             System.nanoTime()
                 + Math.clamp(
-                    TIMEOUT_RATIO * loadNanos,
-                    SHORTEST_TIMEOUT_NANOS,
-                    LONGEST_TIMEOUT_NANOS)));
+                    TIMEOUT_RATIO * loadNanos, SHORTEST_TIMEOUT_NANOS, LONGEST_TIMEOUT_NANOS)));
   }
 
-  private long getReservedByteCount() { return sumRunningLoads(Candidate::addedByteCount) + (long) (HEADROOM_RATIO * byteLimit); }
+  private long getReservedByteCount() {
+    return sumRunningLoads(Candidate::addedByteCount) + (long) (HEADROOM_RATIO * byteLimit);
+  }
 
- private long getByteLimit(BackendCopies backend) {
+  private long getByteLimit(BackendCopies backend) {
     return Math.min(byteLimit, backend.getByteLimit());
   }
 

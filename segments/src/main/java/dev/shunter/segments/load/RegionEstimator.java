@@ -22,7 +22,8 @@ final class RegionEstimator {
   private static final int MINIMUM_SHIFT_CHANGE = 2;
 
   private static final int MAXIMUM_SHIFT_INCREASE = 7;
-  private static final int MAXIMUM_DURATION_INCREASE = 4; private static final int MAXIMUM_SHIFT = 56;
+  private static final int MAXIMUM_DURATION_INCREASE = 4;
+  private static final int MAXIMUM_SHIFT = 56;
   private static final long SHORTEST_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMinutes(10).toNanos();
 
@@ -94,9 +95,14 @@ final class RegionEstimator {
   }
 
   /** Records a load that was unfinished after {@code ratio} times its expected duration. */
- void raiseDuration(double ratio) { loadNanos += (Math.clamp(ratio, 1, MAXIMUM_DURATION_INCREASE) - 1) * getNanosPerRow() * (timedRowCount + 4.0 * targetRowCount); }
+  void raiseDuration(double ratio) {
+    loadNanos +=
+        (Math.clamp(ratio, 1, MAXIMUM_DURATION_INCREASE) - 1)
+            * getNanosPerRow()
+            * (timedRowCount + 4.0 * targetRowCount);
+  }
 
- boolean isPaused() {
+  boolean isPaused() {
     return System.nanoTime() - resumptionNanos < 0;
   }
 

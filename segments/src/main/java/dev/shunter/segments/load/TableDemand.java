@@ -242,14 +242,20 @@ final class TableDemand {
     }
   }
 
-  void recordFailedLoad(int columnIndex, long nanos, long expectedNanos) { getEstimator(columnIndex).raiseDuration((double) nanos / Math.max(1, expectedNanos));
+  void recordFailedLoad(int columnIndex, long nanos, long expectedNanos) {
+    getEstimator(columnIndex).raiseDuration((double) nanos / Math.max(1, expectedNanos));
     getEstimator(columnIndex).pauseAfterFailure(nanos);
   }
 
   void evictSegments(List<Segment> segments) {
-    for (Segment segment : segments) { knownByteCounts.put(segment.getRegion(), segment.getByteCount());
- // Ranges will take over most of a whole table's benefit, so it must earn its demand anew.
- if (!segment.getRegion().isWholeTable() && segment.getBenefitNanos() > copy.getStatementDuration().getNanos()) { addDemand(segment.getRegion(), segment.getBenefitNanos()); } }
+    for (Segment segment : segments) {
+      knownByteCounts.put(segment.getRegion(), segment.getByteCount());
+      // Ranges will take over most of a whole table's benefit, so it must earn its demand anew.
+      if (!segment.getRegion().isWholeTable()
+          && segment.getBenefitNanos() > copy.getStatementDuration().getNanos()) {
+        addDemand(segment.getRegion(), segment.getBenefitNanos());
+      }
+    }
     copy.dropSegments(segments);
   }
 

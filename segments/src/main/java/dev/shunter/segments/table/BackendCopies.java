@@ -103,6 +103,17 @@ public final class BackendCopies {
   }
 
   /** Doubles have no search key, and the elements of an array may lack value equality. */
- private static boolean hasSearchableKey(ChangeTracking tracking) { if (tracking instanceof ChangeTracking.Rows(Table table, var keyIndexes)) { for (int index : keyIndexes) { TypeKind kind = table.columns().get(index).type().kind(); if (kind == TypeKind.ARRAY || kind == TypeKind.RECORD || kind.getStorage() == TypeKind.Storage.DOUBLE) { return false; } } } return true;
+  private static boolean hasSearchableKey(ChangeTracking tracking) {
+    if (tracking instanceof ChangeTracking.Rows(Table table, var keyIndexes)) {
+      for (int index : keyIndexes) {
+        TypeKind kind = table.columns().get(index).type().kind();
+        if (kind == TypeKind.ARRAY
+            || kind == TypeKind.RECORD
+            || kind.getStorage() == TypeKind.Storage.DOUBLE) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 }

@@ -33,9 +33,10 @@ final class PartCopy extends TableCopy {
   private static final int MAXIMUM_ATTEMPT_COUNT = 3;
 
   /** Refreshes fail under overload, which dropping the copy at once would prolong. */
- private static final int MAXIMUM_FAILURE_COUNT = 6;
+  private static final int MAXIMUM_FAILURE_COUNT = 6;
 
- private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos(); private static final long MINIMUM_REFRESH_BYTE_LIMIT = 4 << 20;
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MINIMUM_REFRESH_BYTE_LIMIT = 4 << 20;
 
   private record Refresh(CountDownLatch completion, long lateNanos) {
     boolean waitForCompletion() {
@@ -49,7 +50,8 @@ final class PartCopy extends TableCopy {
   /** The pieces of each part of the copy's state. */
   private volatile Map<Object, Set<?>> piecesByPart = Map.of();
 
- private volatile long retryNanos = System.nanoTime(); private int failureCount;
+  private volatile long retryNanos = System.nanoTime();
+  private int failureCount;
 
   PartCopy(Table table, BackendAccess backend, Barriers barriers) {
     super(table, ChangeTracking.Coarse.PARTS, backend, barriers);
@@ -83,7 +85,9 @@ final class PartCopy extends TableCopy {
 
   @Override
   public boolean isLate() {
-    return System.nanoTime() - retryNanos < 0 || (runningRefresh.get() instanceof Refresh refresh && System.nanoTime() - refresh.lateNanos > 0);
+    return System.nanoTime() - retryNanos < 0
+        || (runningRefresh.get() instanceof Refresh refresh
+            && System.nanoTime() - refresh.lateNanos > 0);
   }
 
   @Override
@@ -122,10 +126,15 @@ final class PartCopy extends TableCopy {
   private void runRefresh(Refresh refresh) {
     updateLock.lock();
     try {
-      refreshSegments(); failureCount = 0; } catch (RuntimeException failure) {
- LOGGER.debug("Could not read the new parts of {}", getTable(), failure);
- retryNanos = System.nanoTime() + (RETRY_DELAY_NANOS << failureCount);
- if (++failureCount == MAXIMUM_FAILURE_COUNT) { failureCount = 0; resetCopy(); }
+      refreshSegments();
+      failureCount = 0;
+    } catch (RuntimeException failure) {
+      LOGGER.debug("Could not read the new parts of {}", getTable(), failure);
+      retryNanos = System.nanoTime() + (RETRY_DELAY_NANOS << failureCount);
+      if (++failureCount == MAXIMUM_FAILURE_COUNT) {
+        failureCount = 0;
+        resetCopy();
+      }
     } finally {
       updateLock.unlock();
       runningRefresh.set(null);

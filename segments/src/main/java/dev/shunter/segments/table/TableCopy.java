@@ -188,13 +188,20 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
     return true;
   }
 
-  /** Adds segments that show {@code addedState}, which must be the copy's, but no range of a whole table. */
+  /**
+   * Adds segments that show {@code addedState}, which must be the copy's, but no range of a whole
+   * table.
+   */
   @SuppressWarnings("ReferenceEquality")
   synchronized void addSegments(List<Segment> added, TableState addedState) {
     if (state != addedState) {
       throw createChangeError();
     }
-    if (segments.findWholeTable() != null && added.stream().noneMatch(each -> each.getRegion().isWholeTable())) { return; } for (Segment segment : added) {
+    if (segments.findWholeTable() != null
+        && added.stream().noneMatch(each -> each.getRegion().isWholeTable())) {
+      return;
+    }
+    for (Segment segment : added) {
       segment.setFirstState(addedState);
       segments.findConflicting(segment.getRegion()).forEach(Segment::markDropped);
     }

@@ -1,15 +1,13 @@
 package dev.shunter.systemtest.conformance;
 
-import dev.shunter.core.catalog.TableColumn;
-import dev.shunter.core.type.Type;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.RowChange;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.type.Type;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -32,6 +30,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,13 +112,26 @@ final class RandomizedCopyTest {
   }
 
   /** COPY1. An update left the old row in the copy, since two such keys were never equal. */
- @Test void copiesNoTableWhoseRowKeyIsAnArray() {
- Table table = new Table(VersionedConnector.NAME, "s", "t", List.of(new TableColumn("id", Type.createArray(Type.BYTEA), false)), List.of(0), List.of(), null);
- try (ConnectorHarness harness = createHarness(VersionedConnector.Tracking.ROWS, () -> 0, _ -> false)) { harness.getCopies().setByteLimit(1 << 20);
- assertThat(harness.getCopies().findCopy(VersionedConnector.TABLES.getFirst())).isNotNull();
- assertThat(harness.getCopies().findCopy(table)).isNull(); } }
+  @Test
+  void copiesNoTableWhoseRowKeyIsAnArray() {
+    Table table =
+        new Table(
+            VersionedConnector.NAME,
+            "s",
+            "t",
+            List.of(new TableColumn("id", Type.createArray(Type.BYTEA), false)),
+            List.of(0),
+            List.of(),
+            null);
+    try (ConnectorHarness harness =
+        createHarness(VersionedConnector.Tracking.ROWS, () -> 0, _ -> false)) {
+      harness.getCopies().setByteLimit(1 << 20);
+      assertThat(harness.getCopies().findCopy(VersionedConnector.TABLES.getFirst())).isNotNull();
+      assertThat(harness.getCopies().findCopy(table)).isNull();
+    }
+  }
 
- private void checkQueries(ConnectorHarness harness, AtomicBoolean isWriting) {
+  private void checkQueries(ConnectorHarness harness, AtomicBoolean isWriting) {
     RandomGenerator draws = ThreadLocalRandom.current();
     AtomicInteger referenceIndex = new AtomicInteger();
     try (ConnectorHarness reference =

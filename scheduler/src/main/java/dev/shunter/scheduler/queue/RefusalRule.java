@@ -50,7 +50,7 @@ record RefusalRule(int queuedLimit, long timeoutNanos) {
       return "an earlier execution of this statement has been waiting for %d ms, and queue_timeout is %d ms"
           .formatted(waitNanos / 1_000_000, timeoutNanos / 1_000_000);
     }
-    if (queuedCount >= queuedLimit && (ownCount + 1L) * backlogCount >= queuedCount) {
+    if (queuedCount >= queuedLimit && ownCount + 1 >= queuedCount / backlogCount) {
       return "%d queries are waiting, and max_queued is %d".formatted(queuedCount, queuedLimit);
     }
     if (isLong

@@ -30,8 +30,9 @@ class StagedAdmissionTest {
   void refusesALongQueryBeforeItsInputsAreCounted(@TempDir Path directory) throws Exception {
     var backend = new SequenceBackend();
     backend.rowCounts.putAll(Map.of("accounts", 20_000L, "charges", 4_000_000_000L));
+    // The second connection is reserved for short statements, such as the counts.
     String configuration =
-        TestNode.BASE_CONFIGURATION + "  store: {type: sequence, max_connections: 8}\n";
+        TestNode.BASE_CONFIGURATION + "  store: {type: sequence, max_connections: 2, max_queued: 1}\n";
     try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
         var node = new TestNode(directory, configuration, new MemoryBackend(), backend);
         Connection connection = node.connect("admin")) {
@@ -39,13 +40,11 @@ class StagedAdmissionTest {
           () ->
               assertThat(runSql(connection, "SELECT row_count FROM shunter.tables"))
                   .contains("20000", "4000000000"));
-      // These queries end the recovery, in which a backlog is tolerated for a minute.
-      for (int index = 0; index < 5000; index++) {
-        runSql(connection, "SELECT 1");
-      }
-      for (int index = 0; index < 40; index++) {
+      for (int index = 0; index < 2; index++) {
         String scan = SCAN.formatted(100 + index);
         var _ = clients.submit(() -> runScan(node, scan));
+        String query = "SELECT name FROM shunter.backends WHERE active_connections > 0 AND queued_requests = " + index;
+        waitUntil(() -> assertThat(runSql(connection, query)).contains("store"));
       }
       runSql(connection, "SET statement_timeout = '2s'");
       waitUntil(() -> assertThat(catchState(connection, SCAN.formatted(99))).isEqualTo("53000"));

@@ -32,7 +32,8 @@ class StagedAdmissionTest {
     backend.rowCounts.putAll(Map.of("accounts", 20_000L, "charges", 4_000_000_000L));
     // The second connection is reserved for short statements, such as the counts.
     String configuration =
-        TestNode.BASE_CONFIGURATION + "  store: {type: sequence, max_connections: 2, max_queued: 1}\n";
+        TestNode.BASE_CONFIGURATION
+            + "  store: {type: sequence, max_connections: 2, max_queued: 1}\n";
     try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
         var node = new TestNode(directory, configuration, new MemoryBackend(), backend);
         Connection connection = node.connect("admin")) {
@@ -43,7 +44,9 @@ class StagedAdmissionTest {
       for (int index = 0; index < 2; index++) {
         String scan = SCAN.formatted(100 + index);
         var _ = clients.submit(() -> runScan(node, scan));
-        String query = "SELECT name FROM shunter.backends WHERE active_connections > 0 AND queued_requests = " + index;
+        String query =
+            "SELECT name FROM shunter.backends WHERE active_connections > 0 AND queued_requests = "
+                + index;
         waitUntil(() -> assertThat(runSql(connection, query)).contains("store"));
       }
       runSql(connection, "SET statement_timeout = '2s'");

@@ -68,7 +68,8 @@ public final class PlanSequence {
   /** The sum over the steps before the current one. */
   private @Nullable RunResult discardedResult;
 
-  private PhysicalPlan primaryPlan;
+  private long discardedNanos;
+private PhysicalPlan primaryPlan;
   private @Nullable RunResult timedOutResult;
   private @Nullable Statement timedOutStatement;
   private int ownTimeoutCount;
@@ -133,7 +134,7 @@ public final class PlanSequence {
 
   /** Returns the time from the start of the query to that of its last step. */
   public synchronized long getDiscardedNanos() {
-    return discardedResult == null ? 0 : schedule.getDiscardedNanos();
+    return discardedNanos;
   }
 
   /** Returns the latency that timeouts have shown the best-known plan to exceed, or 0. */
@@ -216,6 +217,7 @@ public final class PlanSequence {
       primaryPlan = step.plan;
     }
     discardedResult = totalResult;
+discardedNanos = schedule.getDiscardedNanos();
     step = requireNonNull(nextStep);
     nextStep = null;
     return step;
@@ -234,6 +236,10 @@ public final class PlanSequence {
     finishRetry();
     RunResult result = selectStepResult(totalResult);
     RunResult timedOut = timedOutResult;
+if (discardedResult != null && !step.isFallback) {
+  // A retry runs the best-known plan, so its duration is a lower bound too.
+  schedule.raiseLowerBound(clock.getAsLong() - startNanos - discardedNanos);
+}
     if (result.status() == Status.FAILED) {
       return List.of();
     }

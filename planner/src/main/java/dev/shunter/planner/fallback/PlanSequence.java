@@ -69,7 +69,7 @@ public final class PlanSequence {
   private @Nullable RunResult discardedResult;
 
   private long discardedNanos;
-private PhysicalPlan primaryPlan;
+  private PhysicalPlan primaryPlan;
   private @Nullable RunResult timedOutResult;
   private @Nullable Statement timedOutStatement;
   private int ownTimeoutCount;
@@ -217,7 +217,7 @@ private PhysicalPlan primaryPlan;
       primaryPlan = step.plan;
     }
     discardedResult = totalResult;
-discardedNanos = schedule.getDiscardedNanos();
+    discardedNanos = schedule.getDiscardedNanos();
     step = requireNonNull(nextStep);
     nextStep = null;
     return step;
@@ -236,10 +236,10 @@ discardedNanos = schedule.getDiscardedNanos();
     finishRetry();
     RunResult result = selectStepResult(totalResult);
     RunResult timedOut = timedOutResult;
-if (discardedResult != null && !step.isFallback) {
-  // A retry runs the best-known plan, so its duration is a lower bound too.
-  schedule.raiseLowerBound(clock.getAsLong() - startNanos - discardedNanos);
-}
+    if (discardedResult != null && !step.isFallback) {
+      // A retry runs the best-known plan, so its duration is a lower bound too.
+      schedule.raiseLowerBound(clock.getAsLong() - startNanos - discardedNanos);
+    }
     if (result.status() == Status.FAILED) {
       return List.of();
     }

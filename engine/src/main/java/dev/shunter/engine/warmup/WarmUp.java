@@ -66,7 +66,7 @@ public final class WarmUp implements AutoCloseable {
   private static final int ROUND_COUNT = 1000;
   private static final int SEARCH_COUNT = 300;
   private static final Duration MAXIMUM_DURATION = Duration.ofSeconds(45);
-  private static final Duration MAXIMUM_DELAY = Duration.ofSeconds(6);
+  
   private static final int RECORDS_PER_TRAINING = 20;
   private static final int JOIN_INPUT_COUNT = 3;
   private static final long ROW_CAP = 10_000;
@@ -120,11 +120,11 @@ public final class WarmUp implements AutoCloseable {
     }
   }
 
-  /** Returns when the queries have ended, or have delayed the node's start for long enough. */
+  /** Returns when the queries have ended, or half of the timeout has elapsed. */
   public void awaitQueries() throws InterruptedException {
     if (thread != null && !isClosed) {
       thread.join(
-          Comparators.min(timeout, MAXIMUM_DELAY).minusNanos(System.nanoTime() - startNanos));
+          timeout.dividedBy(2).minusNanos(System.nanoTime() - startNanos));
       initialHistories = cluster.getCurrentModel().model().histories();
     }
   }

@@ -39,7 +39,7 @@ class WarmUpTest {
     Logger logger = (Logger) LoggerFactory.getLogger(WarmUp.class);
     logger.setLevel(Level.INFO);
     logger.addAppender(log);
-    try (TestNode node = new TestNode(directory, CONFIGURATION, Duration.ofMinutes(1), backend);
+    try (TestNode node = new TestNode(directory, CONFIGURATION, Duration.ofMinutes(2), backend);
         Connection connection = node.connect("admin")) {
       assertThat(backend.scannedTableNames.count("sales.orders")).isGreaterThan(1);
       assertThat(backend.scannedTableNames).doesNotContain("sales.salaries");

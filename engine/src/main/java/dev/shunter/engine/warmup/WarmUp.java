@@ -2,7 +2,6 @@ package dev.shunter.engine.warmup;
 
 import static dev.shunter.engine.warmup.WarmUpQueries.chooseElement;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import dev.shunter.catalog.backend.BackendRegistry;
 import dev.shunter.cluster.ClusterNode;
@@ -66,7 +65,7 @@ public final class WarmUp implements AutoCloseable {
   private static final int ROUND_COUNT = 1000;
   private static final int SEARCH_COUNT = 300;
   private static final Duration MAXIMUM_DURATION = Duration.ofSeconds(45);
-  
+
   private static final int RECORDS_PER_TRAINING = 20;
   private static final int JOIN_INPUT_COUNT = 3;
   private static final long ROW_CAP = 10_000;
@@ -123,8 +122,7 @@ public final class WarmUp implements AutoCloseable {
   /** Returns when the queries have ended, or half of the timeout has elapsed. */
   public void awaitQueries() throws InterruptedException {
     if (thread != null && !isClosed) {
-      thread.join(
-          timeout.dividedBy(2).minusNanos(System.nanoTime() - startNanos));
+      thread.join(timeout.dividedBy(2).minusNanos(System.nanoTime() - startNanos));
       initialHistories = cluster.getCurrentModel().model().histories();
     }
   }

@@ -111,7 +111,7 @@ public final class SegmentStore {
       LoadPlanner.PlannedLoad planned, long nanos, @Nullable Throwable failure) {
     events.add(() -> planner.finishLoad(planned, nanos, failure));
     LOGGER
-        .atLevel(failure == null || failure instanceof SqlException ? Level.WARN : Level.WARN)
+        .atLevel(failure == null || failure instanceof SqlException ? Level.DEBUG : Level.WARN)
         .setCause(failure)
         .log(
             "The load of {} segments of {}, the first for {}, {} after {} ms",

@@ -205,7 +205,7 @@ public final class CopyReads {
               fragment, copies, context, sentTables, estimateNanos, store::reserveIndex);
     } catch (SqlException error) {
       // The statement decides whether the query has this error.
-      LOGGER.warn("Could not evaluate a filter on segments", error);
+      LOGGER.debug("Could not evaluate a filter on segments", error);
       return null;
     }
   }

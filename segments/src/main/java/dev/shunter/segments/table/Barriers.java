@@ -112,7 +112,7 @@ public final class Barriers {
           LockSupport.parkNanos(Math.min(duration.getNanos(), LONGEST_PAUSE_NANOS));
         }
       } catch (RuntimeException | Error failure) {
-        LOGGER.warn("Could not read a barrier", failure);
+        LOGGER.debug("Could not read a barrier", failure);
         resumptionNanos = System.nanoTime() + TIMEOUT_NANOS / 4;
         startRound(round);
         round.states.completeExceptionally(failure);

@@ -213,7 +213,7 @@ final class FeedCopy extends TableCopy {
     try {
       return backend.getCopySource().readChanges(getTable(), from, to, timeoutNanos);
     } catch (SqlException failure) {
-      LOGGER.warn("Could not read the changes of {}", getTable(), failure);
+      LOGGER.debug("Could not read the changes of {}", getTable(), failure);
       return TableChanges.Gap.RESET;
     }
   }

@@ -1,5 +1,8 @@
 package dev.shunter.segments.table;
 
+import com.google.common.collect.Iterables;
+import java.util.HashSet;
+
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
@@ -78,9 +81,13 @@ final class PartCopy extends TableCopy {
     if (hasSameParts(read.state(), target)) {
       return true;
     }
-    synchronized (this) {
-      return hasSameParts(findState(), target) && read.hasCurrentChunks();
-    }
+    Set<VisibleRows> currentChunks = new HashSet<>();
+ synchronized (this) {
+   if (!hasSameParts(findState(), target) || read.segments().stream().anyMatch(Segment::isDropped)) { return false; }
+   read.segments().forEach(segment -> currentChunks.addAll(segment.getChunks()));
+ }
+ return Sets.symmetricDifference(currentChunks, Sets.newHashSet(Iterables.concat(read.chunkLists()))).stream()
+   .allMatch(changed -> changed.findRows(read.constraints(), _ -> false).isEmpty());
   }
 
   @Override

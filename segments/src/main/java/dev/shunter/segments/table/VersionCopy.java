@@ -72,7 +72,7 @@ final class VersionCopy extends TableCopy {
     try {
       measureBarrier();
     } catch (SqlException failure) {
-      LOGGER.warn("Could not read the version of {}", getTable(), failure);
+      LOGGER.debug("Could not read the version of {}", getTable(), failure);
     }
   }
 

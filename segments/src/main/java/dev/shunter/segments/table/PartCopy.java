@@ -1,8 +1,6 @@
 package dev.shunter.segments.table;
 
 import com.google.common.collect.Iterables;
-import java.util.HashSet;
-
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
@@ -13,6 +11,7 @@ import dev.shunter.segments.chunk.VisibleRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -82,12 +81,17 @@ final class PartCopy extends TableCopy {
       return true;
     }
     Set<VisibleRows> currentChunks = new HashSet<>();
- synchronized (this) {
-   if (!hasSameParts(findState(), target) || read.segments().stream().anyMatch(Segment::isDropped)) { return false; }
-   read.segments().forEach(segment -> currentChunks.addAll(segment.getChunks()));
- }
- return Sets.symmetricDifference(currentChunks, Sets.newHashSet(Iterables.concat(read.chunkLists()))).stream()
-   .allMatch(changed -> changed.findRows(read.constraints(), _ -> false).isEmpty());
+    synchronized (this) {
+      if (!hasSameParts(findState(), target)
+          || read.segments().stream().anyMatch(Segment::isDropped)) {
+        return false;
+      }
+      read.segments().forEach(segment -> currentChunks.addAll(segment.getChunks()));
+    }
+    return Sets.symmetricDifference(
+            currentChunks, Sets.newHashSet(Iterables.concat(read.chunkLists())))
+        .stream()
+        .allMatch(changed -> changed.findRows(read.constraints(), _ -> false).isEmpty());
   }
 
   @Override

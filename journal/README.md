@@ -35,10 +35,14 @@ A partly superseded entry says which claims no longer hold.
 - [large-placements](large-placements.md): First runs at scale 10 and on 400 million rows.
 - [drift](drift.md): Test cases for data growth and slower backends. *Partly superseded.*
 - [model-robustness](model-robustness.md): Extreme values, clock jumps and the model's format 3.
+- [rewrites](rewrites.md): Equivalent forms that the search costs, and ranges from calendar functions.
+- [range-joins](range-joins.md): Ranges in bind joins.
+- [batch-loops](batch-loops.md): A limit drives a loop of bind joins.
 
 ## Changing plans
 
-- [one-race](one-race.md): Racing one challenger against the best-known plan. *Partly superseded.*
+- [timeout-and-fallback](timeout-and-fallback.md): Why one plan runs at a time, and how the 3x bound is checked.
+- [one-race](one-race.md): Racing one challenger against the best-known plan. **Superseded** by [timeout-and-fallback](timeout-and-fallback.md).
 - [promotion](promotion.md): The sequential test that replaces a plan. *Partly superseded.*
 - [slowdown-causes](slowdown-causes.md): Why the 3x bound failed under overload.
 - [exploration-losses](exploration-losses.md): False drift, and ending exploration by its losses.
@@ -54,8 +58,10 @@ A partly superseded entry says which claims no longer hold.
 - [spilling](spilling.md): Memory accounting and spilling to disk. *Partly superseded.*
 - [isolation](isolation.md): Metering CPU, cancellation and memory per thread.
 - [statement-merging](statement-merging.md): Sharing a statement between concurrent queries. *Partly superseded.*
-- [table-copies](table-copies.md): Validated copies of small tables.
-- [site-queue](site-queue.md): One queue per backend for fairness and overload. *Partly superseded.*
+- [segments](segments.md): One store of copies, behind shared barriers.
+- [size-queue](size-queue.md): One queue rule by size.
+- [table-copies](table-copies.md): Validated copies of small tables. **Superseded** by [segments](segments.md).
+- [site-queue](site-queue.md): One queue per backend for fairness and overload. **Superseded** by [size-queue](size-queue.md).
 - [shedding](shedding.md): When to refuse queries, measured on real engines; acknowledged leases and role shares. *Partly superseded* by [KC9](bugs/KC9-closed-loop-is-refused.md) and [KC10](bugs/KC10-overload-ends-in-timeouts.md).
 - [backend-health](backend-health.md): Telling a frozen backend from a busy one. *Partly superseded.*
 - [connection-slots](connection-slots.md): Connection slots; its argument against deadlock still holds. **Superseded** by [site-queue](site-queue.md).
@@ -93,6 +99,9 @@ A partly superseded entry says which claims no longer hold.
 
 ## Connectors
 
+- [change-feeds](change-feeds.md): How MongoDB's and PostgreSQL's streams are proved complete.
+- [neo4j-plugin](neo4j-plugin.md): Exact reads of Neo4j through an undo log.
+- [part-barriers](part-barriers.md): Barriers and loads for ClickHouse's parts and the lake's files.
 - [sql-generation](sql-generation.md): Generating exact SQL for three engines. *Partly superseded.*
 - [backend-statements](backend-statements.md): Generated statements against hand-written ones. *Partly superseded.*
 - [postgresql-transport](postgresql-transport.md): Why the PostgreSQL connector has its own client.
@@ -147,6 +156,7 @@ A partly superseded entry says which claims no longer hold.
 - [benchmark-method](benchmark-method.md): The peak mix, the driver and the oracle. *Partly superseded.*
 - [benchmark-writers](benchmark-writers.md): Checking answers while the tables are written. *Partly superseded.*
 - [benchmark-hot-rows](benchmark-hot-rows.md): Checking answers while writers change the rows that are read.
+- [dispatch-mix](dispatch-mix.md): The first run of the dispatch mix, and what copies and the new queue gain.
 - [third-release-comparison](third-release-comparison.md): What the correctness fixes cost against 38670cd3, and the first run of the portal mix.
 - [held-out-suite](held-out-suite.md): A placement suite that nothing was tuned to.
 - [throughput-with-writers](throughput-with-writers.md): The peak mix beside writers.

@@ -43,3 +43,5 @@ select count(*) from lake.invoices where to_char(paid_on, 'YYYY-MM') = '2025-11'
 select count(*) from routes.shipment_stops where timestamp '2026-12-01' - planned_at < interval '3 days';
 select count(*) from sales.orders where extract(year from ordered_at) > 99999 or extract(year from promised_date) < 1e20;
 select count(*) from warehouse.shipments where extract(year from ship_date) = null or extract(year from ship_date) >= '-Infinity';
+select count(*) from sales.orders where extract(year from promised_date)::int between 2025 and 9999 and extract(epoch from ordered_at)::bigint < 1767225600000;
+select count(*) from sales.orders where to_char(ordered_at, 'YYYY-Mm-DD') = '2026-Mm-01';

@@ -122,8 +122,15 @@ final class TimeBound implements ScalarFunction {
       }
     }
     long infinity = stepSign > 0 ? DateTimes.INFINITY : DateTimes.NEGATIVE_INFINITY;
-    if (isSatisfied.test(infinity) == startsInside) {
-      return startsInside ? infinity : null;
+    try {
+      if (isSatisfied.test(infinity) == startsInside) {
+        return startsInside ? infinity : null;
+      }
+    } catch (SqlException error) {
+      // This is the overflow of an infinite number that is cast to an integer.
+      if (error.getState() != SqlState.FEATURE_NOT_SUPPORTED) {
+        throw error;
+      }
     }
     // As after any derived constant's overflow, the query is analyzed again without the rewrite.
     throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "timestamp out of range");

@@ -157,6 +157,18 @@ class PostgresFeedTest extends PostgresFeedFixture {
   }
 
   @Test
+  void missesNoUpdateOnceThePublicationOmitsUpdates() throws Exception {
+    String query = "SELECT max(n) FROM item";
+    assertThat(harness.readRowsFromCopies(query)).containsExactly("0");
+    executeStatement("ALTER PUBLICATION shunter SET (publish = 'insert')");
+    for (int value = 1; value <= 300; value++) {
+      executeStatement("UPDATE item SET n = " + value);
+      assertThat(harness.readRows(query)).containsExactly(Integer.toString(value));
+      assertThat(source.findTracking(harness.getTable("item")) instanceof ChangeTracking.Rows).isFalse();
+    }
+  }
+
+  @Test
   void resetsAfterATransactionThatWroteBeforeItsTableWasPublished() throws Exception {
     executeStatement("CREATE TABLE late (id int PRIMARY KEY)");
     try (Connection other = openConnection()) {

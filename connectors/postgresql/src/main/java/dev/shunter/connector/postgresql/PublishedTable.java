@@ -61,7 +61,7 @@ record PublishedTable(
             puballtables OR r.oid IS NOT NULL
               OR EXISTS (SELECT FROM %2$s WHERE pnpubid = p.oid AND pnnspid = relnamespace) AS is_published,
             pg_catalog.to_jsonb(r) ->> 'prqual' IS NOT NULL OR pg_catalog.to_jsonb(r) ->> 'prexcept' = 'true' AS is_filtered
-          FROM pg_catalog.pg_class c JOIN pg_catalog.pg_publication p ON pubname = '%1$s'
+          FROM pg_catalog.pg_class c JOIN pg_catalog.pg_publication p ON pubname = '%1$s' AND pubinsert AND pubupdate AND pubdelete
             LEFT JOIN pg_catalog.pg_publication_rel r ON prpubid = p.oid AND prrelid = c.oid
           WHERE c.oid = ANY (ARRAY(TABLE descendants UNION TABLE ancestors)))
       SELECT relations::text, relations::text[], next_xid::text::int8 + pg_catalog.age(next_xid::xid), %3$s

@@ -24,7 +24,7 @@ public record PartDivider(Table table, PartLoader loader) {
   private static final Set<TypeKind> UNHASHED_KINDS =
       Set.of(TypeKind.JSON, TypeKind.OPAQUE, TypeKind.ARRAY);
   private static final String DIGEST_QUERY =
-      "SELECT toInt64(intDiv(_part_offset, %d)) AS _piece, toString((count(), sum(cityHash64(%d, %s)))) FROM %s WHERE %s GROUP BY _piece SETTINGS %s";
+      "SELECT toInt64(intDiv(_part_offset, %d)), toString((count(), sum(cityHash64(%d, %s)))) FROM %s WHERE %s GROUP BY intDiv(_part_offset, %1$d) SETTINGS %s";
 
   /** Implements {@link CopySource#divideParts}. */
   public Map<Object, Set<?>> divideParts(Set<?> parts) {

@@ -76,7 +76,8 @@ public final class PeakCommand implements Callable<Integer> {
   @Option(
       names = "--mix",
       paramLabel = "NAME|DIRECTORY",
-      description = "The templates: peak, validation, portal, dispatch, or a directory with your own.")
+      description =
+          "The templates: peak, validation, portal, dispatch, or a directory with your own.")
   private String mixName = "peak";
 
   @Option(

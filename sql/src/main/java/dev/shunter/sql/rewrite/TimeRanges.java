@@ -45,7 +45,8 @@ import org.jspecify.annotations.Nullable;
 final class TimeRanges {
   /** The formats whose texts sort like their times, in the years 1 to 9999. */
   private static final Pattern SORTABLE_FORMAT =
-      Pattern.compile("(YYYY|yyyy)([-/.]?(MM|mm)([-/.]?(DD|dd)( (HH|hh)24(:(MI|mi)(:(SS|ss))?)?)?)?)?");
+      Pattern.compile(
+          "(YYYY|yyyy)([-/.]?(MM|mm)([-/.]?(DD|dd)( (HH|hh)24(:(MI|mi)(:(SS|ss))?)?)?)?)?");
 
   /** The fields within one value of which another field only increases. */
   private static final Map<DateTimeUnit, List<DateTimeUnit>> ENCLOSING_FIELDS =

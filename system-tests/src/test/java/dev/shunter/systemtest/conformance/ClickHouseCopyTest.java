@@ -139,11 +139,15 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
 
   @Test
   void followsMutationsOfAColumnNamedPiece() throws Exception {
-    createDatabase("CREATE TABLE @.t (k Int32, _piece Int32) ORDER BY k AS SELECT number, 0 FROM numbers(200000)");
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, _piece Int32) ORDER BY k AS SELECT number, 0 FROM numbers(200000)");
     try (ConnectorHarness own = createHarness(Map.of())) {
       for (int value = 1; value <= 3; value++) {
-        executeStatement("ALTER TABLE @.t UPDATE _piece = %d WHERE k = 5 SETTINGS mutations_sync = 1".formatted(value));
-        assertThat(own.readRowsFromCopies("SELECT sum(_piece) FROM t")).containsExactly(Integer.toString(value));
+        executeStatement(
+            "ALTER TABLE @.t UPDATE _piece = %d WHERE k = 5 SETTINGS mutations_sync = 1"
+                .formatted(value));
+        assertThat(own.readRowsFromCopies("SELECT sum(_piece) FROM t"))
+            .containsExactly(Integer.toString(value));
       }
     }
   }

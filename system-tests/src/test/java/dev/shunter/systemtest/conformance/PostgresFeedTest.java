@@ -164,7 +164,8 @@ class PostgresFeedTest extends PostgresFeedFixture {
     for (int value = 1; value <= 300; value++) {
       executeStatement("UPDATE item SET n = " + value);
       assertThat(harness.readRows(query)).containsExactly(Integer.toString(value));
-      assertThat(source.findTracking(harness.getTable("item")) instanceof ChangeTracking.Rows).isFalse();
+      assertThat(source.findTracking(harness.getTable("item")) instanceof ChangeTracking.Rows)
+          .isFalse();
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.shunter.scheduler.queue.SimulatedSite.Query;
+import dev.shunter.testing.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -51,13 +52,23 @@ class SiteQueueTest {
   @ValueSource(ints = {300, 5000})
   void coldBackendCausesNoRefusal(int connectionCount) {
     site.queue.setQueuedLimit(Math.max(1000, connectionCount));
+    assertColdBackendRefusesNothing(connectionCount);
+  }
+
+  @Test
+  @KnownBug(id = "HIST53", symptom = "refused queries")
+  void coldBackendCausesNoRefusalByDefault() {
+    assertColdBackendRefusesNothing(5000);
+  }
+
+  private void assertColdBackendRefusesNothing(int connectionCount) {
     site.openPool(connectionCount);
     for (int second = 1; second <= 10; second++) {
       site.speed = 0.01 * second * second;
       runLookups(1, 0.5);
     }
     runLookups(30, 0.5);
-    assertThat(site.queries).noneMatch(query -> query.isRefused);
+    assertThat(site.queries).as("refused queries").noneMatch(query -> query.isRefused);
     assertThat(site.getP99Millis(query -> query.arrivalMillis > 20_000)).isLessThan(100);
   }
 
@@ -66,12 +77,22 @@ class SiteQueueTest {
   @ValueSource(ints = {300, 5000})
   void slowStartCausesNoRefusal(int connectionCount) {
     site.queue.setQueuedLimit(Math.max(1000, connectionCount));
+    assertSlowStartRefusesNothing(connectionCount);
+  }
+
+  @Test
+  @KnownBug(id = "HIST53", symptom = "refused queries")
+  void slowStartCausesNoRefusalByDefault() {
+    assertSlowStartRefusesNothing(5000);
+  }
+
+  private void assertSlowStartRefusesNothing(int connectionCount) {
     site.openPool(connectionCount);
     site.speed = 0.4;
     runLookups(25, 0.5);
     site.speed = 1;
     runLookups(30, 0.5);
-    assertThat(site.queries).noneMatch(query -> query.isRefused);
+    assertThat(site.queries).as("refused queries").noneMatch(query -> query.isRefused);
   }
 
   @Test
@@ -93,6 +114,16 @@ class SiteQueueTest {
   @ValueSource(ints = {640, 5000})
   void clientBacklogDrainsWithoutARefusal(int connectionCount) {
     site.queue.setQueuedLimit(Math.max(1000, connectionCount));
+    assertClientBacklogIsServed(connectionCount);
+  }
+
+  @Test
+  @KnownBug(id = "HIST53", symptom = "refused queries")
+  void clientBacklogDrainsWithoutARefusalByDefault() {
+    assertClientBacklogIsServed(5000);
+  }
+
+  private void assertClientBacklogIsServed(int connectionCount) {
     site.openPool(connectionCount);
     for (int index = 0; index < 8 * 0.5 * CAPACITY; index++) {
       site.addQuery("pool", index % LOOKUP_FLOW_COUNT, LOOKUP_MILLIS);
@@ -230,6 +261,17 @@ class SiteQueueTest {
   @ValueSource(ints = {300, 3500, 5000})
   void overloadKeepsTheGoodputAndEndsAtOnce(int connectionCount) {
     site.timeoutMillis = 100;
+    assertOverloadKeepsTheGoodput(connectionCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 3500, 5000})
+  @KnownBug(id = "KC9", symptom = "queries answered within 1 s")
+  void overloadKeepsTheGoodputAndEndsAtOnceByDefault(int connectionCount) {
+    assertOverloadKeepsTheGoodput(connectionCount);
+  }
+
+  private void assertOverloadKeepsTheGoodput(int connectionCount) {
     site.openPool(connectionCount);
     runLookups(5, 0.3);
     runLookups(60, 2);

@@ -19,6 +19,7 @@ import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -201,6 +202,13 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
+  /** The proxy stands for a busy server, which takes 200 ms for a look-up. */
+  @Test
+  @KnownBug(id = "HIST7", symptom = "longer than the intervals between commits")
+  void answersALookUpOnAServerThatIsSlowerThanItsWriter() throws Exception {
+    runOnSlowServer(1).forEach(CompletableFuture::join);
+  }
+
   /** KC6. Each read may be answered or get 40001, but none may be refused. */
   @Test
   void refusesNoReadOfTheBacklogAfterAnOutage() throws Exception {
@@ -310,6 +318,16 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
   /** The backend's queue bounds the number of concurrent sessions. */
   @Test
   void keepsAnInvariantInConcurrentSessions() {
+    assertInvariantInSessions(4);
+  }
+
+  @Test
+  @KnownBug(id = "KC13", symptom = "between (two )?commits", isIntermittent = true)
+  void keepsAnInvariantInManyConcurrentSessions() {
+    assertInvariantInSessions(32);
+  }
+
+  private void assertInvariantInSessions(int sessionCount) {
     BoundFragment others = harness.prepareQuery("SELECT sum(balance) FROM account WHERE id <> 1");
     Function<BackendSession, Long> total =
         session -> Long.parseLong(others.readRows(session).getFirst()) + readBalance(session, 1);
@@ -317,7 +335,7 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
         _ -> formatTransfer(1),
         () ->
             ParallelTasks.runTasks(
-                128, 4, () -> {}, _ -> assertThat(runWithRetry(harness, total)).isZero()));
+                128, sessionCount, () -> {}, _ -> assertThat(runWithRetry(harness, total)).isZero()));
   }
 
   /** Neo4j's own reads are not repeatable even within a statement, so a sum could be torn. */
@@ -517,6 +535,9 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     try {
       return runAttempt(target.getConnector()::openSession, attempt);
     } catch (SnapshotChangedException exception) {
+      if (exception.getRetainedSnapshot() == null) {
+        throw exception;
+      }
       return runAttempt(exception.getRetainedSnapshot(), attempt);
     }
   }

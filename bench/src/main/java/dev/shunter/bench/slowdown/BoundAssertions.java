@@ -1,5 +1,8 @@
 package dev.shunter.bench.slowdown;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.Quantiles;
 import dev.shunter.bench.history.Execution;
 import java.time.Duration;
 import java.util.Comparator;
@@ -19,6 +22,9 @@ final class BoundAssertions {
   private static final Duration TIMEOUT_LIFETIME = Duration.ofSeconds(2);
 
   static final double MINIMUM_TIMEOUT_MILLIS = 250;
+
+  /** Fewer concurrent runs cannot show that the client and the planner were responsive. */
+  private static final int MINIMUM_CONCURRENT_COUNT = 5;
 
   private BoundAssertions() {}
 
@@ -68,6 +74,22 @@ final class BoundAssertions {
   }
 
   /**
+   * The assertions are void for time that a planner does not report. Finds the runs whose client
+   * time exceeds the bound of {@code elapsed_ms} plus the 90th percentile of the unreported times of
+   * their planner's concurrent runs.
+   */
+  static List<String> findUnreportedTimes(List<Run> runs) {
+    Map<String, List<Run>> runsByPlanner =
+        runs.stream()
+            .filter(run -> run.execution() != null)
+            .collect(Collectors.groupingBy(run -> requireNonNull(run.execution()).planner()));
+    return runsByPlanner.values().stream()
+        .flatMap(plannerRuns -> plannerRuns.stream().filter(run -> hasUnreportedTime(run, plannerRuns)))
+        .map(run -> "%.1f ms at the client: %s".formatted(run.getMillis(), run.execution()))
+        .toList();
+  }
+
+  /**
    * Assertion 3, as far as it is visible outside the queues: a query waits only while other queries
    * execute. The queues assert their exact rule themselves.
    */
@@ -88,6 +110,26 @@ final class BoundAssertions {
           }
           return remainingMillis > 0;
         });
+  }
+
+  private static boolean hasUnreportedTime(Run run, List<Run> plannerRuns) {
+    double excessMillis =
+        (run.getMillis() - SlowdownCheck.NOISE_MILLIS) / SlowdownCheck.BOUND - getElapsedMillis(run);
+    if (excessMillis <= 0) {
+      return false;
+    }
+    List<Double> unreportedMillis =
+        plannerRuns.stream()
+            .filter(other -> other.getStartNanos() < run.record().endNanos()
+                && other.record().endNanos() > run.getStartNanos() && !other.equals(run))
+            .map(other -> other.getMillis() - getElapsedMillis(other))
+            .toList();
+    return unreportedMillis.size() >= MINIMUM_CONCURRENT_COUNT
+        && excessMillis > Quantiles.percentiles().index(90).compute(unreportedMillis);
+  }
+
+  private static double getElapsedMillis(Run run) {
+    return requireNonNull(run.execution()).elapsedMillis();
   }
 
   private static boolean isKnownFaster(List<Execution> newestFirst, long timeNanos) {

@@ -38,6 +38,7 @@ public final class BoundCheck {
     violations.put(
         "discarded time above 2x the proven bound",
         BoundAssertions.findExcessDiscards(queries, history));
+    violations.put("unreported times", BoundAssertions.findUnreportedTimes(runs));
     violations.put("waits at an idle planner", BoundAssertions.findIdleWaits(slowQueries, history));
     violations.put("failed comparisons with pinned twins", comparison.findViolations());
     violations.put(

@@ -13,6 +13,7 @@ import dev.shunter.sandbox.support.Tasks;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Phaser;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,6 +40,12 @@ public final class PinnedComparison {
 
   /** Many small differences must not hide a few large ones, so each magnitude has its own test. */
   private static final List<Integer> EXCESS_MILLIS = List.of(0, 10, 100, 1000, 10_000);
+
+  /** The standard deviations at which the sign test of all pairs fails. */
+  private static final double DEVIATION_COUNT = 3;
+
+  /** Higher, because each of dozens of templates has its own tests. */
+  private static final double TEMPLATE_DEVIATION_COUNT = 4;
 
   /** A query under the learned policy, and its twin. */
   record Pair(QueryRecord learned, QueryRecord pinned) {}
@@ -111,20 +119,30 @@ public final class PinnedComparison {
 
   /**
    * Describes each magnitude at which queries exceed 3 times their twins more often than the
-   * reverse. Noise affects both alike, so this is a sign test, at 3 standard deviations. A single
+   * reverse. Noise affects both alike, so this is a sign test, of all pairs and of each template. A single
    * excess of 10 s is no noise. A failed query counts with the time that it took.
    */
   List<String> findViolations() {
+    List<String> violations = compareGroup("all templates", pairs, DEVIATION_COUNT);
+    pairs.stream()
+        .collect(Collectors.groupingBy(pair -> pair.learned.query().templateName()))
+        .forEach(
+            (name, group) -> violations.addAll(compareGroup(name, group, TEMPLATE_DEVIATION_COUNT)));
+    return violations;
+  }
+
+  private static List<String> compareGroup(
+      String name, Collection<Pair> group, double deviationCount) {
     List<String> violations = new ArrayList<>();
     for (int excessMillis : EXCESS_MILLIS) {
-      long slowerCount = countExcesses(Pair::learned, Pair::pinned, excessMillis);
-      long fasterCount = countExcesses(Pair::pinned, Pair::learned, excessMillis);
+      long slowerCount = countExcesses(group, Pair::learned, Pair::pinned, excessMillis);
+      long fasterCount = countExcesses(group, Pair::pinned, Pair::learned, excessMillis);
       if (excessMillis == EXCESS_MILLIS.getLast()
           ? slowerCount > 0
-          : slowerCount - fasterCount > 3 * Math.sqrt((double) slowerCount + fasterCount)) {
+          : slowerCount - fasterCount > deviationCount * Math.sqrt((double) slowerCount + fasterCount)) {
         violations.add(
-            "%d queries exceeded 3 times their pinned twin by over %d ms, and %d twins their query"
-                .formatted(slowerCount, excessMillis, fasterCount));
+            "%s: %d queries exceeded 3 times their pinned twin by over %d ms, and %d twins their query"
+                .formatted(name, slowerCount, excessMillis, fasterCount));
       }
     }
     return violations;
@@ -139,15 +157,15 @@ public final class PinnedComparison {
                 millis ->
                     "%d / %d by over %d ms"
                         .formatted(
-                            countExcesses(Pair::learned, Pair::pinned, millis),
-                            countExcesses(Pair::pinned, Pair::learned, millis),
+                            countExcesses(pairs, Pair::learned, Pair::pinned, millis),
+                            countExcesses(pairs, Pair::pinned, Pair::learned, millis),
                             millis))
             .collect(Collectors.joining(", ")));
   }
 
-  private long countExcesses(
+  private static long countExcesses(Collection<Pair> group,
       Function<Pair, QueryRecord> slower, Function<Pair, QueryRecord> faster, int excessMillis) {
-    return pairs.stream()
+    return group.stream()
         .filter(
             pair ->
                 faster.apply(pair).error() == null

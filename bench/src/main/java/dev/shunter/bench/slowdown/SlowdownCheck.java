@@ -27,7 +27,7 @@ public final class SlowdownCheck {
   private static final double ALLOWANCE_MILLIS = 5;
 
   /** A garbage collection or the operating system can delay a single run by this much. */
-  private static final double NOISE_MILLIS = 100;
+  static final double NOISE_MILLIS = 100;
 
   /** Noise does not excuse a slower plan that answers this often in one window. */
   private static final int RECURRING_RUN_COUNT = 5;

@@ -68,6 +68,20 @@ class BoundCheckTest {
     assertThat(BoundAssertions.findIdleWaits(queries, queries)).hasSize(expectedCount);
   }
 
+  /** All runs start at once, and report 10 ms. */
+  @ParameterizedTest
+  @CsvSource({"400, 12, 10, 1", "120, 12, 10, 0", "400, 120, 10, 0", "400, 12, 4, 0"})
+  void findsAClientTimeThatThePlannerDoesNotReport(
+      double clientMillis, double otherMillis, int otherCount, int expectedCount) {
+    Execution execution =
+        createExecution(0, "best_known", new Execution.Breakdown("first", 10, 0, 0, 0, 0));
+    List<Run> runs =
+        IntStream.rangeClosed(0, otherCount)
+            .mapToObj(index -> new Run(createRecord("planted", index == 0 ? clientMillis : otherMillis), execution))
+            .toList();
+    assertThat(BoundAssertions.findUnreportedTimes(runs)).hasSize(expectedCount);
+  }
+
   /** The load varies 100-fold, and each run has its own noise. */
   @ParameterizedTest
   @CsvSource({
@@ -84,19 +98,39 @@ class BoundCheckTest {
     for (int index = 0; index < 3000; index++) {
       double millis = 2 * Math.pow(100, random.nextDouble());
       double learnedMillis = index % interval == 0 ? factor * millis + delayMillis : millis;
-      comparison.addPair(createRecord(learnedMillis, random), createRecord(millis, random));
+      comparison.addPair(createRecord("planted", learnedMillis, random), createRecord("planted", millis, random));
     }
     assertThat(!comparison.findViolations().isEmpty()).isEqualTo(isViolation);
   }
 
-  private static QueryRecord createRecord(double millis, SplittableRandom random) {
+  /** The rare template has 40 pairs, and noise causes hundreds of excesses of the other. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "4, true"})
+  void findsARareTemplateThatIsSlowerThanItsTwins(double factor, boolean isViolation) {
+    var random = new SplittableRandom(1);
+    var comparison = new PinnedComparison();
+    for (int index = 0; index < 20_000; index++) {
+      boolean isRare = index % 500 == 0;
+      String name = isRare ? "rare" : "frequent";
+      comparison.addPair(
+          createRecord(name, isRare ? factor * 10 : 10, random), createRecord(name, 10, random));
+    }
+    assertThat(comparison.findViolations()).allMatch(violation -> violation.startsWith("rare:"));
+    assertThat(!comparison.findViolations().isEmpty()).isEqualTo(isViolation);
+  }
+
+  private static QueryRecord createRecord(String templateName, double millis, SplittableRandom random) {
     double noisyMillis =
         millis * Math.exp(0.4 * random.nextGaussian()) + (random.nextInt(100) == 0 ? 50 : 0);
+    return createRecord(templateName, noisyMillis);
+  }
+
+  private static QueryRecord createRecord(String templateName, double millis) {
     return new QueryRecord(
-        Query.createAdHoc("planted", "TABLE sales.orders"),
+        Query.createAdHoc(templateName, "TABLE sales.orders"),
         0,
         0,
-        (long) (noisyMillis * 1e6),
+        (long) (millis * 1e6),
         0,
         1,
         new Answer(List.of(), List.of()),

@@ -2,6 +2,7 @@ package dev.shunter.bench.slowdown;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.Quantiles;
 import dev.shunter.bench.history.Execution;
 import java.time.Duration;
@@ -9,6 +10,8 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -25,6 +28,9 @@ final class BoundAssertions {
 
   /** Fewer concurrent runs cannot show that the client and the planner were responsive. */
   private static final int MINIMUM_CONCURRENT_COUNT = 5;
+
+  private static final double TOLERATED_WAIT_SHARE = 0.01;
+  private static final int TOLERATED_WAIT_COUNT = 20;
 
   private BoundAssertions() {}
 
@@ -94,11 +100,23 @@ final class BoundAssertions {
    * execute. The queues assert their exact rule themselves.
    */
   static List<String> findIdleWaits(List<Execution> queries, List<Execution> history) {
+    return findIdleWaitsAbove(0, queries, history);
+  }
+
+  /** A queue that delays every statement also raises the medians and the twins' times. */
+  static List<String> findFrequentIdleWaits(List<Execution> queries, List<Execution> history) {
+    List<String> waits = findIdleWaitsAbove(SlowdownCheck.ALLOWANCE_MILLIS, queries, history);
+    return waits.size() > Math.max(TOLERATED_WAIT_COUNT, TOLERATED_WAIT_SHARE * queries.size()) ? waits : List.of();
+  }
+
+  private static List<String> findIdleWaitsAbove(double allowanceMillis, List<Execution> queries, List<Execution> history) {
+    NavigableMap<Long, List<Execution>> historyByEnd =
+        history.stream().collect(Collectors.groupingBy(Execution::endNanos, TreeMap::new, Collectors.toList()));
     return describeMatches(
         queries,
         query -> {
-          double remainingMillis = query.breakdown().queueMillis();
-          for (Iterator<Execution> others = history.iterator();
+          double remainingMillis = query.breakdown().queueMillis() - allowanceMillis;
+          for (Iterator<Execution> others = Iterables.concat(historyByEnd.tailMap(query.getStartNanos()).values()).iterator();
               remainingMillis > 0 && others.hasNext(); ) {
             Execution other = others.next();
             long overlapNanos =

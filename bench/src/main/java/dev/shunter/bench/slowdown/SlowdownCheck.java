@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
  */
 public final class SlowdownCheck {
   static final double BOUND = 3;
-  private static final double ALLOWANCE_MILLIS = 5;
+  static final double ALLOWANCE_MILLIS = 5;
 
   /** A garbage collection or the operating system can delay a single run by this much. */
   static final double NOISE_MILLIS = 100;

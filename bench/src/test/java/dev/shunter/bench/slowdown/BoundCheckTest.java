@@ -68,6 +68,16 @@ class BoundCheckTest {
     assertThat(BoundAssertions.findIdleWaits(queries, queries)).hasSize(expectedCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3000, 31, 60, 31", "3000, 30, 60, 0", "3000, 3000, 14, 0", "100, 20, 60, 0"})
+  void findsShortIdleWaitsIfTheyAreFrequent(int queryCount, int waitCount, double waitMillis, int expectedCount) {
+    List<Execution> queries =
+        IntStream.range(0, queryCount)
+            .mapToObj(index -> createExecution(index, "best_known", new Execution.Breakdown("first", 10, index < waitCount ? waitMillis : 0, 0, 0, 0)))
+            .toList();
+    assertThat(BoundAssertions.findFrequentIdleWaits(queries, queries)).hasSize(expectedCount);
+  }
+
   /** All runs start at once, and report 10 ms. */
   @ParameterizedTest
   @CsvSource({"400, 12, 10, 1", "120, 12, 10, 0", "400, 120, 10, 0", "400, 12, 4, 0"})

@@ -81,6 +81,20 @@ class PlanSimulationTest {
     stalledOperatorDelaysNoQueryForLong(4);
   }
 
+  /** Only this seed's burst starts plans of over 3 s, which {@link #drainBurst} waits for. */
+  @Test
+  @KnownBug(id = "KC17", symptom = "runs of the burst have ended")
+  void burstEndsWithinThirtySecondsWithSeed8() {
+    simulation = new Simulation(FIXTURE, 8);
+    runMix(60);
+    runMix(20);
+    List<SimulatedQuery> queries = runBurst();
+    runMix(30);
+    assertThat(queries.stream().allMatch(SimulatedQuery::hasEndedAllRuns))
+        .as("all runs of the burst have ended")
+        .isTrue();
+  }
+
   static LongStream listConvergenceSeeds() {
     return listSeeds().filter(seed -> seed != 11);
   }

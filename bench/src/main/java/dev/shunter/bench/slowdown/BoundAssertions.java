@@ -81,8 +81,8 @@ final class BoundAssertions {
 
   /**
    * The assertions are void for time that a planner does not report. Finds the runs whose client
-   * time exceeds the bound of {@code elapsed_ms} plus the 90th percentile of the unreported times of
-   * their planner's concurrent runs.
+   * time exceeds the bound of {@code elapsed_ms} plus the 90th percentile of the unreported times
+   * of their planner's concurrent runs.
    */
   static List<String> findUnreportedTimes(List<Run> runs) {
     Map<String, List<Run>> runsByPlanner =
@@ -90,7 +90,8 @@ final class BoundAssertions {
             .filter(run -> run.execution() != null)
             .collect(Collectors.groupingBy(run -> requireNonNull(run.execution()).planner()));
     return runsByPlanner.values().stream()
-        .flatMap(plannerRuns -> plannerRuns.stream().filter(run -> hasUnreportedTime(run, plannerRuns)))
+        .flatMap(
+            plannerRuns -> plannerRuns.stream().filter(run -> hasUnreportedTime(run, plannerRuns)))
         .map(run -> "%.1f ms at the client: %s".formatted(run.getMillis(), run.execution()))
         .toList();
   }
@@ -106,17 +107,22 @@ final class BoundAssertions {
   /** A queue that delays every statement also raises the medians and the twins' times. */
   static List<String> findFrequentIdleWaits(List<Execution> queries, List<Execution> history) {
     List<String> waits = findIdleWaitsAbove(SlowdownCheck.ALLOWANCE_MILLIS, queries, history);
-    return waits.size() > Math.max(TOLERATED_WAIT_COUNT, TOLERATED_WAIT_SHARE * queries.size()) ? waits : List.of();
+    return waits.size() > Math.max(TOLERATED_WAIT_COUNT, TOLERATED_WAIT_SHARE * queries.size())
+        ? waits
+        : List.of();
   }
 
-  private static List<String> findIdleWaitsAbove(double allowanceMillis, List<Execution> queries, List<Execution> history) {
+  private static List<String> findIdleWaitsAbove(
+      double allowanceMillis, List<Execution> queries, List<Execution> history) {
     NavigableMap<Long, List<Execution>> historyByEnd =
-        history.stream().collect(Collectors.groupingBy(Execution::endNanos, TreeMap::new, Collectors.toList()));
+        history.stream()
+            .collect(Collectors.groupingBy(Execution::endNanos, TreeMap::new, Collectors.toList()));
     return describeMatches(
         queries,
         query -> {
           double remainingMillis = query.breakdown().queueMillis() - allowanceMillis;
-          for (Iterator<Execution> others = Iterables.concat(historyByEnd.tailMap(query.getStartNanos()).values()).iterator();
+          for (Iterator<Execution> others =
+                  Iterables.concat(historyByEnd.tailMap(query.getStartNanos()).values()).iterator();
               remainingMillis > 0 && others.hasNext(); ) {
             Execution other = others.next();
             long overlapNanos =
@@ -132,14 +138,18 @@ final class BoundAssertions {
 
   private static boolean hasUnreportedTime(Run run, List<Run> plannerRuns) {
     double excessMillis =
-        (run.getMillis() - SlowdownCheck.NOISE_MILLIS) / SlowdownCheck.BOUND - getElapsedMillis(run);
+        (run.getMillis() - SlowdownCheck.NOISE_MILLIS) / SlowdownCheck.BOUND
+            - getElapsedMillis(run);
     if (excessMillis <= 0) {
       return false;
     }
     List<Double> unreportedMillis =
         plannerRuns.stream()
-            .filter(other -> other.getStartNanos() < run.record().endNanos()
-                && other.record().endNanos() > run.getStartNanos() && !other.equals(run))
+            .filter(
+                other ->
+                    other.getStartNanos() < run.record().endNanos()
+                        && other.record().endNanos() > run.getStartNanos()
+                        && !other.equals(run))
             .map(other -> other.getMillis() - getElapsedMillis(other))
             .toList();
     return unreportedMillis.size() >= MINIMUM_CONCURRENT_COUNT

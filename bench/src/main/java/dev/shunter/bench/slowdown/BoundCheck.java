@@ -40,7 +40,9 @@ public final class BoundCheck {
         BoundAssertions.findExcessDiscards(queries, history));
     violations.put("unreported times", BoundAssertions.findUnreportedTimes(runs));
     violations.put("waits at an idle planner", BoundAssertions.findIdleWaits(slowQueries, history));
-    violations.put("frequent waits at an idle planner", BoundAssertions.findFrequentIdleWaits(queries, history));
+    violations.put(
+        "frequent waits at an idle planner",
+        BoundAssertions.findFrequentIdleWaits(queries, history));
     violations.put("failed comparisons with pinned twins", comparison.findViolations());
     violations.put(
         "plans above 3x in a replay",

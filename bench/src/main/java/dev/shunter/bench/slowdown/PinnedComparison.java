@@ -23,7 +23,6 @@ import java.util.concurrent.Phaser;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -119,15 +118,16 @@ public final class PinnedComparison {
 
   /**
    * Describes each magnitude at which queries exceed 3 times their twins more often than the
-   * reverse. Noise affects both alike, so this is a sign test, of all pairs and of each template. A single
-   * excess of 10 s is no noise. A failed query counts with the time that it took.
+   * reverse. Noise affects both alike, so this is a sign test, of all pairs and of each template. A
+   * single excess of 10 s is no noise. A failed query counts with the time that it took.
    */
   List<String> findViolations() {
     List<String> violations = compareGroup("all templates", pairs, DEVIATION_COUNT);
     pairs.stream()
         .collect(Collectors.groupingBy(pair -> pair.learned.query().templateName()))
         .forEach(
-            (name, group) -> violations.addAll(compareGroup(name, group, TEMPLATE_DEVIATION_COUNT)));
+            (name, group) ->
+                violations.addAll(compareGroup(name, group, TEMPLATE_DEVIATION_COUNT)));
     return violations;
   }
 
@@ -139,7 +139,8 @@ public final class PinnedComparison {
       long fasterCount = countExcesses(group, Pair::pinned, Pair::learned, excessMillis);
       if (excessMillis == EXCESS_MILLIS.getLast()
           ? slowerCount > 0
-          : slowerCount - fasterCount > deviationCount * Math.sqrt((double) slowerCount + fasterCount)) {
+          : slowerCount - fasterCount
+              > deviationCount * Math.sqrt((double) slowerCount + fasterCount)) {
         violations.add(
             "%s: %d queries exceeded 3 times their pinned twin by over %d ms, and %d twins their query"
                 .formatted(name, slowerCount, excessMillis, fasterCount));
@@ -163,8 +164,11 @@ public final class PinnedComparison {
             .collect(Collectors.joining(", ")));
   }
 
-  private static long countExcesses(Collection<Pair> group,
-      Function<Pair, QueryRecord> slower, Function<Pair, QueryRecord> faster, int excessMillis) {
+  private static long countExcesses(
+      Collection<Pair> group,
+      Function<Pair, QueryRecord> slower,
+      Function<Pair, QueryRecord> faster,
+      int excessMillis) {
     return group.stream()
         .filter(
             pair ->

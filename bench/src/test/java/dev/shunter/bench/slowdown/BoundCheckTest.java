@@ -70,10 +70,17 @@ class BoundCheckTest {
 
   @ParameterizedTest
   @CsvSource({"3000, 31, 60, 31", "3000, 30, 60, 0", "3000, 3000, 14, 0", "100, 20, 60, 0"})
-  void findsShortIdleWaitsIfTheyAreFrequent(int queryCount, int waitCount, double waitMillis, int expectedCount) {
+  void findsShortIdleWaitsIfTheyAreFrequent(
+      int queryCount, int waitCount, double waitMillis, int expectedCount) {
     List<Execution> queries =
         IntStream.range(0, queryCount)
-            .mapToObj(index -> createExecution(index, "best_known", new Execution.Breakdown("first", 10, index < waitCount ? waitMillis : 0, 0, 0, 0)))
+            .mapToObj(
+                index ->
+                    createExecution(
+                        index,
+                        "best_known",
+                        new Execution.Breakdown(
+                            "first", 10, index < waitCount ? waitMillis : 0, 0, 0, 0)))
             .toList();
     assertThat(BoundAssertions.findFrequentIdleWaits(queries, queries)).hasSize(expectedCount);
   }
@@ -87,7 +94,11 @@ class BoundCheckTest {
         createExecution(0, "best_known", new Execution.Breakdown("first", 10, 0, 0, 0, 0));
     List<Run> runs =
         IntStream.rangeClosed(0, otherCount)
-            .mapToObj(index -> new Run(createRecord("planted", index == 0 ? clientMillis : otherMillis), execution))
+            .mapToObj(
+                index ->
+                    new Run(
+                        createRecord("planted", index == 0 ? clientMillis : otherMillis),
+                        execution))
             .toList();
     assertThat(BoundAssertions.findUnreportedTimes(runs)).hasSize(expectedCount);
   }
@@ -108,7 +119,8 @@ class BoundCheckTest {
     for (int index = 0; index < 3000; index++) {
       double millis = 2 * Math.pow(100, random.nextDouble());
       double learnedMillis = index % interval == 0 ? factor * millis + delayMillis : millis;
-      comparison.addPair(createRecord("planted", learnedMillis, random), createRecord("planted", millis, random));
+      comparison.addPair(
+          createRecord("planted", learnedMillis, random), createRecord("planted", millis, random));
     }
     assertThat(!comparison.findViolations().isEmpty()).isEqualTo(isViolation);
   }
@@ -129,7 +141,8 @@ class BoundCheckTest {
     assertThat(!comparison.findViolations().isEmpty()).isEqualTo(isViolation);
   }
 
-  private static QueryRecord createRecord(String templateName, double millis, SplittableRandom random) {
+  private static QueryRecord createRecord(
+      String templateName, double millis, SplittableRandom random) {
     double noisyMillis =
         millis * Math.exp(0.4 * random.nextGaussian()) + (random.nextInt(100) == 0 ? 50 : 0);
     return createRecord(templateName, noisyMillis);

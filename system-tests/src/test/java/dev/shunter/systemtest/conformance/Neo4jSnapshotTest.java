@@ -335,7 +335,10 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
         _ -> formatTransfer(1),
         () ->
             ParallelTasks.runTasks(
-                128, sessionCount, () -> {}, _ -> assertThat(runWithRetry(harness, total)).isZero()));
+                128,
+                sessionCount,
+                () -> {},
+                _ -> assertThat(runWithRetry(harness, total)).isZero()));
   }
 
   /** Neo4j's own reads are not repeatable even within a statement, so a sum could be torn. */

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class BackendLease {
   private static final long MAXIMUM_RETAINED_BYTE_COUNT = 64 << 20;
 
-  private record RetainedResult(PlanNode fragment, List<Batch> batches) {}
+  private record RetainedResult(CompiledFragment fragment, List<Batch> batches) {}
 
   private record DeferredSlots(SlotRequest request, int desiredCount) {}
 
@@ -293,12 +293,12 @@ final class BackendLease {
   }
 
   synchronized void retainResult(CompiledFragment fragment, List<Batch> batches) {
-    results.add(new RetainedResult(fragment.remote().fragment(), batches));
+    results.add(new RetainedResult(fragment, batches));
   }
 
   synchronized @Nullable List<Batch> findResult(CompiledFragment fragment) {
     for (RetainedResult result : results) {
-      if (fragment.isReusable() && result.fragment.equals(fragment.remote().fragment())) {
+      if (fragment.canReuseResultOf(result.fragment)) {
         return result.batches;
       }
     }

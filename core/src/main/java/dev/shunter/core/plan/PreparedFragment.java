@@ -12,7 +12,15 @@ public interface PreparedFragment {
     return false;
   }
 
-  /** Tests, without I/O, whether the backend evaluates the fragment in {@code context}. */
+  /**
+ * Returns a fragment that may return a group of its topmost aggregate in several rows, each over
+ * a part of the group. The caller merges these.
+ */
+default PreparedFragment allowPartialGroups() { return this; }
+
+default boolean hasPartialGroups() { return false; }
+
+/** Tests, without I/O, whether the backend evaluates the fragment in {@code context}. */
   default boolean acceptsContext(EvaluationContext context) {
     return true;
   }

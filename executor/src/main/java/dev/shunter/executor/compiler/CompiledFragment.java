@@ -21,7 +21,11 @@ public record CompiledFragment(
     return !isRepeated && remote.keySets().isEmpty() && remote.tables().isEmpty();
   }
 
-  /** Tests whether neither fragment waits for the other. */
+  public boolean canReuseResultOf(CompiledFragment earlier) {
+ return isReusable() && remote.fragment().equals(earlier.remote.fragment()) && (remote.prepared().hasPartialGroups() || !earlier.remote.prepared().hasPartialGroups());
+}
+
+/** Tests whether neither fragment waits for the other. */
   public boolean isIndependentOf(CompiledFragment other) {
     return (prerequisiteMask & other.mask) == 0 && (other.prerequisiteMask & mask) == 0;
   }

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives equal fragments one shape, and look-ups of one table by one column one merger. */
 public final class ShapeCache {
-  private final Cache<PlanNode, @Nullable StatementShape> shapes =
+  private record ShapeKey(PlanNode fragment, boolean hasPartialGroups) {}
+
+private final Cache<ShapeKey, @Nullable StatementShape> shapes =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
   private final Cache<TableKeyMerger.TableKey, TableKeyMerger> tableMergers =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
@@ -21,9 +23,8 @@ public final class ShapeCache {
   /** Returns null if the result depends on more than the parameters, time zone and snapshot. */
   public @Nullable StatementShape findShape(Remote remote) {
     return shapes.get(
-        remote.fragment(),
-        fragment ->
-            remote.tables().isEmpty() && PlanProperties.isImmutable(fragment)
+        new ShapeKey(remote.fragment(), remote.prepared().hasPartialGroups()), _ ->
+            remote.tables().isEmpty() && PlanProperties.isImmutable(remote.fragment())
                 ? new StatementShape(
                     remote,
                     key -> tableMergers.get(key, TableKeyMerger::new),

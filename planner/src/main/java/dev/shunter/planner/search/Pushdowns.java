@@ -1,5 +1,6 @@
 package dev.shunter.planner.search;
 
+import java.util.function.Supplier;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -115,11 +116,11 @@ final class Pushdowns {
   }
 
   /** Translates only the first statement of each {@code kind}, and answers alike for the others. */
-  boolean isSplittable(Object kind, PlanNode.Remote remote) {
+  boolean isSplittable(Object kind, Supplier<@Nullable PreparedFragment> translator) {
     return splitSupport.computeIfAbsent(
         kind,
         _ -> {
-          PreparedFragment prepared = prepareFragment(remote.backend(), remote.fragment());
+          PreparedFragment prepared = translator.get();
           return prepared != null && prepared.isSplittable();
         });
   }

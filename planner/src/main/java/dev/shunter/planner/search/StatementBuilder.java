@@ -51,7 +51,10 @@ final class StatementBuilder {
   /** An early grouping that keeps more of its rows than this gains less than its cost can err. */
   private static final double LARGEST_USEFUL_GROUP_SHARE = 0.6;
 
-  private static final double MINIMUM_SEND_PROBABILITY = 0.2;
+  /** Each concurrent range of an early grouping can return every group. */
+private static final double LARGEST_SPLIT_GROUP_SHARE = 0.02;
+
+private static final double MINIMUM_SEND_PROBABILITY = 0.2;
 
   /** A statement in a batch loop may run again, so it needs a session of its own. */
   private static final double LOOP_COST_RATIO = 1.25;
@@ -66,6 +69,9 @@ final class StatementBuilder {
   private final List<PlanNode> sentTables = new ArrayList<>();
   private boolean isPartitionable = true;
   private double startNanos;
+
+/** The input of an early grouping, whose groups may repeat; 0 if the step has none. */
+private double groupedRowCount;
   private double largestUsefulRowCount = Double.POSITIVE_INFINITY;
 
   StatementBuilder(SearchContext context, Block block, StepDraft draft) {
@@ -187,8 +193,9 @@ final class StatementBuilder {
     }
     boolean isGrouping =
         step.reduction() == Reduction.PARTIAL_AGGREGATION || step.reduction() == Reduction.DISTINCT;
-    if (isGrouping && !context.isFinal && context.preference.isCostBased()) {
-      largestUsefulRowCount = LARGEST_USEFUL_GROUP_SHARE * context.getRows(joins).getValue();
+    groupedRowCount = isGrouping ? context.getRows(joins).getValue() : 0;
+if (isGrouping && !context.isFinal && context.preference.isCostBased()) {
+      largestUsefulRowCount = LARGEST_USEFUL_GROUP_SHARE * groupedRowCount;
     }
     return switch (step.reduction()) {
       case NONE -> relationSet == graph.getFullSet() ? addBlockOperators(joins) : null;
@@ -272,7 +279,7 @@ final class StatementBuilder {
 
   private @Nullable Part createRemote(String backend, PlanNode fragment, long relationSet) {
     PreparedFragment prepared =
-        context.isFinal ? context.pushdowns.prepareFragment(backend, fragment) : UNTRANSLATED;
+        context.isFinal ? prepareFragment(backend, fragment) : UNTRANSLATED;
     if (prepared == null) {
       return null;
     }
@@ -419,9 +426,12 @@ final class StatementBuilder {
             step.operatorCount(),
             step.sentSet() != 0,
             step.keySourceSet() != 0,
-            step.keyMode());
-    return context.pushdowns.isSplittable(kind, remote);
-  }
+            step.keyMode()); return context.pushdowns.isSplittable(kind, () -> prepareFragment(remote.backend(), remote.fragment())); }
+
+private @Nullable PreparedFragment prepareFragment(String backend, PlanNode fragment) {
+ PreparedFragment prepared = context.pushdowns.prepareFragment(backend, fragment);
+ return prepared != null && context.getRows(fragment).getValue() < LARGEST_SPLIT_GROUP_SHARE * groupedRowCount ? prepared.allowPartialGroups() : prepared;
+}
 
   private SortedSet<Integer> collectKeyParameters(PlanNode fragment) {
     SortedSet<Integer> parameterIndexes = new TreeSet<>();

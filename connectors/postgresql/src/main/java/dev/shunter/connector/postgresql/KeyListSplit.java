@@ -22,7 +22,7 @@ final class KeyListSplit {
   /**
    * Returns arguments whose results together are that of {@code arguments}.
    *
-   * @param plan filters and projections above one scan
+   * @param plan filters, projections and a partial aggregate above one scan
    */
   static List<FragmentArguments> splitKeys(
       PlanNode plan, FragmentArguments arguments, int splitCount) {
@@ -60,7 +60,7 @@ final class KeyListSplit {
       collectExpressions(input, conjuncts, parameterUses);
       conjuncts.addAll(Expressions.splitConjuncts(predicate));
       expressions.add(predicate);
-    } else if (node instanceof PlanNode.Project project) {
+    } else if (node instanceof PlanNode.Aggregate aggregate) { collectExpressions(aggregate.input(), conjuncts, parameterUses); } else if (node instanceof PlanNode.Project project) {
       collectExpressions(project.input(), conjuncts, parameterUses);
       project.assignments().forEach(assignment -> expressions.add(assignment.expression()));
     }

@@ -48,6 +48,7 @@ final class PostgresFragment implements WireFragment {
   private final Map<Type, Integer> typeOids;
   private final SlowStatementDetector detector;
   private final TimeZoneCheck zoneCheck;
+private final boolean hasPartialGroups;
 
   /** Whether the last execution was slow, or there was none. Affects speed only. */
   private volatile boolean wasSlow = true;
@@ -61,8 +62,8 @@ final class PostgresFragment implements WireFragment {
       List<PostgresTable> tables,
       SqlStatement statement,
       DatabaseProfile profile,
-      PostgresDialect dialect,
-      SlowStatementDetector detector) {
+      PostgresDialect dialect, SlowStatementDetector detector, boolean hasPartialGroups) {
+this.hasPartialGroups = hasPartialGroups;
     this.backendName = backendName;
     this.plan = plan;
     this.tables = tables;
@@ -77,12 +78,16 @@ final class PostgresFragment implements WireFragment {
   /** Returns null unless the backend can evaluate {@code plan} exactly. */
   static @Nullable PostgresFragment tryCreate(
       String backendName, PlanNode plan, DatabaseProfile profile, SlowStatementDetector detector) {
-    List<PostgresTable> tables = PostgresTable.collectHandles(plan);
+    return tryCreate(backendName, plan, profile, detector, false);
+}
+
+private static @Nullable PostgresFragment tryCreate(String backendName, PlanNode plan, DatabaseProfile profile, SlowStatementDetector detector, boolean hasPartialGroups) {
+List<PostgresTable> tables = PostgresTable.collectHandles(plan);
     PostgresDialect dialect = new PostgresDialect(profile, tables, true, null);
     SqlStatement statement = StatementGenerator.tryGenerate(plan, dialect);
     return statement == null
         ? null
-        : new PostgresFragment(backendName, plan, tables, statement, profile, dialect, detector);
+        : new PostgresFragment(backendName, plan, tables, statement, profile, dialect, detector, hasPartialGroups);
   }
 
   @Override
@@ -92,8 +97,15 @@ final class PostgresFragment implements WireFragment {
 
   @Override
   public boolean isSplittable() {
-    return findHeapTable(plan) != null;
-  }
+    return findHeapTable(plan, hasPartialGroups) != null; }
+
+@Override
+public PostgresFragment allowPartialGroups() {
+ return isSplittable() || findHeapTable(plan, true) == null ? this : requireNonNull(tryCreate(backendName, plan, profile, detector, true));
+}
+
+@Override
+public boolean hasPartialGroups() { return hasPartialGroups; }
 
   @Override
   public void executeIn(WireSession session, FragmentArguments arguments, BatchSink sink) {
@@ -135,7 +147,7 @@ final class PostgresFragment implements WireFragment {
             addZoneChecks(getCheck(), zoneUses),
             needsFirstConnection);
     int splitCount = Math.min(arguments.splitCount(), session.getConnectionCount());
-    PostgresTable table = splitCount > 1 && !hasManyKeys ? findHeapTable(plan) : null;
+    PostgresTable table = splitCount > 1 && !hasManyKeys ? findHeapTable(plan, hasPartialGroups) : null;
     if (table != null) {
       scanRanges(
           session,
@@ -259,11 +271,8 @@ final class PostgresFragment implements WireFragment {
     return keyCount;
   }
 
-  /** Returns the table of a fragment that only filters and projects an ordinary table. */
-  private static @Nullable PostgresTable findHeapTable(PlanNode node) {
-    return switch (node) {
-      case PlanNode.Filter filter -> findHeapTable(filter.input());
-      case PlanNode.Project project -> findHeapTable(project.input());
+  /** Returns the table of a fragment that only filters and projects an ordinary table, and then aggregates it if {@code allowsAggregate}. */ private static @Nullable PostgresTable findHeapTable(PlanNode node, boolean allowsAggregate) { return switch (node) { case PlanNode.Filter filter -> findHeapTable(filter.input(), false); case PlanNode.Project project -> findHeapTable(project.input(), allowsAggregate);
+case PlanNode.Aggregate aggregate when allowsAggregate -> findHeapTable(aggregate.input(), false);
       case PlanNode.Scan scan
           when scan.table().handle() instanceof PostgresTable table
               && table.definition().hasSystemColumns()

@@ -75,6 +75,14 @@ final class BlockBuilder {
   }
 
   @Nullable SearchState applyStep(SearchState state, Step step) {
+ boolean wasInBatchLoop = context.isInBatchLoop;
+ context.isInBatchLoop |= state.loop() != null;
+ SearchState successor = buildSuccessor(state, step);
+ context.isInBatchLoop = wasInBatchLoop;
+ return successor;
+}
+
+private @Nullable SearchState buildSuccessor(SearchState state, Step step) {
     long fullSet = block.graph().getFullSet();
     if (step.groupSet() == 0
         || !isSubset(step.groupSet(), fullSet & ~state.readSet())
@@ -160,7 +168,7 @@ final class BlockBuilder {
         node = loops.closeLoop(state.loop(), node, sharedParts, annotations);
       }
       node = Operators.replaceInput(operators.get(index), node);
-      if (node instanceof Aggregate || node instanceof Filter) {
+      if (node instanceof Aggregate || (node instanceof Filter && state.loop() == null)) {
         context.trackRows(node, annotations);
       }
       if (!Operators.isSortOfTopRows(operators, index)) {

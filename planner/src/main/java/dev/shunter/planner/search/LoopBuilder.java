@@ -1,5 +1,6 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.model.Hashes;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -115,7 +116,7 @@ final class LoopBuilder {
             .getRows()
             .divide(inputEstimate.getRows())
             .freezeFactors()
-            .multiply(context.createClassFactor(outputEstimate.shape(), SURVIVAL_DEVIATION));
+            .multiply(context.createClassFactor(Hashes.combine(outputEstimate.shape(), relationSet), SURVIVAL_DEVIATION));
     double fetchRatio = FETCH_MARGIN / Math.min(1, survivalRate.getValue());
     double neededFetchCount = fetchRatio * estimateNeededCount();
     int keyCount = chooseKeyCount(input, backend != null, neededFetchCount);
@@ -169,8 +170,8 @@ final class LoopBuilder {
             new Driver(rows, driver.batching(), driver.survivalRate()),
             batch,
             draft.sharedParts.size());
-    return batch;
-  }
+    context.isInBatchLoop = true;
+return batch; }
 
   /** Returns the number of the block's operators that belong to the body. */
   int getBodyOperatorCount() {

@@ -62,7 +62,10 @@ final class SearchContext {
   /** The number of enclosing recursions and applies. */
   int repetitionDepth;
 
-  boolean hasRecursion;
+  /** Whether the nodes that are being built see only a batch of a driver's first rows. */
+boolean isInBatchLoop;
+
+boolean hasRecursion;
 
   private final long classKey;
   private int nextParameterIndex;
@@ -139,8 +142,9 @@ final class SearchContext {
    */
   Quantity trackCount(
       CountSource source, Quantity count, long shape, List<PlanAnnotation> annotations) {
-    return addCount(
-        source, count.multiply(createClassFactor(shape, CLASS_FACTOR_DEVIATION)), annotations);
+    // The first rows of an input are a biased sample, so they train no factor that others share.
+Quantity trained = isInBatchLoop ? count.freezeFactors() : count;
+return addCount(source, trained.multiply(createClassFactor(shape, CLASS_FACTOR_DEVIATION)), annotations);
   }
 
   /** Marks a count as one that executions measure, without a further correction. */

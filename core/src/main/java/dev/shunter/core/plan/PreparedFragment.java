@@ -13,14 +13,18 @@ public interface PreparedFragment {
   }
 
   /**
- * Returns a fragment that may return a group of its topmost aggregate in several rows, each over
- * a part of the group. The caller merges these.
- */
-default PreparedFragment allowPartialGroups() { return this; }
+   * Returns a fragment that may return a group of its topmost aggregate in several rows, each over
+   * a part of the group. The caller merges these.
+   */
+  default PreparedFragment allowPartialGroups() {
+    return this;
+  }
 
-default boolean hasPartialGroups() { return false; }
+  default boolean hasPartialGroups() {
+    return false;
+  }
 
-/** Tests, without I/O, whether the backend evaluates the fragment in {@code context}. */
+  /** Tests, without I/O, whether the backend evaluates the fragment in {@code context}. */
   default boolean acceptsContext(EvaluationContext context) {
     return true;
   }

@@ -149,7 +149,7 @@ final class SampleCollector {
   }
 
   private int getRepetitions(Statement statement, FragmentStatistics fragment) {
-    return statement.isRepeated() || plan.getBatchedFragmentIds().contains(fragment.fragmentId())
+    return plan.isInLoop(statement)
         ? Math.max(1, fragment.statementCount() + fragment.hitCount())
         : 1;
   }

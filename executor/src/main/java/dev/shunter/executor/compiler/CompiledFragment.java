@@ -22,10 +22,12 @@ public record CompiledFragment(
   }
 
   public boolean canReuseResultOf(CompiledFragment earlier) {
- return isReusable() && remote.fragment().equals(earlier.remote.fragment()) && (remote.prepared().hasPartialGroups() || !earlier.remote.prepared().hasPartialGroups());
-}
+    return isReusable()
+        && remote.fragment().equals(earlier.remote.fragment())
+        && (remote.prepared().hasPartialGroups() || !earlier.remote.prepared().hasPartialGroups());
+  }
 
-/** Tests whether neither fragment waits for the other. */
+  /** Tests whether neither fragment waits for the other. */
   public boolean isIndependentOf(CompiledFragment other) {
     return (prerequisiteMask & other.mask) == 0 && (other.prerequisiteMask & mask) == 0;
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShapeCache {
   private record ShapeKey(PlanNode fragment, boolean hasPartialGroups) {}
 
-private final Cache<ShapeKey, @Nullable StatementShape> shapes =
+  private final Cache<ShapeKey, @Nullable StatementShape> shapes =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
   private final Cache<TableKeyMerger.TableKey, TableKeyMerger> tableMergers =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
@@ -23,7 +23,8 @@ private final Cache<ShapeKey, @Nullable StatementShape> shapes =
   /** Returns null if the result depends on more than the parameters, time zone and snapshot. */
   public @Nullable StatementShape findShape(Remote remote) {
     return shapes.get(
-        new ShapeKey(remote.fragment(), remote.prepared().hasPartialGroups()), _ ->
+        new ShapeKey(remote.fragment(), remote.prepared().hasPartialGroups()),
+        _ ->
             remote.tables().isEmpty() && PlanProperties.isImmutable(remote.fragment())
                 ? new StatementShape(
                     remote,

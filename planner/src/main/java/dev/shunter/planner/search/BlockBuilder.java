@@ -75,14 +75,14 @@ final class BlockBuilder {
   }
 
   @Nullable SearchState applyStep(SearchState state, Step step) {
- boolean wasInBatchLoop = context.isInBatchLoop;
- context.isInBatchLoop |= state.loop() != null;
- SearchState successor = buildSuccessor(state, step);
- context.isInBatchLoop = wasInBatchLoop;
- return successor;
-}
+    boolean wasInBatchLoop = context.isInBatchLoop;
+    context.isInBatchLoop |= state.loop() != null;
+    SearchState successor = buildSuccessor(state, step);
+    context.isInBatchLoop = wasInBatchLoop;
+    return successor;
+  }
 
-private @Nullable SearchState buildSuccessor(SearchState state, Step step) {
+  private @Nullable SearchState buildSuccessor(SearchState state, Step step) {
     long fullSet = block.graph().getFullSet();
     if (step.groupSet() == 0
         || !isSubset(step.groupSet(), fullSet & ~state.readSet())
@@ -94,13 +94,7 @@ private @Nullable SearchState buildSuccessor(SearchState state, Step step) {
     boolean cutsCentrally = step.reduction() == Reduction.CENTRAL_TOP_ROWS;
     StepDraft draft =
         new StepDraft(state, cutsCentrally ? step.withReduction(Reduction.NONE) : step);
-    if (!binder.bindKeys(draft)) {
-      return null;
-    }
-    Part part =
-        step.isNested()
-            ? subqueries.placeSubquery(draft)
-            : new StatementBuilder(context, block, draft).buildStatement(joiner, loops);
+    Part part = placeGroup(draft);
     if (part == null) {
       return null;
     }
@@ -117,6 +111,19 @@ private @Nullable SearchState buildSuccessor(SearchState state, Step step) {
     boolean isValid =
         cutsCentrally ? !isLast && cutPart(draft, joined) : !isLast || joined.size() == 1;
     return isValid ? draft.buildState(joined) : null;
+  }
+
+  /** Returns the result of the step's statement or subquery, or null if the step is invalid. */
+  private @Nullable Part placeGroup(StepDraft draft) {
+    if (draft.step.keyMode() == Step.KeyMode.CHUNKS) {
+      return new ChunkedJoin(context, block.graph()).joinChunks(draft, this::applyStep);
+    }
+    if (!binder.bindKeys(draft)) {
+      return null;
+    }
+    return draft.step.isNested()
+        ? subqueries.placeSubquery(draft)
+        : new StatementBuilder(context, block, draft).buildStatement(joiner, loops);
   }
 
   /** Makes the one of {@code parts} that the step has read drive a loop, if it can. */

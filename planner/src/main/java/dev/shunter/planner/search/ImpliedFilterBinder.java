@@ -53,13 +53,15 @@ final class ImpliedFilterBinder {
    */
   private static final double SCALAR_SELECTIVITY = 0.04;
 
-  /** The same for the extreme of several rows. */
-  private static final double EXTREME_SELECTIVITY = 0.5;
+  /** The same for the extreme of many rows. */ private static final double EXTREME_SELECTIVITY = 0.7;
 
   /** A backend plans each tile's conditions separately, so their number is bounded. */
-  private static final int MAXIMUM_TILE_COUNT = 32;
+  static final int MAXIMUM_TILE_COUNT = 32;
 
   private static final int MINIMUM_TILE_COUNT = 4;
+
+/** Allows for an underestimate of the rows that share the tiles. */
+private static final double ROW_COUNT_MARGIN = 1.5;
 
   /**
    * Rows of {@code part} whose values become parameters.
@@ -105,7 +107,7 @@ final class ImpliedFilterBinder {
     double rowCount = Math.max(1, context.getRows(part.node()).getValue());
     int tileCount =
         Math.clamp(
-            Long.highestOneBit((long) (3 * rowCount)), MINIMUM_TILE_COUNT, MAXIMUM_TILE_COUNT);
+            Long.highestOneBit((long) (2 * ROW_COUNT_MARGIN * rowCount)), MINIMUM_TILE_COUNT, MAXIMUM_TILE_COUNT);
     List<Expression> comparisons = Expressions.splitConjuncts(filter.condition());
     List<Expression> values =
         comparisons.stream().map(each -> ((Comparison) each).right()).distinct().toList();
@@ -131,8 +133,8 @@ final class ImpliedFilterBinder {
     for (Expression comparison : comparisons) {
       exactSelectivity *= comparison.equals(keyTest) ? 1 : guessSelectivity(comparison, 1);
     }
-    // A tile of several rows also selects what lies between them, for its share of the keys.
-    double gapShare = Math.max(0, 1 - tileCount / rowCount) / (keyTest == null ? 1 : tileCount);
+// A tile of several rows also selects what lies between them. It has only some of the keys, but most of the frequent ones.
+double gapShare = Math.max(0, 1 - tileCount / (ROW_COUNT_MARGIN * rowCount)) / (keyTest == null ? 1 : Math.sqrt(tileCount));
     assignSelectivity(bound, part, Math.min(1, exactSelectivity + gapShare));
     return bound;
   }
@@ -250,7 +252,7 @@ final class ImpliedFilterBinder {
         double keyCount = Math.min(sourceRowCount, columns.getDistinctCount(value).getValue());
         return Math.min(1, keyCount / columns.getDistinctCount(target).getValue());
       }
-      return sourceRowCount < 2 ? SCALAR_SELECTIVITY : EXTREME_SELECTIVITY;
+      return sourceRowCount < 2 ? SCALAR_SELECTIVITY : Math.min(EXTREME_SELECTIVITY, 1 - 1 / sourceRowCount);
     }
     DoubleStream parts =
         Expressions.getChildren(condition).stream()

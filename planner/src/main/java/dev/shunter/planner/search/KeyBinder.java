@@ -251,6 +251,7 @@ final class KeyBinder {
           case LATEST, EARLIEST -> link != null;
           case RANGE -> link == null ? !filters.isEmpty() : hasRange(link);
           case TILES -> tiled != null;
+          case CHUNKS -> false;
         };
     if (!isPossible) {
       return false;

@@ -1,6 +1,5 @@
 package dev.shunter.planner.search;
 
-import dev.shunter.model.Hashes;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -16,6 +15,7 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.model.Hashes;
 import dev.shunter.planner.estimation.CountSource;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.RowEstimate;
@@ -116,7 +116,9 @@ final class LoopBuilder {
             .getRows()
             .divide(inputEstimate.getRows())
             .freezeFactors()
-            .multiply(context.createClassFactor(Hashes.combine(outputEstimate.shape(), relationSet), SURVIVAL_DEVIATION));
+            .multiply(
+                context.createClassFactor(
+                    Hashes.combine(outputEstimate.shape(), relationSet), SURVIVAL_DEVIATION));
     double fetchRatio = FETCH_MARGIN / Math.min(1, survivalRate.getValue());
     double neededFetchCount = fetchRatio * estimateNeededCount();
     int keyCount = chooseKeyCount(input, backend != null, neededFetchCount);
@@ -171,7 +173,8 @@ final class LoopBuilder {
             batch,
             draft.sharedParts.size());
     context.isInBatchLoop = true;
-return batch; }
+    return batch;
+  }
 
   /** Returns the number of the block's operators that belong to the body. */
   int getBodyOperatorCount() {

@@ -37,6 +37,7 @@ public final class PhysicalPlan {
   private final Set<String> backends = new TreeSet<>();
   private final Work centralWork;
   private final Set<Integer> batchedFragmentIds = new HashSet<>();
+  private final Set<Integer> repeatedFragmentIds = new HashSet<>();
   private boolean hasLateralJoin;
 
   PhysicalPlan(BlockPlan plan, Placement placement) {
@@ -63,7 +64,7 @@ public final class PhysicalPlan {
         case CentralWork work -> amounts.addAll(work.amounts());
       }
     }
-    collectBatchedFragments(root, false);
+    collectLoopFragments(root, false, false);
     centralWork = new Work(SiteCosts.CENTRAL, amounts, List.of(), shape, 0, 1);
     priorNanos =
         centralWork.getPriorNanos()
@@ -143,6 +144,14 @@ public final class PhysicalPlan {
     return SessionStatements.NONE.addAll(statements, backend).getSnapshotNanos();
   }
 
+  /** Tests whether the estimates of {@code statement} are those of one of several executions. */
+  public boolean isInLoop(Statement statement) {
+    int fragmentId = statement.remote().fragmentId();
+    return statement.isRepeated()
+        || batchedFragmentIds.contains(fragmentId)
+        || repeatedFragmentIds.contains(fragmentId);
+  }
+
   public Work getCentralWork() {
     return centralWork;
   }
@@ -192,12 +201,16 @@ public final class PhysicalPlan {
         .orElse(0);
   }
 
-  private void collectBatchedFragments(PlanNode node, boolean isInLoop) {
-    if (isInLoop && node instanceof PlanNode.Remote remote) {
-      batchedFragmentIds.add(remote.fragmentId());
+  private void collectLoopFragments(PlanNode node, boolean isInBatchLoop, boolean isInApply) {
+    if (node instanceof PlanNode.Remote remote && (isInBatchLoop || isInApply)) {
+      (isInBatchLoop ? batchedFragmentIds : repeatedFragmentIds).add(remote.fragmentId());
     }
-    for (PlanNode child : Plans.getChildren(node)) {
-      collectBatchedFragments(child, isInLoop || node instanceof PlanNode.BatchLoop);
+    List<PlanNode> children = Plans.getChildren(node);
+    for (int index = 0; index < children.size(); index++) {
+      collectLoopFragments(
+          children.get(index),
+          isInBatchLoop || node instanceof PlanNode.BatchLoop,
+          isInApply || (node instanceof PlanNode.Apply && index == 1));
     }
   }
 }

@@ -23,7 +23,8 @@ public record Placement(List<Step> steps, int formNumber) {
   private static final byte OLDEST_FORMAT_VERSION = 2;
 
   /**
-   * Adds tiles and central cuts. Only recipes with these use it, so older nodes read all others.
+   * Adds tiles, chunks and central cuts. Only recipes with these use it, so older nodes read all
+   * others.
    */
   private static final byte FORMAT_VERSION = 3;
 
@@ -69,6 +70,7 @@ public record Placement(List<Step> steps, int formNumber) {
         containsStep(
             step ->
                 step.keyMode() == Step.KeyMode.TILES
+                    || step.keyMode() == Step.KeyMode.CHUNKS
                     || step.reduction() == Reduction.CENTRAL_TOP_ROWS);
     ByteBuffer output =
         ByteBuffer.allocate(1 + numbers.length * (1 + Long.BYTES))

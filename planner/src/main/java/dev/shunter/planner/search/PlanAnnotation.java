@@ -35,6 +35,25 @@ public sealed interface PlanAnnotation {
       boolean isRepeated)
       implements PlanAnnotation {
 
+    /**
+     * Returns the totals of {@code count} executions; {@code work} and {@code time} stay those of
+     * one.
+     */
+    Statement multiplyTotals(double count) {
+      return new Statement(
+          remote,
+          work,
+          count * rowCount,
+          rowNanos,
+          count * inputCount,
+          sendProbability,
+          startNanos,
+          count * nanos,
+          count * workNanos,
+          time,
+          isRepeated);
+    }
+
     /** Returns {@link Work#accessShape} without the sent tables, which each add 1 to it. */
     long getScanShape() {
       return work.accessShape() - remote.tables().size();

@@ -1,6 +1,5 @@
 package dev.shunter.planner.search;
 
-import java.util.function.Supplier;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks connectors what they can evaluate, for the searches of one query. Not thread-safe. */

@@ -63,9 +63,9 @@ final class SearchContext {
   int repetitionDepth;
 
   /** Whether the nodes that are being built see only a batch of a driver's first rows. */
-boolean isInBatchLoop;
+  boolean isInBatchLoop;
 
-boolean hasRecursion;
+  boolean hasRecursion;
 
   private final long classKey;
   private int nextParameterIndex;
@@ -143,8 +143,9 @@ boolean hasRecursion;
   Quantity trackCount(
       CountSource source, Quantity count, long shape, List<PlanAnnotation> annotations) {
     // The first rows of an input are a biased sample, so they train no factor that others share.
-Quantity trained = isInBatchLoop ? count.freezeFactors() : count;
-return addCount(source, trained.multiply(createClassFactor(shape, CLASS_FACTOR_DEVIATION)), annotations);
+    Quantity trained = isInBatchLoop ? count.freezeFactors() : count;
+    return addCount(
+        source, trained.multiply(createClassFactor(shape, CLASS_FACTOR_DEVIATION)), annotations);
   }
 
   /** Marks a count as one that executions measure, without a further correction. */

@@ -58,6 +58,23 @@ record SearchState(
     }
   }
 
+  /** Returns this state with {@code part} as its only result, and without its work. */
+  SearchState withOnlyPart(Part part) {
+    return new SearchState(
+        parent,
+        step,
+        readSet,
+        List.of(part),
+        List.of(),
+        operators,
+        operatorColumns,
+        isReduced,
+        loop,
+        0,
+        penalty,
+        annotations);
+  }
+
   double getReadyNanos() {
     return getReadyNanos(readSet);
   }

@@ -52,9 +52,9 @@ final class StatementBuilder {
   private static final double LARGEST_USEFUL_GROUP_SHARE = 0.6;
 
   /** Each concurrent range of an early grouping can return every group. */
-private static final double LARGEST_SPLIT_GROUP_SHARE = 0.02;
+  private static final double LARGEST_SPLIT_GROUP_SHARE = 0.02;
 
-private static final double MINIMUM_SEND_PROBABILITY = 0.2;
+  private static final double MINIMUM_SEND_PROBABILITY = 0.2;
 
   /** A statement in a batch loop may run again, so it needs a session of its own. */
   private static final double LOOP_COST_RATIO = 1.25;
@@ -70,8 +70,9 @@ private static final double MINIMUM_SEND_PROBABILITY = 0.2;
   private boolean isPartitionable = true;
   private double startNanos;
 
-/** The input of an early grouping, whose groups may repeat; 0 if the step has none. */
-private double groupedRowCount;
+  /** The input of an early grouping, whose groups may repeat; 0 if the step has none. */
+  private double groupedRowCount;
+
   private double largestUsefulRowCount = Double.POSITIVE_INFINITY;
 
   StatementBuilder(SearchContext context, Block block, StepDraft draft) {
@@ -194,7 +195,7 @@ private double groupedRowCount;
     boolean isGrouping =
         step.reduction() == Reduction.PARTIAL_AGGREGATION || step.reduction() == Reduction.DISTINCT;
     groupedRowCount = isGrouping ? context.getRows(joins).getValue() : 0;
-if (isGrouping && !context.isFinal && context.preference.isCostBased()) {
+    if (isGrouping && !context.isFinal && context.preference.isCostBased()) {
       largestUsefulRowCount = LARGEST_USEFUL_GROUP_SHARE * groupedRowCount;
     }
     return switch (step.reduction()) {
@@ -278,8 +279,7 @@ if (isGrouping && !context.isFinal && context.preference.isCostBased()) {
   }
 
   private @Nullable Part createRemote(String backend, PlanNode fragment, long relationSet) {
-    PreparedFragment prepared =
-        context.isFinal ? prepareFragment(backend, fragment) : UNTRANSLATED;
+    PreparedFragment prepared = context.isFinal ? prepareFragment(backend, fragment) : UNTRANSLATED;
     if (prepared == null) {
       return null;
     }
@@ -426,12 +426,18 @@ if (isGrouping && !context.isFinal && context.preference.isCostBased()) {
             step.operatorCount(),
             step.sentSet() != 0,
             step.keySourceSet() != 0,
-            step.keyMode()); return context.pushdowns.isSplittable(kind, () -> prepareFragment(remote.backend(), remote.fragment())); }
+            step.keyMode());
+    return context.pushdowns.isSplittable(
+        kind, () -> prepareFragment(remote.backend(), remote.fragment()));
+  }
 
-private @Nullable PreparedFragment prepareFragment(String backend, PlanNode fragment) {
- PreparedFragment prepared = context.pushdowns.prepareFragment(backend, fragment);
- return prepared != null && context.getRows(fragment).getValue() < LARGEST_SPLIT_GROUP_SHARE * groupedRowCount ? prepared.allowPartialGroups() : prepared;
-}
+  private @Nullable PreparedFragment prepareFragment(String backend, PlanNode fragment) {
+    PreparedFragment prepared = context.pushdowns.prepareFragment(backend, fragment);
+    return prepared != null
+            && context.getRows(fragment).getValue() < LARGEST_SPLIT_GROUP_SHARE * groupedRowCount
+        ? prepared.allowPartialGroups()
+        : prepared;
+  }
 
   private SortedSet<Integer> collectKeyParameters(PlanNode fragment) {
     SortedSet<Integer> parameterIndexes = new TreeSet<>();

@@ -56,7 +56,9 @@ public record Step(
      * The keys of the latest result, and its keys and bounds for each of several tiles of its rows,
      * so that a key selects only rows near its own bounds.
      */
-    TILES
+    TILES,
+    /** As {@link #TILES}, with one statement for each chunk of the rows. */
+    CHUNKS
   }
 
   /** Creates the step of a statement without keys. */

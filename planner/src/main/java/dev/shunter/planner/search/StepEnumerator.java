@@ -268,6 +268,12 @@ final class StepEnumerator {
       }
       if (step.sentSet() == 0 && builder.getBinder().areTilesPromising(part, step.groupSet())) {
         steps.add(step.withKeys(part.relationSet(), KeyMode.TILES));
+        if (step.reduction() == Reduction.NONE
+            && step.operatorCount() == 0
+            && !step.isNested()
+            && ChunkedJoin.isPromising(context, part)) {
+          steps.add(step.withKeys(part.relationSet(), KeyMode.CHUNKS));
+        }
       }
       if (link != null && !builder.getBinder().isUnselective(part, link, step.groupSet())) {
         sourceSets.add(part.relationSet());

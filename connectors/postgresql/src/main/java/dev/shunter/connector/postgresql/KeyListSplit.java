@@ -60,7 +60,9 @@ final class KeyListSplit {
       collectExpressions(input, conjuncts, parameterUses);
       conjuncts.addAll(Expressions.splitConjuncts(predicate));
       expressions.add(predicate);
-    } else if (node instanceof PlanNode.Aggregate aggregate) { collectExpressions(aggregate.input(), conjuncts, parameterUses); } else if (node instanceof PlanNode.Project project) {
+    } else if (node instanceof PlanNode.Aggregate aggregate) {
+      collectExpressions(aggregate.input(), conjuncts, parameterUses);
+    } else if (node instanceof PlanNode.Project project) {
       collectExpressions(project.input(), conjuncts, parameterUses);
       project.assignments().forEach(assignment -> expressions.add(assignment.expression()));
     }

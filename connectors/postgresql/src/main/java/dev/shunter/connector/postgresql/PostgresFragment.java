@@ -48,7 +48,7 @@ final class PostgresFragment implements WireFragment {
   private final Map<Type, Integer> typeOids;
   private final SlowStatementDetector detector;
   private final TimeZoneCheck zoneCheck;
-private final boolean hasPartialGroups;
+  private final boolean hasPartialGroups;
 
   /** Whether the last execution was slow, or there was none. Affects speed only. */
   private volatile boolean wasSlow = true;
@@ -62,8 +62,10 @@ private final boolean hasPartialGroups;
       List<PostgresTable> tables,
       SqlStatement statement,
       DatabaseProfile profile,
-      PostgresDialect dialect, SlowStatementDetector detector, boolean hasPartialGroups) {
-this.hasPartialGroups = hasPartialGroups;
+      PostgresDialect dialect,
+      SlowStatementDetector detector,
+      boolean hasPartialGroups) {
+    this.hasPartialGroups = hasPartialGroups;
     this.backendName = backendName;
     this.plan = plan;
     this.tables = tables;
@@ -79,15 +81,21 @@ this.hasPartialGroups = hasPartialGroups;
   static @Nullable PostgresFragment tryCreate(
       String backendName, PlanNode plan, DatabaseProfile profile, SlowStatementDetector detector) {
     return tryCreate(backendName, plan, profile, detector, false);
-}
+  }
 
-private static @Nullable PostgresFragment tryCreate(String backendName, PlanNode plan, DatabaseProfile profile, SlowStatementDetector detector, boolean hasPartialGroups) {
-List<PostgresTable> tables = PostgresTable.collectHandles(plan);
+  private static @Nullable PostgresFragment tryCreate(
+      String backendName,
+      PlanNode plan,
+      DatabaseProfile profile,
+      SlowStatementDetector detector,
+      boolean hasPartialGroups) {
+    List<PostgresTable> tables = PostgresTable.collectHandles(plan);
     PostgresDialect dialect = new PostgresDialect(profile, tables, true, null);
     SqlStatement statement = StatementGenerator.tryGenerate(plan, dialect);
     return statement == null
         ? null
-        : new PostgresFragment(backendName, plan, tables, statement, profile, dialect, detector, hasPartialGroups);
+        : new PostgresFragment(
+            backendName, plan, tables, statement, profile, dialect, detector, hasPartialGroups);
   }
 
   @Override
@@ -97,15 +105,20 @@ List<PostgresTable> tables = PostgresTable.collectHandles(plan);
 
   @Override
   public boolean isSplittable() {
-    return findHeapTable(plan, hasPartialGroups) != null; }
+    return findHeapTable(plan, hasPartialGroups) != null;
+  }
 
-@Override
-public PostgresFragment allowPartialGroups() {
- return isSplittable() || findHeapTable(plan, true) == null ? this : requireNonNull(tryCreate(backendName, plan, profile, detector, true));
-}
+  @Override
+  public PostgresFragment allowPartialGroups() {
+    return isSplittable() || findHeapTable(plan, true) == null
+        ? this
+        : requireNonNull(tryCreate(backendName, plan, profile, detector, true));
+  }
 
-@Override
-public boolean hasPartialGroups() { return hasPartialGroups; }
+  @Override
+  public boolean hasPartialGroups() {
+    return hasPartialGroups;
+  }
 
   @Override
   public void executeIn(WireSession session, FragmentArguments arguments, BatchSink sink) {
@@ -147,7 +160,8 @@ public boolean hasPartialGroups() { return hasPartialGroups; }
             addZoneChecks(getCheck(), zoneUses),
             needsFirstConnection);
     int splitCount = Math.min(arguments.splitCount(), session.getConnectionCount());
-    PostgresTable table = splitCount > 1 && !hasManyKeys ? findHeapTable(plan, hasPartialGroups) : null;
+    PostgresTable table =
+        splitCount > 1 && !hasManyKeys ? findHeapTable(plan, hasPartialGroups) : null;
     if (table != null) {
       scanRanges(
           session,
@@ -271,8 +285,16 @@ public boolean hasPartialGroups() { return hasPartialGroups; }
     return keyCount;
   }
 
-  /** Returns the table of a fragment that only filters and projects an ordinary table, and then aggregates it if {@code allowsAggregate}. */ private static @Nullable PostgresTable findHeapTable(PlanNode node, boolean allowsAggregate) { return switch (node) { case PlanNode.Filter filter -> findHeapTable(filter.input(), false); case PlanNode.Project project -> findHeapTable(project.input(), allowsAggregate);
-case PlanNode.Aggregate aggregate when allowsAggregate -> findHeapTable(aggregate.input(), false);
+  /**
+   * Returns the table of a fragment that only filters and projects an ordinary table, and then
+   * aggregates it if {@code allowsAggregate}.
+   */
+  private static @Nullable PostgresTable findHeapTable(PlanNode node, boolean allowsAggregate) {
+    return switch (node) {
+      case PlanNode.Filter filter -> findHeapTable(filter.input(), false);
+      case PlanNode.Project project -> findHeapTable(project.input(), allowsAggregate);
+      case PlanNode.Aggregate aggregate when allowsAggregate ->
+          findHeapTable(aggregate.input(), false);
       case PlanNode.Scan scan
           when scan.table().handle() instanceof PostgresTable table
               && table.definition().hasSystemColumns()

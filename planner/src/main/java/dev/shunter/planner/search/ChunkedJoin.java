@@ -94,9 +94,9 @@ final class ChunkedJoin {
                     ComparisonOperator.EQUAL, new ColumnReference(number), currentNumber)),
             rows.columns());
     RowEstimate estimate = context.estimator.estimateRows(rows);
-    double chunkCount = Math.ceil(estimate.getRows().getValue() / CHUNK_ROW_COUNT);
+    double chunkCount = 1 + Math.floor(estimate.getRows().getValue() / CHUNK_ROW_COUNT);
     Quantity chunkRowCount =
-        Quantity.createConstant(CHUNK_ROW_COUNT).attachCountSource(new CountSource.NodeRows(chunk));
+        Quantity.createConstant(Math.max(1, estimate.getRows().getValue() / chunkCount)).attachCountSource(new CountSource.NodeRows(chunk));
     context.estimator.assignEstimate(
         chunk,
         new RowEstimate(
@@ -104,11 +104,13 @@ final class ChunkedJoin {
                 estimate.keyFilters(),
                 Hashes.combine(estimate.shape(), CHUNK_ROW_COUNT))
             .withRows(chunkRowCount));
-    SearchState joined =
+    context.isInChunk = true;
+SearchState joined =
         applyStep.apply(
             draft.parent.withOnlyPart(new Part(source.relationSet(), chunk, source.readyNanos())),
             plainStep.withKeys(source.relationSet(), KeyMode.TILES));
-    if (joined == null || joined.parts().size() > 1) {
+    context.isInChunk = false;
+if (joined == null || joined.parts().size() > 1) {
       return null;
     }
     Part body = joined.parts().getFirst();

@@ -105,8 +105,7 @@ private static final double ROW_COUNT_MARGIN = 1.5;
       StepDraft draft, ImpliedFilter filter, @Nullable Expression keyTest, SharedPart shared) {
     Part part = shared.part();
     double rowCount = Math.max(1, context.getRows(part.node()).getValue());
-    int tileCount =
-        Math.clamp(
+    int tileCount = context.isInChunk ? MAXIMUM_TILE_COUNT : Math.clamp(
             Long.highestOneBit((long) (2 * ROW_COUNT_MARGIN * rowCount)), MINIMUM_TILE_COUNT, MAXIMUM_TILE_COUNT);
     List<Expression> comparisons = Expressions.splitConjuncts(filter.condition());
     List<Expression> values =
@@ -135,7 +134,7 @@ private static final double ROW_COUNT_MARGIN = 1.5;
     }
 // A tile of several rows also selects what lies between them. It has only some of the keys, but most of the frequent ones.
 double gapShare = Math.max(0, 1 - tileCount / (ROW_COUNT_MARGIN * rowCount)) / (keyTest == null ? 1 : Math.sqrt(tileCount));
-    assignSelectivity(bound, part, Math.min(1, exactSelectivity + gapShare));
+    assignSelectivity(bound, part, Math.min(1, exactSelectivity + (context.isInChunk ? 0 : gapShare)));
     return bound;
   }
 

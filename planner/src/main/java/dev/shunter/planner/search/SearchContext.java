@@ -65,6 +65,9 @@ final class SearchContext {
   /** Whether the nodes that are being built see only a batch of a driver's first rows. */
   boolean isInBatchLoop;
 
+  /** Whether the keys that are being bound come from one chunk, which never exceeds the tiles. */
+  boolean isInChunk;
+
   boolean hasRecursion;
 
   private final long classKey;

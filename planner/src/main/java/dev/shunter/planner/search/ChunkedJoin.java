@@ -96,7 +96,8 @@ final class ChunkedJoin {
     RowEstimate estimate = context.estimator.estimateRows(rows);
     double chunkCount = 1 + Math.floor(estimate.getRows().getValue() / CHUNK_ROW_COUNT);
     Quantity chunkRowCount =
-        Quantity.createConstant(Math.max(1, estimate.getRows().getValue() / chunkCount)).attachCountSource(new CountSource.NodeRows(chunk));
+        Quantity.createConstant(Math.max(1, estimate.getRows().getValue() / chunkCount))
+            .attachCountSource(new CountSource.NodeRows(chunk));
     context.estimator.assignEstimate(
         chunk,
         new RowEstimate(
@@ -105,12 +106,12 @@ final class ChunkedJoin {
                 Hashes.combine(estimate.shape(), CHUNK_ROW_COUNT))
             .withRows(chunkRowCount));
     context.isInChunk = true;
-SearchState joined =
+    SearchState joined =
         applyStep.apply(
             draft.parent.withOnlyPart(new Part(source.relationSet(), chunk, source.readyNanos())),
             plainStep.withKeys(source.relationSet(), KeyMode.TILES));
     context.isInChunk = false;
-if (joined == null || joined.parts().size() > 1) {
+    if (joined == null || joined.parts().size() > 1) {
       return null;
     }
     Part body = joined.parts().getFirst();

@@ -53,15 +53,16 @@ final class ImpliedFilterBinder {
    */
   private static final double SCALAR_SELECTIVITY = 0.04;
 
-  /** The same for the extreme of many rows. */ private static final double EXTREME_SELECTIVITY = 0.7;
+  /** The same for the extreme of many rows. */
+  private static final double EXTREME_SELECTIVITY = 0.7;
 
   /** A backend plans each tile's conditions separately, so their number is bounded. */
   static final int MAXIMUM_TILE_COUNT = 32;
 
   private static final int MINIMUM_TILE_COUNT = 4;
 
-/** Allows for an underestimate of the rows that share the tiles. */
-private static final double ROW_COUNT_MARGIN = 1.5;
+  /** Allows for an underestimate of the rows that share the tiles. */
+  private static final double ROW_COUNT_MARGIN = 1.5;
 
   /**
    * Rows of {@code part} whose values become parameters.
@@ -105,8 +106,13 @@ private static final double ROW_COUNT_MARGIN = 1.5;
       StepDraft draft, ImpliedFilter filter, @Nullable Expression keyTest, SharedPart shared) {
     Part part = shared.part();
     double rowCount = Math.max(1, context.getRows(part.node()).getValue());
-    int tileCount = context.isInChunk ? MAXIMUM_TILE_COUNT : Math.clamp(
-            Long.highestOneBit((long) (2 * ROW_COUNT_MARGIN * rowCount)), MINIMUM_TILE_COUNT, MAXIMUM_TILE_COUNT);
+    int tileCount =
+        context.isInChunk
+            ? MAXIMUM_TILE_COUNT
+            : Math.clamp(
+                Long.highestOneBit((long) (2 * ROW_COUNT_MARGIN * rowCount)),
+                MINIMUM_TILE_COUNT,
+                MAXIMUM_TILE_COUNT);
     List<Expression> comparisons = Expressions.splitConjuncts(filter.condition());
     List<Expression> values =
         comparisons.stream().map(each -> ((Comparison) each).right()).distinct().toList();
@@ -132,9 +138,13 @@ private static final double ROW_COUNT_MARGIN = 1.5;
     for (Expression comparison : comparisons) {
       exactSelectivity *= comparison.equals(keyTest) ? 1 : guessSelectivity(comparison, 1);
     }
-// A tile of several rows also selects what lies between them. It has only some of the keys, but most of the frequent ones.
-double gapShare = Math.max(0, 1 - tileCount / (ROW_COUNT_MARGIN * rowCount)) / (keyTest == null ? 1 : Math.sqrt(tileCount));
-    assignSelectivity(bound, part, Math.min(1, exactSelectivity + (context.isInChunk ? 0 : gapShare)));
+    // A tile of several rows also selects what lies between them. It has only some of the keys, but
+    // most of the frequent ones.
+    double gapShare =
+        Math.max(0, 1 - tileCount / (ROW_COUNT_MARGIN * rowCount))
+            / (keyTest == null ? 1 : Math.sqrt(tileCount));
+    assignSelectivity(
+        bound, part, Math.min(1, exactSelectivity + (context.isInChunk ? 0 : gapShare)));
     return bound;
   }
 
@@ -251,7 +261,9 @@ double gapShare = Math.max(0, 1 - tileCount / (ROW_COUNT_MARGIN * rowCount)) / (
         double keyCount = Math.min(sourceRowCount, columns.getDistinctCount(value).getValue());
         return Math.min(1, keyCount / columns.getDistinctCount(target).getValue());
       }
-      return sourceRowCount < 2 ? SCALAR_SELECTIVITY : Math.min(EXTREME_SELECTIVITY, 1 - 1 / sourceRowCount);
+      return sourceRowCount < 2
+          ? SCALAR_SELECTIVITY
+          : Math.min(EXTREME_SELECTIVITY, 1 - 1 / sourceRowCount);
     }
     DoubleStream parts =
         Expressions.getChildren(condition).stream()

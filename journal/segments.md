@@ -40,6 +40,11 @@ the load logs of runs at scale 0.1, and were changed together:
 - **A refresh that timed out dropped the table's copy.** It is now retried.
 - **A mutation replaced ClickHouse's one large part every 5 s**, which was read again whole. Parts are now divided into pieces.
 
+A second run with these changes, on a host that withheld 746 s of CPU, had p50 49 ms, p99 913 ms, no error in the measured 23,883 queries and 20.7 ms of CPU
+per query. None of 68,664 checked answers was wrong. But its warm-up had a p50 of up to 15 s: one planner completed only 6 barriers in MongoDB
+and held almost nothing of it after a minute. A load needs two barriers, whose timeout of 2 s was the probable cause. They now have 30 s, and a load may run for
+as long as its misses took. That change was not measured.
+
 ## Open
 
 - The search prices every fragment as a statement. Copies influence the choice only through the measured times of plans.

@@ -299,7 +299,12 @@ final class LoadPlanner {
                 getByteLimit(table.getBackend()),
                 MINIMUM_LOAD_BYTE_LIMIT + SIZE_TOLERANCE * byteCount),
             System.nanoTime()
-                + Math.clamp(Math.max(TIMEOUT_RATIO * loadNanos, (long) batch.stream().mapToDouble(Candidate::benefitNanos).sum()), SHORTEST_TIMEOUT_NANOS, LONGEST_TIMEOUT_NANOS)));
+                + Math.clamp(
+                    Math.max(
+                        TIMEOUT_RATIO * loadNanos,
+                        (long) batch.stream().mapToDouble(Candidate::benefitNanos).sum()),
+                    SHORTEST_TIMEOUT_NANOS,
+                    LONGEST_TIMEOUT_NANOS)));
   }
 
   private long getReservedByteCount() {

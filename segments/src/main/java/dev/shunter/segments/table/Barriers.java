@@ -19,11 +19,11 @@ import org.slf4j.LoggerFactory;
 public final class Barriers {
   private static final Logger LOGGER = LoggerFactory.getLogger(Barriers.class);
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-  
- /** A load must succeed on an overloaded backend, which it relieves. */
- private static final long BACKGROUND_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
- private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
+  /** A load must succeed on an overloaded backend, which it relieves. */
+  private static final long BACKGROUND_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final int BARRIERS_PER_TIMEOUT = 8;
 
@@ -89,7 +89,8 @@ public final class Barriers {
 
   /** Reads the state of one table without delaying queries; null if it cannot be copied now. */
   @Nullable TableState readState(Table table) {
-    CopySource.Scope scope = new CopySource.Scope(table, null); long deadlineNanos = System.nanoTime() + BACKGROUND_TIMEOUT_NANOS;
+    CopySource.Scope scope = new CopySource.Scope(table, null);
+    long deadlineNanos = System.nanoTime() + BACKGROUND_TIMEOUT_NANOS;
     return backend
         .runBarrier(
             deadlineNanos, () -> backend.getCopySource().readBarrier(Set.of(scope), deadlineNanos))

@@ -141,6 +141,7 @@ public final class Backend {
   }
 
   public void markAvailable() {
+    queue.recordRecovery();
     unavailabilityReason = null;
   }
 

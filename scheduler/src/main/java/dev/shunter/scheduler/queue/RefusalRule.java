@@ -19,14 +19,14 @@ record RefusalRule(int queuedLimit, long timeoutNanos) {
   static final Duration LONG_FLOW_WAIT = Duration.ofSeconds(5);
 
   /** The same while the site completes no short statements either, as after its restart. */
-  private static final Duration SLOW_SITE_WAIT = Duration.ofSeconds(30);
+  static final Duration SLOW_SITE_WAIT = Duration.ofSeconds(30);
 
   /**
    * Returns null if the query is admitted.
    *
    * @param queuedCount the queries that wait at the site
    * @param backlogCount the pairs of user and flow that have waiters
-   * @param shortWorkNanos how long the site has been completing short statements
+   * @param shortWorkNanos how long the site has been completing short statements; 0 while it is cold
    */
   @Nullable String findReason(
       SlotRequest request,

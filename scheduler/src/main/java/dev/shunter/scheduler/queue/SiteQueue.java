@@ -54,6 +54,9 @@ public final class SiteQueue {
   private long grantCount;
   private boolean isEvaluationScheduled;
 
+  /** The time until which the site counts as cold after an outage. */
+  private long coldUntilNanos;
+
   /** {@code timer} runs an action on another thread, after a delay in nanoseconds. */
   public SiteQueue(
       String siteName,
@@ -65,6 +68,7 @@ public final class SiteQueue {
     this.timer = timer;
     clock = nanoClock;
     rule = new StartRule(clock.getAsLong());
+    coldUntilNanos = clock.getAsLong();
   }
 
   /** Until this call, all users have equal shares. */
@@ -149,13 +153,25 @@ public final class SiteQueue {
                     user,
                     queuedQueryCount,
                     countWaitingFlows(),
-                    rule.getShortWorkDuration(clock.getAsLong()),
+                    getWarmDuration(clock.getAsLong()),
                     clock.getAsLong())
             instanceof String reason
         && !(user.getWaiters(request.toHeld()).isEmpty()
             && testArrival(request, slot -> canStart(slot, slot.arrivalNanos)))) {
       throw createOverloadError(reason);
     }
+  }
+
+  /**
+   * Records the end of an outage. A restarted backend warms up one statement at a time, so the
+   * completion of short statements does not yet show that a slow one will stay slow.
+   */
+  public synchronized void recordRecovery() {
+    coldUntilNanos = clock.getAsLong() + RefusalRule.SLOW_SITE_WAIT.toNanos();
+  }
+
+  private long getWarmDuration(long nowNanos) {
+    return nowNanos - coldUntilNanos < 0 ? 0 : rule.getShortWorkDuration(nowNanos);
   }
 
   public SqlException createOverloadError(String reason) {

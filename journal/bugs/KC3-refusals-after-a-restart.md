@@ -1,0 +1,22 @@
+# KC3: refusals and long waits after a restart of Neo4j
+
+**Symptom.** At 300 queries/s, 4 of 8,037 queries failed 9 s after a restart, although no look-up took over 14 s:
+`53000 backend "routes" is overloaded: 88 executions of this long statement are waiting, and the limit is max_queued / 16`.
+
+**Cause.** `RefusalRule` took 5 s of completed short statements as proof that the site is warm. After a restart some statements
+become fast before others, so the last slow one had most of the queue and was refused.
+
+**Partial fix.** The health check already knows the end of an outage. For 30 s after it, only a wait of 30 s triggers that limit.
+Cost: during that time one slow template can fill a client's pool.
+
+**Test.** `SiteRecoveryTest`.
+
+**Still open.** On a saturated machine, queries take over 30 s. Two runs with the fix, beside builds and at a load average of up to 112 on 32 cores, both failed:
+
+| Run | Failed or over 30 s | 53000 | Longest |
+|---|---|---|---|
+| 1 | 186 of 5,830 | 0 | 35 s |
+| 2 | 429 of 3,295 | 13, all over 20 s after the restart | The client's timeout of 40 s |
+
+The runs did not alternate with the old code, so they do not isolate the fix's effect on latency. An untested hypothesis for the waits: a statement whose cold
+execution took a second counts as five and yields to smaller ones, so its backlog drains nearly serially.

@@ -23,8 +23,8 @@ public record Placement(List<Step> steps, int formNumber) {
   private static final byte OLDEST_FORMAT_VERSION = 2;
 
   /**
-   * Adds forms above PER_ROW, tiles, chunks and central cuts. Only recipes with these use it, so older nodes read all
-   * others.
+   * Adds forms above PER_ROW, tiles, chunks and central cuts. Only recipes with these use it, so
+   * older nodes read all others.
    */
   private static final byte FORMAT_VERSION = 3;
 
@@ -74,7 +74,10 @@ public record Placement(List<Step> steps, int formNumber) {
                     || step.reduction() == Reduction.CENTRAL_TOP_ROWS);
     ByteBuffer output =
         ByteBuffer.allocate(1 + numbers.length * (1 + Long.BYTES))
-            .put(hasNewStep || formNumber > PlanForms.PER_ROW ? FORMAT_VERSION : OLDEST_FORMAT_VERSION);
+            .put(
+                hasNewStep || formNumber > PlanForms.PER_ROW
+                    ? FORMAT_VERSION
+                    : OLDEST_FORMAT_VERSION);
     for (long number : numbers) {
       if (number <= Byte.MAX_VALUE) {
         output.put((byte) number);

@@ -26,7 +26,8 @@ record RefusalRule(int queuedLimit, long timeoutNanos) {
    *
    * @param queuedCount the queries that wait at the site
    * @param backlogCount the pairs of user and flow that have waiters
-   * @param shortWorkNanos how long the site has been completing short statements; 0 while it is cold
+   * @param shortWorkNanos how long the site has been completing short statements; 0 while it is
+   *     cold
    */
   @Nullable String findReason(
       SlotRequest request,

@@ -11,12 +11,13 @@ Cost: during that time one slow template can fill a client's pool.
 
 **Test.** `SiteRecoveryTest`.
 
-**Still open.** On a saturated machine, queries take over 30 s. Two runs with the fix, beside builds and at a load average of up to 112 on 32 cores, both failed:
+**Still open.** On a saturated machine, queries take over 30 s. Of three runs with the fix, beside builds and at a load average of up to 112 on 32 cores, two failed:
 
 | Run | Failed or over 30 s | 53000 | Longest |
 |---|---|---|---|
 | 1 | 186 of 5,830 | 0 | 35 s |
 | 2 | 429 of 3,295 | 13, all over 20 s after the restart | The client's timeout of 40 s |
+| 3 | 0 of 8,512 | 0 | 12 s |
 
 The runs did not alternate with the old code, so they do not isolate the fix's effect on latency. An untested hypothesis for the waits: a statement whose cold
 execution took a second counts as five and yields to smaller ones, so its backlog drains nearly serially.

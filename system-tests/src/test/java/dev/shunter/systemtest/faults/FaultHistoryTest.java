@@ -1,13 +1,12 @@
 package dev.shunter.systemtest.faults;
 
-import dev.shunter.testing.KnownBug;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -9,10 +9,11 @@ public interface PartRights {
   boolean hasPartRights();
 
   /**
-   * Tests whether the backend lets all of {@code parts} be read during this call, for which the
-   * store holds one of its slots.
+   * Tests whether the backend lets all of {@code parts} be read, each at some time after {@code
+   * earliestNanos}. The store holds one of its slots for this call.
    *
    * @throws dev.shunter.core.error.SqlException on any other failure; queries then send statements
    */
-  boolean canReadParts(Set<?> parts, long deadlineNanos, CancellationToken cancellation);
+  boolean canReadParts(
+      Set<?> parts, long earliestNanos, long deadlineNanos, CancellationToken cancellation);
 }

@@ -97,7 +97,7 @@ public final class BackendCopies {
                     startNanos + BarrierQueue.TIMEOUT_NANOS,
                     () ->
                         source.canReadParts(
-                            parts, startNanos + RIGHTS_TIMEOUT_NANOS, cancellation)),
+                            parts, startNanos, startNanos + RIGHTS_TIMEOUT_NANOS, cancellation)),
             Thread::startVirtualThread);
     backend.failOnOutage(check);
     return check;

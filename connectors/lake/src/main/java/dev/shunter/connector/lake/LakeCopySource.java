@@ -43,6 +43,7 @@ final class LakeCopySource implements CopySource, PartRights {
   private final LakeResources resources;
   private final ObjectStore store;
   private final TableStates tableStates;
+  private final FileRights fileRights;
   private final LoadingCache<PlanNode.Filter, Optional<LakeFragment>> narrowingFragments =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -56,6 +57,7 @@ final class LakeCopySource implements CopySource, PartRights {
     this.resources = resources;
     this.store = store;
     tableStates = resources.tableStates();
+    fileRights = new FileRights(tableStates);
   }
 
   @Override
@@ -82,7 +84,8 @@ final class LakeCopySource implements CopySource, PartRights {
   }
 
   @Override
-  public boolean canReadParts(Set<?> parts, long deadlineNanos, CancellationToken cancellation) {
+  public boolean canReadParts(
+      Set<?> parts, long earliestNanos, long deadlineNanos, CancellationToken cancellation) {
     List<?> files = List.copyOf(parts);
     ReadScope scope = ReadScope.createWithDeadline(deadlineNanos);
     cancellation.addListener(scope::abort);
@@ -93,7 +96,8 @@ final class LakeCopySource implements CopySource, PartRights {
           MAXIMUM_THREAD_COUNT,
           index -> {
             scope.throwIfAborted();
-            if (!isDenied.get() && !tableStates.canReadFile((FilePart) files.get(index), scope)) {
+            if (!isDenied.get()
+                && !fileRights.canReadFile((FilePart) files.get(index), earliestNanos, scope)) {
               isDenied.set(true);
             }
           });

@@ -9,17 +9,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Sets;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.PartRights;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableState;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +52,46 @@ final class FileTrackingTest extends MockS3Suite {
       assertThat(mirror.refreshParts()).isZero();
       assertThat(mirror.listValues()).containsExactly(3L, 4L);
     }
+  }
+
+  /** HIST311: each of the concurrent queries sent its own request for every file. */
+  @Test
+  void checkOfARightServesOnlyTheQueriesThatBeganBeforeIt() {
+    Set<?> parts = new TableMirror(connector, "t").readState(null).parts();
+    server.takeReadLengths();
+    long burstStartNanos = System.nanoTime();
+    for (int query = 0; query < 6; query++) {
+      assertThat(canReadParts(parts, burstStartNanos, new CancellationToken())).isTrue();
+    }
+    assertThat(server.takeReadLengths()).hasSize(2);
+    server.forbidReads();
+    assertThat(canReadParts(parts, System.nanoTime(), new CancellationToken())).isFalse();
+  }
+
+  @Test
+  void cancelledCheckOfARightAffectsNoOtherQuery() {
+    Set<?> parts =
+        Set.of(new TableMirror(connector, "t").readState(null).parts().iterator().next());
+    long startNanos = System.nanoTime();
+    MockS3Server.Pause pause = server.pauseNextResponse(true);
+    CancellationToken cancellation = new CancellationToken();
+    var cancelled =
+        CompletableFuture.supplyAsync(
+            () -> canReadParts(parts, startNanos, cancellation), Thread::startVirtualThread);
+    pause.reached().join();
+    var other =
+        CompletableFuture.supplyAsync(
+            () -> canReadParts(parts, startNanos, new CancellationToken()),
+            Thread::startVirtualThread);
+    cancellation.cancel(new SqlException(SqlState.QUERY_CANCELED, "cancelled"));
+    assertThatThrownBy(cancelled::join).hasMessageContaining("cancelled");
+    assertThat(other.join()).isTrue();
+    pause.released().complete(null);
+  }
+
+  private boolean canReadParts(Set<?> parts, long earliestNanos, CancellationToken cancellation) {
+    return ((PartRights) connector.findCopySource())
+        .canReadParts(parts, earliestNanos, TableMirror.createDeadline(), cancellation);
   }
 
   @Test

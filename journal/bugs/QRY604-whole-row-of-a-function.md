@@ -1,4 +1,4 @@
-# QRY604: in a view, the whole row of a function lacks later columns (open)
+# QRY604: in a view, the whole row of a function lacks later columns
 
 **Found by.** Independent testing of the fix of [HIST402](HIST402-whole-row-in-a-view.md). 95c7bc85 has it too.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `FunctionTableBinder` builds the row from the stored fields, and sets no `currentFields`.
 
-**Fix.** None tried. The row also needs the table's row type, or else an expansion of it in an outer query would grow, as in [QRY601](QRY601-row-of-an-inner-view.md).
+**Fix.** A function whose only result is a relation's row keeps that row's type and current fields. The type makes an outer view store its expansion, as in [QRY601](QRY601-row-of-an-inner-view.md).
 
-**Test.** `NestedRowViewTest.addsALaterColumnToTheRowOfAFunction`, an expected failure.
+**Cost.** As in PostgreSQL, such a view now shows later columns.
+
+**Tests.** `NestedRowViewTest.addsALaterColumnToTheRowOfAFunction` and `keepsTheExpansionOfAFunctionsRowInAnOuterView`.

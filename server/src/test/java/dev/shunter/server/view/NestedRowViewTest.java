@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -60,7 +59,6 @@ class NestedRowViewTest {
   }
 
   @Test
-  @KnownBug(id = "QRY604", symptom = "the row of unnest")
   void addsALaterColumnToTheRowOfAFunction() throws SQLException {
     String query =
         "SELECT to_jsonb(u) FROM unnest(ARRAY(SELECT o FROM sales.orders o WHERE id = 1)) u";
@@ -69,6 +67,19 @@ class NestedRowViewTest {
     assertThat(runSql(connection, "TABLE documents"))
         .as("the row of unnest")
         .isEqualTo(runSql(connection, query));
+  }
+
+  /** QRY604. */
+  @Test
+  void keepsTheExpansionOfAFunctionsRowInAnOuterView() throws SQLException {
+    runSql(
+        connection,
+        "CREATE VIEW function_rows AS SELECT u FROM unnest(ARRAY(SELECT o FROM sales.orders o WHERE id = 1)) u (order_id)",
+        "CREATE VIEW expanded AS SELECT (u).* FROM function_rows");
+    List<String> earlierRows = runSql(connection, "TABLE expanded");
+    addColumn();
+    assertThat(runSql(connection, "TABLE expanded")).isEqualTo(earlierRows);
+    assertThat(runSql(connection, "SELECT (u).added FROM function_rows")).containsExactly("1");
   }
 
   private void addColumn() throws SQLException {

@@ -71,6 +71,7 @@ public final class BindingContext {
   private final List<String> aliases = new ArrayList<>();
   private final Map<Column, List<String>> aliasesByPlaceholder = new HashMap<>();
   private final Map<Column, RelationName> relationsByColumn = new HashMap<>();
+  private final Map<Column, TypeDefinition.RelationRow> functionRowsByColumn = new HashMap<>();
   private final Set<Integer> oneRowRelationIds = new HashSet<>();
   private final Set<Column> referencedColumns = new HashSet<>();
   private int queryBlockCount;
@@ -235,6 +236,11 @@ public final class BindingContext {
     fields.forEach(field -> relationsByColumn.put(field.column(), relation));
   }
 
+  /** Records that {@code firstColumn} starts the expansion of a function's result of that type. */
+  void recordFunctionRow(Column firstColumn, TypeDefinition.RelationRow row) {
+    functionRowsByColumn.put(firstColumn, row);
+  }
+
   /** Returns the table or view that outputs {@code column}, or null for a derived column. */
   @Nullable RelationName findRelation(Column column) {
     return relationsByColumn.get(column);
@@ -242,6 +248,11 @@ public final class BindingContext {
 
   /** Returns the type of a row of {@code variable}, whose fields have the type {@code record}. */
   Type getRowType(RangeVariable variable, Type record) {
+    if (!variable.rowTypeNames().isEmpty()
+        && functionRowsByColumn.get(variable.fields().getFirst().column())
+            instanceof TypeDefinition.RelationRow row) {
+      return record.withRelation(row);
+    }
     boolean isCatalogRelation = variable.schema() != null || !variable.rowTypeNames().isEmpty();
     return isCatalogRelation
             && !variable.fields().isEmpty()

@@ -7,10 +7,12 @@ import static dev.shunter.sql.lexer.SqlErrors.locateErrors;
 import dev.shunter.core.conversion.JsonRecordFunction;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Expand;
 import dev.shunter.core.plan.PlanNode.Generator;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeDefinition.RelationRow;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
 import dev.shunter.sql.algebra.PlanFactory;
@@ -112,27 +114,41 @@ final class FunctionTableBinder {
               : List.of(new NamedValue(column.name(), value)));
     }
     // A sole result keeps its type, whose field names no alias changes.
-    List<String> rowTypeNames =
-        columns.size() == 1 && ordinality == null
-            ? values.stream().map(NamedValue::name).toList()
-            : List.of();
-    List<Column> outputs =
-        values.stream()
-            .map(each -> factory.createColumn(each.name(), each.value().type()))
-            .toList();
+    boolean isSoleResult = columns.size() == 1 && ordinality == null;
+    List<Assignment> assignments = new ArrayList<>();
+    List<Column> outputs = assignColumns(values, assignments);
+    List<String> names = outputs.stream().map(Column::name).toList();
+    List<Field> currentFields = new ArrayList<>();
+    if (isSoleResult && columns.getFirst().type().definition() instanceof RelationRow row) {
+      terms.context.recordFunctionRow(outputs.getFirst(), row);
+      if (!columns.getFirst().type().fieldNames().equals(names)) {
+        List<NamedValue> rowValues =
+            new CompositeBinder(terms)
+                .extractFields(new Expression.ColumnReference(columns.getFirst()));
+        assignColumns(rowValues, assignments)
+            .forEach(column -> currentFields.add(new Field(functionName, column.name(), column)));
+      }
+    }
     Column marker = factory.createColumn("is_present", Type.BOOLEAN);
+    assignments.add(new Assignment(marker, Expression.Literal.TRUE));
     return Source.createRelation(
-            null,
-            functionName,
-            Nodes.createProject(
-                plan,
-                Nodes.concatenate(outputs, List.of(marker)),
-                Nodes.concatenate(
-                    values.stream().map(NamedValue::value).toList(),
-                    List.of(Expression.Literal.TRUE))),
-            outputs.stream().map(Column::name).toList(),
-            outputs)
-        .mapVariables(variable -> variable.withRowTypeNames(rowTypeNames).withRowMarker(marker));
+            null, functionName, new PlanNode.Project(plan, assignments), names, outputs)
+        .mapVariables(
+            variable ->
+                variable
+                    .withRowTypeNames(isSoleResult ? names : List.of())
+                    .withRowMarker(marker)
+                    .withCurrentFields(currentFields));
+  }
+
+  /** Appends an assignment of each of {@code values} to a new column, and returns the columns. */
+  private List<Column> assignColumns(List<NamedValue> values, List<Assignment> assignments) {
+    List<Column> columns = new ArrayList<>();
+    for (NamedValue value : values) {
+      columns.add(factory.createColumn(value.name(), value.value().type()));
+      assignments.add(new Assignment(columns.getLast(), value.value()));
+    }
+    return columns;
   }
 
   Source bindRecords(RecordTable table) {

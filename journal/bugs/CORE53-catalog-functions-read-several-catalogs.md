@@ -9,7 +9,6 @@ definitions of two or three commits. 98c91eca has the bug too.
 comes from the same catalog, because it is matched by name. A retry and the analysis before it use the newest catalog.
 On real processes, 52 results of a 20 s run had mixed definitions before the fix, and none of 109 after it.
 
-**Cost and scope.** One small allocation per try; the time was not measured. The analysis of a query precedes that first read, so by the code,
-a query that both reads a view and calls `pg_get_viewdef` on it can get a later definition than the one that it ran. That was not reproduced.
+**Cost and scope.** One small allocation per try; the time was not measured. [LIM28](LIM28-definition-of-the-view-that-ran.md) later made it the catalog of the analysis.
 
 **Test.** `CreateViewTest.evaluatesTheCatalogFunctionsOfAQueryOnOneCatalog`.

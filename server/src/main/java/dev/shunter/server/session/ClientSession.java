@@ -49,7 +49,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,8 +72,11 @@ final class ClientSession implements Session, SessionContext {
   private volatile @Nullable QueryHandle runningQuery;
   private volatile @Nullable SideEffects sideEffects;
 
-  /** Null between tries of queries, and empty until the running try first reads the catalog. */
-  private volatile @Nullable AtomicReference<@Nullable CatalogSnapshot> pinnedCatalog;
+  /** The catalog of the latest analysis in the current request. */
+  private volatile @Nullable CatalogSnapshot analyzedCatalog;
+
+  /** The catalog of the running try's template, or null between tries of queries. */
+  private volatile @Nullable CatalogSnapshot pinnedCatalog;
 
   private boolean isErrorRecorded;
   private @Nullable SettingValues reportedValues;
@@ -177,9 +179,9 @@ final class ClientSession implements Session, SessionContext {
     }
   }
 
-  /** Makes {@link #getCatalog} repeat its next result until {@link #unpinCatalog}. */
+  /** Makes {@link #getCatalog} return the latest analysis' catalog until {@link #unpinCatalog}. */
   void pinCatalog() {
-    pinnedCatalog = new AtomicReference<>();
+    pinnedCatalog = Objects.requireNonNull(analyzedCatalog);
   }
 
   void unpinCatalog() {
@@ -303,8 +305,10 @@ final class ClientSession implements Session, SessionContext {
 
   AnalysisContext createAnalysisContext(List<Type> parameterTypes) {
     SettingValues values = settings.getValues();
+    CatalogSnapshot catalog = views.getCatalog();
+    analyzedCatalog = catalog;
     return new AnalysisContext(
-        views.getCatalog(),
+        catalog,
         values.getSearchPath(),
         values.getTimeZone(),
         parameterTypes,
@@ -395,6 +399,7 @@ final class ClientSession implements Session, SessionContext {
 
   @Override
   public void finishRequest() {
+    analyzedCatalog = null;
     transaction.finishImplicit();
     activity.finishRequest();
     reportSettings();
@@ -423,23 +428,18 @@ final class ClientSession implements Session, SessionContext {
   /** Ownership is matched by name, so it must come from the catalog that the query reads. */
   @Override
   public User getUser() {
-    AtomicReference<@Nullable CatalogSnapshot> pin = pinnedCatalog;
-    CatalogSnapshot catalog = pin == null ? null : pin.get();
-    return user.getUser().withOwnedViews(catalog == null ? views.getCatalog() : catalog);
+    return user.getUser().withOwnedViews(getPinnedOrLatestCatalog());
   }
 
   /** A function or system table sees every change of views that preceded its statement. */
   @Override
   public CatalogSnapshot getCatalog() {
     analysis.updateViews();
-    AtomicReference<@Nullable CatalogSnapshot> pin = pinnedCatalog;
-    if (pin == null) {
-      return views.getCatalog();
-    }
-    if (pin.get() == null) {
-      pin.compareAndSet(null, views.getCatalog());
-    }
-    return Objects.requireNonNull(pin.get());
+    return getPinnedOrLatestCatalog();
+  }
+
+  private CatalogSnapshot getPinnedOrLatestCatalog() {
+    return Objects.requireNonNullElseGet(pinnedCatalog, views::getCatalog);
   }
 
   long getViewRevision() {

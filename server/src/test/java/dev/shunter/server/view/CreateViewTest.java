@@ -111,6 +111,28 @@ class CreateViewTest {
         .containsExactly("SELECT " + value + " AS n");
   }
 
+  /** LIM28. A volatile query is not repeated, and its first catalog function runs after the DDL. */
+  @Test
+  void returnsTheDefinitionOfTheViewThatTheQueryReads() throws Exception {
+    String definition = "SELECT min(id) AS n FROM sales.orders";
+    runSql(analyst, "CREATE VIEW team.a AS " + definition);
+    String text = "SELECT n, pg_get_viewdef('team.a' || pg_sleep(0 * n)) FROM team.a";
+    String expectedRow = runSql(administrator, "TABLE team.a").getFirst() + "|" + definition;
+    try (ExecutorService threads = Executors.newSingleThreadExecutor()) {
+      backend.statementStart = new CompletableFuture<>();
+      Future<List<String>> rows =
+          threads.submit(() -> runSql(administrator, "SET shunter.policy = pull", text));
+      try (Connection observer = nodes[1].connect("admin")) {
+        TestNode.waitUntil(
+            () -> assertThat(backend.statementStart.getNumberOfDependents()).isPositive());
+        runSql(observer, "CREATE OR REPLACE VIEW team.a AS SELECT 77 AS n");
+      } finally {
+        backend.statementStart.complete(true);
+      }
+      assertThat(rows.get()).singleElement().isIn(expectedRow, "77|SELECT 77 AS n");
+    }
+  }
+
   @Test
   void showsEachChangeOnAnotherPlannerAtOnce() throws SQLException {
     runSql(analyst, "CREATE VIEW team.a AS SELECT 0 AS n");

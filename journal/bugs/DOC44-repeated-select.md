@@ -8,9 +8,7 @@ not end beside a writer of new field names, and took a run per field for 40 freq
 **Cause.** `QueryHandle` repeated the query while the columns changed, and a read recorded only its first 1,000 documents
 with an unknown field.
 
-**Fix.** A read records all such documents. New fields repeat a query at most once, and a volatile query never. A field that
-arrives between the two runs appears in the next query, which is part of KA15. A query with `/` on an inferred `bigint`
-still repeats while its columns change. Cost: documents with an unknown field are parsed twice; not measured.
+**Fix.** A read records all such documents. New fields repeat a query a [bounded number of times](LIM13-field-of-the-second-run.md), and a volatile query never. Cost: documents with an unknown field are parsed twice; not measured.
 
-**Test.** `MongoInferredRareFieldTest.returnsARareFieldOfAnOldDocument` and `repeatsAQueryOnlyOnceForNewFields`,
+**Test.** `MongoInferredRareFieldTest.returnsARareFieldOfAnOldDocument` and `refusesAQueryThatMeetsANewFieldInEveryRun`,
 `MongoChangingCollectionsTest.findsAllUnknownFieldsInOneRead`.

@@ -6,6 +6,8 @@
 
 **Cause.** `QueryHandle` repeats a query once for new fields, and does not check the second run.
 
-**Open.**
+**Fix.** Every run is checked. After four runs that each found a new field, the query gets 40001 with the remedies. An unbounded loop would not end ([DOC44](DOC44-repeated-select.md)).
 
-**Test.** `MongoInferredRareFieldTest.returnsAFieldThatOnlyTheSecondRunMeets` is an expected failure.
+**Cost.** Up to four runs instead of two. A field that a concurrent query of the table has found also counts as new.
+
+**Tests.** `MongoInferredRareFieldTest.returnsAFieldThatOnlyTheSecondRunMeets` and `refusesAQueryThatMeetsANewFieldInEveryRun`.

@@ -4,8 +4,11 @@
 
 **Symptom.** For nodes with `holds: []`, `to_jsonb(d) ? 'holds'` is false, and the name gets 42703.
 
-**Cause.** Presumably that an empty list has no element type to infer; this was not traced. MongoDB serves such a field as `jsonb`.
+**Cause.** An empty list has no element type, so `GraphTypes.inferType` proposed no column.
 
-**Open.**
+**Fix.** Such a property gets the stored type name `text []`, which is served as `text[]` and widens to the type of the first other value.
+MongoDB's `unknown` was not used: a planner of an earlier release cannot parse it in a graph, and its whole discovery would fail.
 
-**Test.** `Neo4jInferenceTest.servesAPropertyThatHoldsOnlyEmptyLists` is an expected failure.
+**Cost.** `SELECT *` has the further column. During a rolling upgrade, only an upgraded planner widens it.
+
+**Test.** `Neo4jInferenceTest.servesAPropertyThatHoldsOnlyEmptyLists`.

@@ -11,6 +11,7 @@ import dev.shunter.core.inference.SchemaKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** An administrator's changes of the committed names of inferred columns. */
@@ -34,8 +35,8 @@ public record InferredNameCommands(BackendRegistry backends, CatalogStore store)
   }
 
   /**
-   * Removes the names without a column from the tables of {@code backendName}, or all its entries
-   * if it is no longer configured.
+   * Removes the names without a column from the tables of {@code backendName}, and the entries of
+   * its dropped tables, or all its entries if it is no longer configured.
    */
   public void removeDormantNames(String backendName) {
     store.requireWritable(CatalogTableStore.SECTION);
@@ -52,12 +53,20 @@ public record InferredNameCommands(BackendRegistry backends, CatalogStore store)
         identities.put(columns.key().table(), columns.key().identity());
       }
     }
+    Set<String> droppedNames =
+        isConfigured
+                && backends.getBackend(backendName).getConnector().findInferredSchema()
+                    instanceof InferredSchema schema
+            ? schema.getCatalog().listDroppedTables()
+            : Set.of();
     Map<String, UnaryOperator<InferredTable>> updates = new HashMap<>();
     for (String name : tables.getTables().keySet()) {
       updates.put(
           name,
           entry ->
-              isConfigured ? entry.removeDormantNames(identities.get(name)) : InferredTable.EMPTY);
+              isConfigured && !droppedNames.contains(name)
+                  ? entry.removeDormantNames(identities.get(name))
+                  : InferredTable.EMPTY);
     }
     tables.updateTables(updates);
     backends.refreshTables(List.of(backendName));

@@ -65,7 +65,7 @@ final class CommittedTables {
   }
 
   /** Contacts no peer unless one of {@code updates} changes its entry. */
-  void commitUpdates(Map<String, UnaryOperator<InferredTable>> updates, Set<String> droppedNames) {
+  void commitUpdates(Map<String, UnaryOperator<InferredTable>> updates) {
     Map<String, UnaryOperator<InferredTable>> batch = new HashMap<>();
     long batchCharacterCount = 0;
     for (var entry : updates.entrySet()) {
@@ -89,18 +89,17 @@ final class CommittedTables {
         batchCharacterCount += updated.countCharacters();
       }
       if (batchCharacterCount >= MAXIMUM_CHARACTER_COUNT) {
-        commitBatch(batch, droppedNames);
+        commitBatch(batch);
         batch.clear();
         batchCharacterCount = 0;
       }
     }
     if (!batch.isEmpty()) {
-      commitBatch(batch, droppedNames);
+      commitBatch(batch);
     }
   }
 
-  private void commitBatch(
-      Map<String, UnaryOperator<InferredTable>> batch, Set<String> droppedNames) {
+  private void commitBatch(Map<String, UnaryOperator<InferredTable>> batch) {
     try {
       store.updateTables(batch);
       batch.keySet().forEach(this::recordCommit);
@@ -108,14 +107,7 @@ final class CommittedTables {
       if (failure.getState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
         throw failure;
       }
-      if (droppedNames.isEmpty()) {
-        batch.forEach((name, _) -> refusalReasons.put(name, failure.getMessage() + LIMIT_REMEDY));
-        return;
-      }
-      Map<String, UnaryOperator<InferredTable>> removals = new HashMap<>();
-      droppedNames.forEach(name -> removals.put(name, _ -> InferredTable.EMPTY));
-      store.updateTables(removals);
-      commitBatch(batch, Set.of());
+      batch.forEach((name, _) -> refusalReasons.put(name, failure.getMessage() + LIMIT_REMEDY));
     }
   }
 

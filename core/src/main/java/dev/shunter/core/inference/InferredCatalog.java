@@ -22,6 +22,7 @@ public final class InferredCatalog {
 
   private final Map<SchemaKey, Proposal> proposals = new HashMap<>();
   private volatile CommittedTables tables = new CommittedTables(new MemoryTableStore());
+  private volatile Set<String> droppedTables = Set.of();
 
   /** Must precede the first discovery. */
   public void setStore(InferredTableStore store) {
@@ -31,6 +32,14 @@ public final class InferredCatalog {
   /** Returns the {@link SchemaKey#table} of each entry. */
   public Set<String> listTables() {
     return tables.listNames();
+  }
+
+  /**
+   * Returns the entries whose tables the latest discovery has not found. Views and grants can use
+   * their names, so only an administrator removes them.
+   */
+  public Set<String> listDroppedTables() {
+    return droppedTables;
   }
 
   /** Derives the entry of {@code table} from an earlier release's facts, unless it has one. */
@@ -73,7 +82,7 @@ public final class InferredCatalog {
    * Commits the proposals of {@code keys} in batches, and discards all others. A table that cannot
    * be committed keeps its proposals, and gets a {@linkplain #findRefusalReason reason}.
    *
-   * @param droppedTables the entries to remove if the store is full
+   * @param droppedTables the entries without a table, for {@link #listDroppedTables}
    */
   public void commitProposals(
       Collection<SchemaKey> keys, PathSyntax syntax, Set<String> droppedTables) {
@@ -86,7 +95,8 @@ public final class InferredCatalog {
     Map<String, UnaryOperator<InferredTable>> updates = new LinkedHashMap<>();
     submitted.forEach(
         (key, proposal) -> updates.put(key.table(), createUpdate(key, proposal, syntax, Set.of())));
-    tables.commitUpdates(updates, droppedTables);
+    this.droppedTables = droppedTables;
+    tables.commitUpdates(updates);
     submitted.forEach(this::removeCommittedTypes);
   }
 
@@ -167,7 +177,7 @@ public final class InferredCatalog {
       SchemaKey key, List<String> paths, PathSyntax syntax, Set<String> reservedNames) {
     Map<String, String> types = InferredTypes.createTableTypes(paths);
     var update = createUpdate(key, new Proposal(Set.of(), types), syntax, reservedNames);
-    tables.commitUpdates(Map.of(key.table(), update), Set.of());
+    tables.commitUpdates(Map.of(key.table(), update));
     Map<String, String> names = new LinkedHashMap<>();
     getColumns(key).columns().forEach(table -> names.put(table.path(), table.name()));
     return names;

@@ -10,6 +10,12 @@ public final class InferredTypes {
   /** The type of a field in which only nulls or empty arrays were seen. It widens to any type. */
   public static final String UNKNOWN = "unknown";
 
+  /**
+   * The type of a property in which only empty lists were seen. It widens to any type. With the
+   * space it differs from an inferred {@code text[]}, yet every release parses it as that type.
+   */
+  public static final String EMPTY_LIST = "text []";
+
   /** Ends the type name of a key field in which a null was seen. */
   public static final String NULLABLE_SUFFIX = " null";
 
@@ -46,7 +52,10 @@ public final class InferredTypes {
   static String widenType(String currentName, String proposedName) {
     String current = removeNullableSuffix(currentName);
     String proposed = removeNullableSuffix(proposedName);
-    boolean isWider = current.equals(UNKNOWN) || current.equals(findNarrowerName(proposed));
+    boolean isWider =
+        current.equals(UNKNOWN)
+            || current.equals(EMPTY_LIST)
+            || current.equals(findNarrowerName(proposed));
     boolean isNullable = !current.equals(currentName) || !proposed.equals(proposedName);
     return (isWider ? proposed : current) + (isNullable ? NULLABLE_SUFFIX : "");
   }

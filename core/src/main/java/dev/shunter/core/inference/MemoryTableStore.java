@@ -6,7 +6,15 @@ import java.util.function.UnaryOperator;
 
 /** The store of a connector that runs outside a cluster, as in {@code check-config}. */
 public class MemoryTableStore implements InferredTableStore {
-  private volatile Map<String, InferredTable> tables = Map.of();
+  private volatile Map<String, InferredTable> tables;
+
+  public MemoryTableStore() {
+    this(Map.of());
+  }
+
+  public MemoryTableStore(Map<String, InferredTable> initialTables) {
+    tables = initialTables;
+  }
 
   @Override
   public Map<String, InferredTable> getTables() {

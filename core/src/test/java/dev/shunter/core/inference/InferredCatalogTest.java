@@ -132,22 +132,18 @@ final class InferredCatalogTest {
     assertThat(store.commitCount).isEqualTo(3);
   }
 
-  /** CORE15. */
+  /** CORE15, LIM13. Views and grants can still use the names of a dropped table. */
   @Test
-  void removesDroppedTablesOnlyFromAFullStore() {
-    store.maximumTableCount = 2;
+  void keepsTheNamesOfADroppedTableInAFullStore() {
+    store.maximumTableCount = 1;
     commitPaths(first, KEY, "n");
-    for (String table : List.of("second", "third")) {
-      assertThat(store.getTables()).containsKey("events");
-      SchemaKey key = new SchemaKey(table, "");
-      first.proposeType(key, "n", "text");
-      first.commitProposals(List.of(key), SYNTAX, Set.of("events"));
-    }
-    assertThat(store.getTables()).containsOnlyKeys("second", "third");
+    SchemaKey key = new SchemaKey("second", "");
+    first.proposeType(key, "n", "text");
 
-    commitPaths(first, KEY, "n");
+    first.commitProposals(List.of(key), SYNTAX, Set.of("events"));
 
-    assertThat(first.findUnservedReason(KEY)).contains("the store is full", "remove_dormant_names");
+    assertThat(store.getTables()).containsOnlyKeys("events");
+    assertThat(first.findUnservedReason(key)).contains("the store is full", "remove_dormant_names");
   }
 
   @Test

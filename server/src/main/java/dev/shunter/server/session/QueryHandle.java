@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's query, which follows changes of the catalog and checks grants at every use. */
 final class QueryHandle {
+  /** A writer can add a field during every run. */
+  private static final int MAXIMUM_INFERENCE_RUN_COUNT = 4;
+
   private final ClientSession session;
   private final String text;
   private final List<Type> declaredTypes;
@@ -231,9 +234,7 @@ final class QueryHandle {
       List<@Nullable Object> parameters, CancellationToken cancellation) {
     Map<String, PinnedSnapshot> pinnedSnapshots =
         checkInferredColumns(true, Map.of(), cancellation);
-    // A writer can add a field during every run, so new fields repeat the query at most once.
-    boolean checksNewFields = true;
-    while (true) {
+    for (int runCount = 0; runCount < MAXIMUM_INFERENCE_RUN_COUNT; runCount++) {
       Map<String, PinnedSnapshot> snapshots = pinnedSnapshots;
       QueryResult result =
           session.runCounted(
@@ -241,27 +242,29 @@ final class QueryHandle {
               engine ->
                   engine.execute(
                       new QueryRetries(session, this, parameters, snapshots, cancellation)));
-      if (!discardIfWidened(result, checksNewFields, cancellation)) {
+      if (!discardIfWidened(result, cancellation)) {
         return result;
       }
-      checksNewFields = false;
       pinnedSnapshots = Map.of();
     }
+    throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "inferred columns changed during each of %d runs of the query"
+                .formatted(MAXIMUM_INFERENCE_RUN_COUNT))
+        .withHint("Name the columns instead of * or a whole row, or declare the table's columns.");
   }
 
   /**
    * Closes {@code result} and returns true if a column of an integer division now has a fraction,
-   * which may have arrived between the first search and the query's snapshot, or, with {@code
-   * checksNewFields}, if the query has met a field without a column.
+   * which may have arrived between the first search and the query's snapshot, or if the query has
+   * met a field without a column.
    */
-  private boolean discardIfWidened(
-      QueryResult result, boolean checksNewFields, CancellationToken cancellation) {
+  private boolean discardIfWidened(QueryResult result, CancellationToken cancellation) {
     QueryTemplate template = query.getTemplate();
     if (InferredColumnCheck.listChecks(template).stream()
         .noneMatch(
             check ->
-                check.hasIntegerDivision()
-                    || (checksNewFields && check.isOutdated(session.getServices().backends())))) {
+                check.hasIntegerDivision() || check.isOutdated(session.getServices().backends()))) {
       return false;
     }
     boolean isWidened = true;

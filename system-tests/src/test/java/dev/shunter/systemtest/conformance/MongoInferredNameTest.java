@@ -108,6 +108,18 @@ final class MongoInferredNameTest extends MongoInferredFixture {
     assertFailure("SELECT shunter.rename_column('pg_class', 'oid', 'id')", "42809", "pg_class");
   }
 
+  /** LIM13. */
+  @Test
+  void reusesTheNamesOfADroppedCollectionAfterAnAdministratorHasRemovedThem() throws Exception {
+    String name = createCollection("{user_id: 'flat'}");
+    getCollection(name).drop();
+
+    readValue("learned", "SELECT shunter.remove_dormant_names('store')");
+
+    getCollection(name).insertOne(Document.parse("{user: {id: 'nested'}}"));
+    assertThat(readValue("learned", "SELECT user_id FROM store." + name)).isEqualTo("nested");
+  }
+
   /** OPS303. The restored collection has the older of the two stored versions. */
   @Test
   void removesNoNameOfACollectionThatWasRenamedBack() throws Exception {

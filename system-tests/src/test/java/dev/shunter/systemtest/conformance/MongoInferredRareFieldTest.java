@@ -2,12 +2,12 @@ package dev.shunter.systemtest.conformance;
 
 import static dev.shunter.systemtest.conformance.MongoDeployment.waitUntilServed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -49,7 +49,7 @@ final class MongoInferredRareFieldTest extends MongoInferredFixture {
 
   /** DOC44. Every read of this view meets a field that no earlier read has met. */
   @Test
-  void repeatsAQueryOnlyOnceForNewFields() throws Exception {
+  void refusesAQueryThatMeetsANewFieldInEveryRun() throws Exception {
     String name = "rotating" + collectionCount++;
     getCollection("rotation_source").insertOne(new Document("_id", 1));
     client
@@ -68,10 +68,14 @@ final class MongoInferredRareFieldTest extends MongoInferredFixture {
       try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
           Statement statement = connection.createStatement()) {
         statement.setQueryTimeout(30);
-        try (ResultSet rows = statement.executeQuery("SELECT * FROM store." + name)) {
-          assertThat(rows.next()).isTrue();
-          assertThat(rows.getMetaData().getColumnCount()).isLessThan(100);
-        }
+        assertThatThrownBy(() -> statement.executeQuery("SELECT * FROM store." + name))
+            .hasFieldOrPropertyWithValue("SQLState", "40001");
+        String columnCount =
+            readValue(
+                "learned",
+                "SELECT count(*) FROM information_schema.columns WHERE table_name = '%s'"
+                    .formatted(name));
+        assertThat(Integer.parseInt(columnCount)).isLessThan(100);
       }
     } finally {
       getCollection(name).drop();
@@ -80,7 +84,6 @@ final class MongoInferredRareFieldTest extends MongoInferredFixture {
 
   /** Each read of the view returns one field with a random name, like a writer of new fields. */
   @Test
-  @KnownBug(id = "LIM13", symptom = "the values of the row.*could not find")
   void returnsAFieldThatOnlyTheSecondRunMeets() throws Exception {
     String name = "renaming" + collectionCount++;
     String stage =

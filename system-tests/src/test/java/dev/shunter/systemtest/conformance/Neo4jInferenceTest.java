@@ -70,7 +70,6 @@ final class Neo4jInferenceTest extends Neo4jFixture {
   }
 
   @Test
-  @KnownBug(id = "LIM13", symptom = "the columns of dock.*to contain")
   void servesAPropertyThatHoldsOnlyEmptyLists() {
     runCypher("CREATE (:dock {id: 1, holds: []})");
 
@@ -79,6 +78,11 @@ final class Neo4jInferenceTest extends Neo4jFixture {
         .extracting(TableColumn::name)
         .contains("holds");
     assertThat(harness.readRows("SELECT count(holds) FROM dock")).containsExactly("1");
+
+    runCypher("CREATE (:dock {id: 2, holds: [7, 8]})");
+
+    assertThat(harness.discoverTables().readRows("SELECT sum(holds[2]), count(holds) FROM dock"))
+        .containsExactly("8|2");
   }
 
   /** The first Describe of a statement relies on this check. */

@@ -1,6 +1,7 @@
 package dev.shunter.connector.neo4j.schema;
 
 import dev.shunter.connector.neo4j.bolt.Structure;
+import dev.shunter.core.inference.InferredTypes;
 import dev.shunter.core.type.DeclaredTypes;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -70,6 +71,16 @@ public final class GraphTypes {
     return counts.keySet().stream()
         .max(Comparator.comparing((Type type) -> counts.get(type)).thenComparing(Type::toString))
         .orElse(null);
+  }
+
+  /** As {@link #inferType}, but returns a name, which can be {@link InferredTypes#EMPTY_LIST}. */
+  static @Nullable String inferTypeName(Collection<SampledValue> values) {
+    if (inferType(values) instanceof Type type) {
+      return type.toString();
+    }
+    return values.stream().anyMatch(value -> List.of().equals(value.value()))
+        ? InferredTypes.EMPTY_LIST
+        : null;
   }
 
   /** Returns null unless one of {@code values} fits a wider type, but not {@code type}. */

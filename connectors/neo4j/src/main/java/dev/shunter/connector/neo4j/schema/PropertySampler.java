@@ -8,12 +8,14 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.inference.InferredTypes;
 import dev.shunter.core.inference.SchemaKey;
 import dev.shunter.core.type.Type;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -77,38 +79,39 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
 
   /** Adds new properties with their most frequent type, and widens known ones. */
   private void addSample(SchemaKey schemaKey, Map<String, List<SampledValue>> valuesByProperty) {
-    Map<String, Type> types = getTypes(schemaKey);
+    Map<String, String> typeNames = getTypeNames(schemaKey);
     valuesByProperty.forEach(
         (property, values) -> {
-          Type knownType = types.get(property);
-          Type type =
-              knownType == null
-                  ? GraphTypes.inferType(values)
-                  : GraphTypes.findWiderType(knownType, values);
-          if (type != null
+          String knownName = typeNames.get(property);
+          String typeName =
+              knownName == null || knownName.equals(InferredTypes.EMPTY_LIST)
+                  ? GraphTypes.inferTypeName(values)
+                  : Objects.toString(
+                      GraphTypes.findWiderType(GraphTypes.parseType(knownName), values), null);
+          if (typeName != null
               && !property.equals(ColumnDeclaration.ELEMENT_ID)
-              && (knownType != null || types.size() < MAXIMUM_PROPERTY_COUNT)) {
+              && (knownName != null || typeNames.size() < MAXIMUM_PROPERTY_COUNT)) {
             schema
                 .getCatalog()
-                .proposeType(schemaKey, GraphPaths.PROPERTY_PREFIX + property, type.toString());
-            types.put(property, type);
+                .proposeType(schemaKey, GraphPaths.PROPERTY_PREFIX + property, typeName);
+            typeNames.put(property, typeName);
           }
         });
   }
 
-  /** Returns the committed and the proposed type of each property. */
-  private Map<String, Type> getTypes(SchemaKey schemaKey) {
-    Map<String, Type> types = new TreeMap<>();
+  /** Returns the committed or the proposed type name of each property. */
+  private Map<String, String> getTypeNames(SchemaKey schemaKey) {
+    Map<String, String> typeNames = new TreeMap<>();
     schema
         .getCatalog()
         .getProposedTypes(schemaKey)
         .forEach(
             (path, typeName) -> {
               if (GraphPaths.findProperty(path) instanceof String property) {
-                types.put(property, GraphTypes.parseType(typeName));
+                typeNames.put(property, typeName);
               }
             });
-    return types;
+    return typeNames;
   }
 
   /** Proposes the properties that a query has read; {@code readValues} decide if no sample does. */
@@ -128,7 +131,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
    * Reads the first elements, and if {@code maySurvey}, surveys a table that is new or has grown.
    */
   void sampleTable(SchemaKey schemaKey, TableDeclaration table, boolean maySurvey) {
-    if (getTypes(schemaKey).isEmpty()) {
+    if (getTypeNames(schemaKey).isEmpty()) {
       surveyedCounts.remove(schemaKey);
     }
     String match = "MATCH " + table.formatPattern("entity", "", "");
@@ -205,8 +208,8 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   }
 
   private List<String> listIntegerProperties(SchemaKey schemaKey) {
-    return getTypes(schemaKey).entrySet().stream()
-        .filter(entry -> entry.getValue().equals(Type.BIGINT))
+    return getTypeNames(schemaKey).entrySet().stream()
+        .filter(entry -> GraphTypes.parseType(entry.getValue()).equals(Type.BIGINT))
         .map(Map.Entry::getKey)
         .toList();
   }

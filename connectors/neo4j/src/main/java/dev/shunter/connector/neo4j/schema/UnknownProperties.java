@@ -31,7 +31,7 @@ public final class UnknownProperties {
       List<?> property = (List<?>) element;
       SampledValue value = SampledValue.createSingle(property.getLast());
       if (table.columns().size() + firstValues.size() < PropertySampler.MAXIMUM_PROPERTY_COUNT
-          && GraphTypes.inferType(List.of(value)) != null) {
+          && GraphTypes.inferTypeName(List.of(value)) != null) {
         firstValues.putIfAbsent((String) requireNonNull(property.getFirst()), value);
       }
     }

@@ -6,6 +6,9 @@
 
 **Cause.** `BackendRegistry.obtainBackend` gives the candidate the real `CatalogStore`, and its discovery commits before `rejectRegressions`.
 
-**Open.**
+**Fix.** A reload's new connector writes its inferred columns, primaries and facts to `StagedStores`, which replays them once the file is accepted.
+If another planner has committed other names meanwhile, each query's comparison with the committed columns starts a discovery, as after any concurrent commit.
 
-**Test.** `MongoInferredScopeTest.keepsNoColumnNameOfARejectedReload` is an expected failure.
+**Cost.** An accepted reload waits for those commits. A full catalog is noticed only then, so it no longer rejects the reload.
+
+**Tests.** `MongoInferredScopeTest.keepsNoColumnNameOfARejectedReload`, `StagedStoresTest`.

@@ -6,6 +6,8 @@
 
 **Cause.** `MongoCatalog.discoverRelations` samples every collection in turn, and a query waits only 10 s for that.
 
-**Open.**
+**Fix.** As [SCALE3](SCALE3-slow-discovery.md). An error of the analysis waits for more than the 10 s only if the backend has the name, or a search or a query has proposed other columns.
 
-**Test.** `MongoInferredScopeTest.waitsForASlowDiscoveryOfANewCollection` is an expected failure.
+**Cost.** Such a query waits for up to two discoveries instead of failing, and so does one that ends in HV004 or 40001.
+
+**Test.** `MongoInferredScopeTest.waitsForASlowDiscoveryOfANewCollection`.

@@ -1,6 +1,8 @@
 package dev.shunter.catalog.backend;
 
-import com.google.common.base.Throwables;
+import static dev.shunter.catalog.backend.StatementWaits.waitForRuns;
+import static dev.shunter.catalog.backend.StatementWaits.waitInStatement;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
@@ -14,7 +16,6 @@ import dev.shunter.configuration.BackendConfiguration;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.PeriodicTask;
-import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
@@ -38,7 +39,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -56,7 +56,6 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private static final Duration COLUMN_SEARCH_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SCHEMA_COMMIT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RESUMPTION_DURATION = Duration.ofSeconds(1);
-  private static final int CANCELLATION_POLL_MILLIS = 20;
   private static final int SYSTEM_CONNECTION_LIMIT = 4096;
 
   private final ClusterState cluster;
@@ -76,6 +75,10 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private volatile CatalogSnapshot catalog;
   private @Nullable FragmentDistributor distributor;
   private List<View> views = List.of();
+
+  /** Whether a configuration is in service, so that the next one can be rejected. */
+  private volatile boolean isConfigured;
+
   private volatile SchemaOwners schemaOwners = new SchemaOwners(Map.of(), views);
   private volatile Supplier<Collection<View>> createdViews = List::of;
   private volatile BiConsumer<QueryTemplate, CatalogSnapshot> ownerGrantCheck = (_, _) -> {};
@@ -140,6 +143,8 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
               candidate.discovery.getFirstRun().isDone() || !next.containsValue(candidate));
       throw exception;
     }
+    next.values().forEach(ManagedBackend::commitStagedWrites);
+    isConfigured = true;
     candidates.removeIf(next::containsValue);
     closeCandidates(_ -> true);
     synchronized (this) {
@@ -217,19 +222,61 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
         "\"%s\" is not a PostgreSQL backend with failover_hosts".formatted(name));
   }
 
-  /** Reads the tables of the reachable ones among {@code names} again, and waits briefly. */
+  /**
+   * Reads the tables of the reachable ones among {@code names} again, and waits until that ends,
+   * the backend becomes unavailable, or this thread's statement ends.
+   */
   public void refreshTables(List<String> names) {
-    List<TableDiscovery> discoveries = names.stream().flatMap(this::findDiscovery).toList();
+    startRefreshes(names).forEach(Refresh::waitForCompletion);
+  }
+
+  /**
+   * As {@link #refreshTables}, for a caller that has seen no change. Sampling all inferred tables
+   * can take minutes, so it is awaited in full only if a search or a query has found other columns.
+   */
+  public void refreshTablesSpeculatively(List<String> names) {
+    List<Refresh> refreshes = startRefreshes(names);
+    waitBriefly(refreshes);
+    refreshes.stream().filter(Refresh::mayChangeColumns).forEach(Refresh::waitForCompletion);
+  }
+
+  /**
+   * As {@link #refreshTables}, but awaits a slow discovery only if it may find one of {@code
+   * missingNames}.
+   *
+   * @throws BackendUnavailableException if a backend may have one, and its tables cannot be read
+   */
+  public void refreshMissingTables(List<String> names, List<RelationName> missingNames) {
+    List<Refresh> refreshes = startRefreshes(names);
+    waitBriefly(refreshes);
+    for (Refresh refresh : refreshes) {
+      for (RelationName name : missingNames) {
+        if (!refresh.hasSucceeded()
+            && mayOwnSchema(refresh.managed().backend.getName(), name.schema())
+            && refresh.mayFindRelation(name)) {
+          refresh.requireSuccess();
+        }
+      }
+    }
+  }
+
+  private List<Refresh> startRefreshes(List<String> names) {
+    return names.stream()
+        .flatMap(name -> Stream.ofNullable(backends.get(name)))
+        .map(Refresh::startRefresh)
+        .toList();
+  }
+
+  private static void waitBriefly(List<Refresh> refreshes) {
     waitForRuns(
-        discoveries.stream()
-            .map(discovery -> discovery.requestRunUntilOutage().exceptionally(_ -> null)),
-        discoveries.stream().anyMatch(TableDiscovery::infersSchema)
+        refreshes.stream().map(Refresh::ignoreOutage),
+        refreshes.stream().anyMatch(refresh -> refresh.managed().discovery.infersSchema())
             ? SAMPLING_REFRESH_TIMEOUT
             : REFRESH_TIMEOUT);
   }
 
   /**
-   * As {@link #refreshTables}, but waits for each backend that has a declared schema.
+   * As {@link #refreshTables}, but requires the tables of each backend with a declared schema.
    *
    * @throws BackendUnavailableException if the tables of such a backend cannot be read
    */
@@ -237,7 +284,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     for (String name : names) {
       ManagedBackend managed = backends.get(name);
       if (managed == null || managed.discovery.infersSchema()) {
-        refreshTables(List.of(name));
+        refreshTablesSpeculatively(List.of(name));
       } else {
         requireDiscovery(managed);
       }
@@ -247,15 +294,13 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   /** As {@link #refreshTables}, for the backends in which one of {@code tables} has changed. */
   public void refreshChangedTables(List<Table> tables) {
     var tablesByBackend = Multimaps.index(tables, Table::backend);
-    waitForRuns(
-        tablesByBackend.keySet().stream()
-            .flatMap(
-                name ->
-                    findDiscovery(name)
-                        .map(
-                            discovery ->
-                                discovery.startDefinitionCheck(tablesByBackend.get(name)))),
-        REFRESH_TIMEOUT);
+    tablesByBackend.keySet().stream()
+        .flatMap(
+            name ->
+                findDiscovery(name)
+                    .map(discovery -> discovery.startDefinitionCheck(tablesByBackend.get(name))))
+        .toList()
+        .forEach(StatementWaits::waitInStatement);
   }
 
   /**
@@ -272,10 +317,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   }
 
   private static void requireDiscovery(ManagedBackend managed) {
-    waitInStatement(managed.discovery.requestRunUntilOutage());
-    if (managed.discovery.getFailureReason() instanceof String failure) {
-      throw new BackendUnavailableException(managed.backend.getName(), failure, null);
-    }
+    Refresh.startRefresh(managed).requireSuccess();
   }
 
   /**
@@ -391,7 +433,8 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
       }
     }
     ManagedBackend candidate =
-        new ManagedBackend(name, configuration, cluster, catalogStore, this::publishTables);
+        new ManagedBackend(
+            name, configuration, cluster, catalogStore, isConfigured, this::publishTables);
     if (distributor != null
         && candidate.backend.getConnector() instanceof SplittingConnector connector) {
       connector.setDistributor(distributor);
@@ -462,28 +505,5 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
         discoveries,
         newViews,
         undiscovered);
-  }
-
-  private static void waitForRuns(Stream<CompletableFuture<?>> runs, Duration timeout) {
-    waitInStatement(
-        CompletableFuture.allOf(runs.toArray(CompletableFuture<?>[]::new))
-            .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
-  }
-
-  /** Throws if this thread's statement, if it has one, is cancelled or times out meanwhile. */
-  private static void waitInStatement(CompletableFuture<?> task) {
-    WorkMeter meter = WorkMeter.getCurrent();
-    meter.runBlocking(
-        () -> {
-          while (!task.isDone()) {
-            meter.checkLimits();
-            task.handle((_, _) -> true)
-                .completeOnTimeout(false, CANCELLATION_POLL_MILLIS, TimeUnit.MILLISECONDS)
-                .join();
-          }
-        });
-    if (task.isCompletedExceptionally()) {
-      Throwables.throwIfUnchecked(task.exceptionNow());
-    }
   }
 }

@@ -16,29 +16,43 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A configured backend with its background tasks. */
 final class ManagedBackend implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ManagedBackend.class);
+
   static final Duration RETIREMENT_POLL_INTERVAL = Duration.ofSeconds(5);
 
   final Backend backend;
   final TableDiscovery discovery;
   final HealthMonitor health;
+  private final StagedStores stores = new StagedStores();
   private volatile BackendConfiguration configuration;
 
+  /**
+   * @param isStaged whether nothing may be committed to {@code catalogStore} before {@link
+   *     #commitStagedWrites}
+   */
   ManagedBackend(
       String name,
       BackendConfiguration configuration,
       ClusterState cluster,
       CatalogStore catalogStore,
+      boolean isStaged,
       Consumer<ManagedBackend> onTablesChanged) {
     this.configuration = configuration;
+    if (!isStaged) {
+      stores.commitWrites();
+    }
     backend = new Backend(name, configuration.createConnector(name));
     if (backend.getConnector() instanceof FactRecordingConnector connector) {
-      connector.setFacts(new BackendFacts(name, catalogStore, cluster));
+      connector.setFacts(stores.wrapFacts(new BackendFacts(name, catalogStore, cluster)));
     }
     if (backend.getConnector() instanceof PrimaryTrackingConnector connector) {
-      connector.setPrimaryStore(new CatalogPrimaryStore(catalogStore, name));
+      connector.setPrimaryStore(
+          stores.wrapPrimaryStore(new CatalogPrimaryStore(catalogStore, name)));
     }
     backend.enableMerging();
     backend.getQueue().recordRecovery();
@@ -50,7 +64,8 @@ final class ManagedBackend implements AutoCloseable {
         backend.getConnector().findInferredSchema() instanceof InferredSchema schema
             ? new InferredTableWatcher(
                 schema.getCatalog(),
-                new CatalogTableStore(catalogStore, name, cluster.releasedFacts()),
+                stores.wrapTableStore(
+                    new CatalogTableStore(catalogStore, name, cluster.releasedFacts())),
                 cluster.readiness())
             : null;
     discovery =
@@ -92,6 +107,17 @@ final class ManagedBackend implements AutoCloseable {
 
   String describeUnavailability() {
     return Objects.requireNonNullElse(getStatus().error(), "its tables have not been read yet");
+  }
+
+  /** After a failure, a discovery proposes the changes again, or reports why it cannot. */
+  void commitStagedWrites() {
+    try {
+      stores.commitWrites();
+    } catch (SqlException failure) {
+      LOGGER.warn(
+          "Cannot commit the discovery of backend {}: {}", backend.getName(), failure.getMessage());
+      discovery.requestRun();
+    }
   }
 
   void adoptConfiguration(BackendConfiguration newConfiguration) {

@@ -18,6 +18,7 @@ import dev.shunter.sql.RelationUse;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementText;
 import dev.shunter.sql.UndefinedColumnException;
+import dev.shunter.sql.UndefinedRelationException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -32,11 +33,13 @@ import java.util.stream.Stream;
 
 /** Analyzes a session's statements, and updates the catalog where it may be outdated. */
 final class SessionAnalysis {
-  /** The errors that a new table, column, column type or enum label causes until its discovery. */
+  /** The errors that a change of a table, column or enum causes until its discovery. */
   private static final Set<SqlState> STALE_CATALOG_STATES =
       Set.of(
           SqlState.UNDEFINED_TABLE,
           SqlState.UNDEFINED_COLUMN,
+          SqlState.AMBIGUOUS_COLUMN,
+          SqlState.GROUPING_ERROR,
           SqlState.UNDEFINED_FUNCTION,
           SqlState.UNDEFINED_OBJECT,
           SqlState.DATATYPE_MISMATCH,
@@ -150,7 +153,12 @@ final class SessionAnalysis {
               .toList();
       services.backends().searchColumn(readableTables, undefined.getColumnName());
     }
-    services.backends().refreshTables(findMentionedBackends(text));
+    List<String> backends = findMentionedBackends(text);
+    if (error instanceof UndefinedRelationException undefined) {
+      services.backends().refreshMissingTables(backends, undefined.getCandidateNames());
+    } else {
+      services.backends().refreshTablesSpeculatively(backends);
+    }
   }
 
   /**
@@ -192,7 +200,7 @@ final class SessionAnalysis {
     if (dependsOnAllColumns(cached, text.getText())) {
       services.backends().requireCurrentTables(listBackends(cached));
     } else {
-      services.backends().refreshTables(listBackends(cached));
+      services.backends().refreshTablesSpeculatively(listBackends(cached));
     }
   }
 

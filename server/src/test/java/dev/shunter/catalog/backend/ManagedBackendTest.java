@@ -83,6 +83,7 @@ class ManagedBackendTest {
         new ConfigurationLoader(file, List.of(engine)).loadConfiguration().backends().get("sales"),
         new ClusterState(() -> true, _ -> Collections.emptySortedSet()),
         new CatalogStore(new InMemoryDefinitionStore()),
+        false,
         onTablesChanged);
   }
 }

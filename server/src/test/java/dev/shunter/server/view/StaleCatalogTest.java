@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.UnservedRelation;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import dev.shunter.testing.KnownBug;
@@ -106,21 +107,87 @@ class StaleCatalogTest {
     assertThat(runSql(connection, "TABLE expanded")).isEqualTo(earlierRows);
   }
 
-  /** The discovery takes a minute, or until the query has ended. */
-  @Test
-  @KnownBug(id = "SCALE3", symptom = "relation \"sales.prices\" does not exist")
-  void waitsForASlowDiscoveryOfANewTable() throws SQLException {
+  /** SCALE3. The discovery takes 6 s. */
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE sales.prices", "SELECT added FROM sales.orders"})
+  void waitsForASlowDiscoveryOfANewName(String query) throws SQLException {
     runSql(connection, "TABLE sales.orders");
-    node.backend.discoveryStart =
-        new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.MINUTES);
+    blockDiscovery();
+    node.backend.tableNames = List.of("orders", "salaries", "prices");
+    node.backend.hasAddedColumn = true;
+    var _ = node.backend.discoveryStart.completeOnTimeout(true, 6, TimeUnit.SECONDS);
+    assertThat(runSql(connection, query)).hasSize(10);
+  }
+
+  /** SCALE3. */
+  @Test
+  void waitsForASlowDiscoveryAfterAnExecutionHasMetAChangedTable() throws SQLException {
+    runSql(connection, "TABLE sales.orders");
+    blockDiscovery();
+    node.backend.hasAddedColumn = true;
+    node.backend.statementError = new SnapshotChangedException("sales");
+    CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS)
+        .execute(
+            () -> {
+              node.backend.statementError = null;
+              node.backend.discoveryStart.complete(true);
+            });
+    assertThat(runSql(connection, "SELECT * FROM sales.orders WHERE id = 1"))
+        .containsExactly("1|n,1|1.50|1");
+  }
+
+  /** SCALE3. */
+  @Test
+  void reportsAnAbsentTableDuringADiscoveryAndTimesOutForANewOne() throws SQLException {
+    runSql(connection, "TABLE sales.orders");
+    blockDiscovery();
     try {
-      // A discovery that began before the delay could still find the table.
-      catchState(connection, "SET statement_timeout = '5s'", "TABLE sales.absent");
       node.backend.tableNames = List.of("orders", "salaries", "prices");
-      assertThat(runSql(connection, "RESET statement_timeout", "TABLE sales.prices")).hasSize(10);
+      assertThat(catchState(connection, "TABLE sales.absent")).isEqualTo("42P01");
+      assertThat(catchState(connection, "SET statement_timeout = '5s'", "TABLE sales.prices"))
+          .isEqualTo("57014");
     } finally {
       node.backend.discoveryStart.complete(true);
     }
+  }
+
+  /** SCALE3. */
+  @Test
+  void reportsTheOutageInsteadOfAnUnknownTable() throws SQLException {
+    runSql(connection, "TABLE sales.orders");
+    node.backend.isDown = true;
+    assertThat(catchState(connection, "TABLE sales.prices")).isEqualTo("HV00N");
+  }
+
+  /** SQL201. Without the new column, the aggregate belongs to the outer query. */
+  @Test
+  void discoversAColumnThatTakesOverTheNameOfAnAggregatedOuterColumn() throws SQLException {
+    String query =
+        "SELECT n, (SELECT count(added) FROM sales.orders) FROM (SELECT 1 AS n, 2 AS added) t";
+    assertThat(catchState(connection, query)).isEqualTo("42803");
+    node.backend.hasAddedColumn = true;
+    assertThat(runSql(connection, query)).containsExactly("1|10");
+  }
+
+  /** SQL201. */
+  @Test
+  void discoversThatAnAmbiguousColumnWasRenamed() throws SQLException {
+    String query = "SELECT DISTINCT note FROM sales.orders, (SELECT 'outer' AS note) t";
+    assertThat(catchState(connection, query)).isEqualTo("42702");
+    node.backend.noteColumnName = "remark";
+    assertThat(runSql(connection, query)).containsExactly("outer");
+  }
+
+  /** Returns once a discovery waits for {@code discoveryStart}, so that no earlier one runs. */
+  private void blockDiscovery() {
+    CompletableFuture<Boolean> start = new CompletableFuture<>();
+    node.backend.discoveryStart = start;
+    waitUntil(
+        () -> {
+          catchState(connection, "SET statement_timeout = '1s'", "TABLE sales.absent");
+          assertThat(start.getNumberOfDependents()).isPositive();
+          runSql(connection, "RESET statement_timeout");
+        });
   }
 
   /** USER12. */

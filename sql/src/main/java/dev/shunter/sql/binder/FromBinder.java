@@ -23,6 +23,7 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.UndefinedColumnException;
+import dev.shunter.sql.UndefinedRelationException;
 import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.ViewBarriers;
@@ -173,8 +174,9 @@ final class FromBinder {
           use.plan().columns().subList(0, use.columnNames().size()));
     }
     Creation creation = context.findViewCreation();
-    for (String schema :
-        relation.schema() == null ? context.getSearchPath() : List.of(relation.schema())) {
+    List<String> schemas =
+        relation.schema() == null ? context.getSearchPath() : List.of(relation.schema());
+    for (String schema : schemas) {
       Dependency dependency = creation == null ? null : creation.findDependency(schema, name);
       if ((creation == null || dependency != null)
           && bindCatalogRelation(schema, relation) instanceof Source source) {
@@ -184,16 +186,17 @@ final class FromBinder {
       }
       if (dependency != null) {
         // The view named this relation, so one of a later schema must not take its place.
-        throw new SqlException(
-            SqlState.UNDEFINED_TABLE, "relation " + quote(schema + "." + name) + " does not exist");
+        throw new UndefinedRelationException(
+            "relation " + quote(schema + "." + name) + " does not exist",
+            List.of(new RelationName(schema, name)));
       }
     }
     SqlException error =
-        new SqlException(
-            SqlState.UNDEFINED_TABLE,
+        new UndefinedRelationException(
             "relation "
                 + quote(relation.schema() == null ? name : relation.schema() + "." + name)
-                + " does not exist");
+                + " does not exist",
+            schemas.stream().map(schema -> new RelationName(schema, name)).toList());
     throw relation.schema() == null
         ? error.withHint("Qualify the name with its schema, or add that schema to search_path.")
         : error;

@@ -7,7 +7,6 @@ import com.mongodb.client.model.Updates;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.support.Conditions;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -70,7 +69,6 @@ final class MongoInferredScopeTest extends MongoInferredFixture {
 
   /** The rejected file names another server, whose collection also has the field n. */
   @Test
-  @KnownBug(id = "OPS302", symptom = "column \\S*n\\S* .*was not found")
   void keepsNoColumnNameOfARejectedReload() throws Exception {
     String scans = createCollection("{number: 1}");
     String depots = createCollection("{}");
@@ -109,7 +107,6 @@ final class MongoInferredScopeTest extends MongoInferredFixture {
 
   /** Ten views that take 4 s each make a discovery as slow as 1,000 collections do. */
   @Test
-  @KnownBug(id = "SCALE4", symptom = "relation \"store.arrivals\" does not exist")
   void waitsForASlowDiscoveryOfANewCollection() throws Exception {
     String source = createCollection("{}");
     Document stage =

@@ -4,8 +4,8 @@
 
 **Symptom.** Without `BEGIN`, `DECLARE ...; FETCH ...` in one request gets 25P01. `DISCARD ALL` runs in such a request, where PostgreSQL gives 25001.
 
-**Cause.** `Transaction.requireBlock` knows no implicit transaction block.
+**Cause.** `Transaction.requireBlock` knew no implicit transaction block.
 
-**Open.**
+**Fix.** A simple query of several statements is an implicit block until its end. It allows `DECLARE`, and refuses `DISCARD ALL`, savepoints and `AND CHAIN`. A pipeline of the extended protocol is still no block.
 
-**Test.** `TransactionStateTest.declaresACursorInTheImplicitBlockOfARequest` is an expected failure.
+**Test.** `SessionScriptTest.runsARequestInAnImplicitBlock` compares eight sessions with PostgreSQL.

@@ -4,8 +4,8 @@
 
 **Symptom.** Sequelize 6 cannot connect, since it sends `SET TIME ZONE INTERVAL '+02:00' HOUR TO MINUTE`. `SET TIME ZONE 2` works.
 
-**Cause.** The parser of session commands refuses an interval.
+**Cause.** The parser of session commands refused an interval.
 
-**Open.**
+**Fix.** `IntervalZoneParser` turns the interval into the name that PostgreSQL gives that offset. Offsets beyond 18 hours get 0A000, like numeric ones.
 
-**Test.** `TransactionStateTest.setsTheTimeZoneToAnInterval` is an expected failure.
+**Test.** `SessionScriptTest.setsTheTimeZoneToAnInterval` compares 16 intervals with PostgreSQL.

@@ -4,8 +4,10 @@
 
 **Symptom.** `DROP VIEW totals; COMMIT; CREATE VIEW totals AS SELEC 2` in one request drops the view. In PostgreSQL it has no effect.
 
-**Cause.** `ClientSession.prepareScript` parses each statement only when it runs.
+**Cause.** `ClientSession.prepareScript` parsed each statement only when it runs.
 
-**Open.**
+**Fix.** All statements of such a request, and the queries in them, are parsed before the first runs. Only a syntax error ends the request there. The parser stops at a write or an unsupported construct, so a syntax error behind one in the same statement goes unnoticed: that statement fails in its turn.
 
-**Test.** `TransactionStateTest.runsNoStatementOfARequestWithASyntaxError` is an expected failure.
+**Cost.** The statements of such a request are parsed even if their templates are cached. This was not measured. A request of one statement is unchanged.
+
+**Test.** `SessionScriptTest.runsEarlierStatementsUnlessALaterOneHasASyntaxError` compares each kind of statement with PostgreSQL.

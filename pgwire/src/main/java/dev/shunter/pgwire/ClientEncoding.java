@@ -12,6 +12,9 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
 
 /** The values of {@code client_encoding}: UTF-8, and the single-byte encodings of terminals. */
 public enum ClientEncoding {
@@ -32,6 +35,15 @@ public enum ClientEncoding {
 
   ClientEncoding(String charsetName) {
     charset = Charset.forName(charsetName);
+  }
+
+  /** Ignores case and punctuation in {@code name}, as PostgreSQL does. */
+  public static Optional<ClientEncoding> findByName(String name) {
+    String spelling =
+        name.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]", "").replace("UNICODE", "UTF8");
+    return Arrays.stream(values())
+        .filter(encoding -> encoding.name().replace("_", "").equals(spelling))
+        .findFirst();
   }
 
   Charset getCharset() {
@@ -62,10 +74,14 @@ public enum ClientEncoding {
 
   /** Appends UTF-8 text in this encoding, or throws if a character does not exist in it. */
   void transcodeText(ByteOutput utf8Text, ByteOutput output) {
-    String text = new String(utf8Text.getArray(), 0, utf8Text.size(), UTF_8);
+    output.writeBytes(encodeText(new String(utf8Text.getArray(), 0, utf8Text.size(), UTF_8)));
+  }
+
+  /** Throws SQLSTATE 22P05 if a character of {@code text} does not exist in this encoding. */
+  byte[] encodeText(String text) {
     try {
       ByteBuffer bytes = charset.newEncoder().encode(CharBuffer.wrap(text));
-      output.writeBytes(bytes.array(), 0, bytes.limit());
+      return Arrays.copyOf(bytes.array(), bytes.limit());
     } catch (CharacterCodingException _) {
       throw new SqlException(
           SqlState.UNTRANSLATABLE_CHARACTER,

@@ -304,10 +304,9 @@ final class CommandProcessor {
   private void startPortal(
       String name, Portal portal, SharedStatement statement, CancellationToken cancellation)
       throws IOException {
-    portal.isStarted = true;
     StatementResult result;
     try {
-      result = statement.get().execute(portal.parameters, cancellation);
+      result = registry.startPortal(name, cancellation);
     } catch (SqlException error) {
       if (describedPortal != null) {
         resultWriter.writeRowDescription(statement.get().publishColumns(), portal.resultFormats);
@@ -315,10 +314,7 @@ final class CommandProcessor {
       throw error;
     }
     updateEncoding();
-    if (result instanceof StatementResult.Rows rows) {
-      portal.cursor = new Cursor(rows.columns(), rows.rows(), false);
-      portal.tag = rows.tag();
-      registry.reserveResult(name, rows.rows());
+    if (result instanceof StatementResult.Rows) {
       writePendingDescription();
     } else {
       sendResult(result, cancellation);

@@ -8,6 +8,7 @@ import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** Writes the messages of {@code COPY ... TO STDOUT} in the text, CSV or binary format. */
 final class CopyWriter {
@@ -30,13 +31,11 @@ final class CopyWriter {
     columns = copy.columns();
     format = copy.format();
     isBinary = format.kind() == CopyFormat.Kind.BINARY;
-    nullBytes = format.nullText().getBytes(writer.getEncoding().getCharset());
+    ClientEncoding encoding = Objects.requireNonNullElse(format.encoding(), writer.getEncoding());
+    nullBytes = encoding.encodeText(format.nullText());
     encoder =
         new ValueEncoder(
-            columns,
-            isBinary ? FormatCodes.BINARY : FormatCodes.TEXT,
-            context,
-            writer.getEncoding());
+            columns, isBinary ? FormatCodes.BINARY : FormatCodes.TEXT, context, encoding);
   }
 
   void writeStart() {
@@ -48,7 +47,7 @@ final class CopyWriter {
       writer.begin('d');
       for (int column = 0; column < columns.size(); column++) {
         beginField(column);
-        field.writeBytes(columns.get(column).name().getBytes(writer.getEncoding().getCharset()));
+        field.writeBytes(encoder.encoding().encodeText(columns.get(column).name()));
         endField(false);
       }
       writer.writeByte('\n').end();

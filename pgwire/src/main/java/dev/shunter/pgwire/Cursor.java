@@ -23,6 +23,11 @@ public final class Cursor {
   private Batch batch = NO_BATCH;
   private long batchStart;
 
+  /** The portal, and each fetched range that is still open. */
+  private int referenceCount = 1;
+
+  private Runnable onRelease = () -> {};
+
   Cursor(List<ResultColumn> columns, BatchSource source, boolean isBinary) {
     this.columns = columns;
     this.source = source;
@@ -46,7 +51,10 @@ public final class Cursor {
     position = Math.clamp(newPosition, 0, getRowCount() + 1);
   }
 
-  /** Moves over up to {@code count} following rows and returns them, as a view of the result. */
+  /**
+   * Moves over up to {@code count} following rows and returns them, as a view of the result that
+   * the caller must close.
+   */
   public BatchSource fetchForward(long count) {
     long start = Math.min(position, getRowCount());
     long rowCount = Math.min(count, getRowCount() - start);
@@ -94,8 +102,17 @@ public final class Cursor {
     return source.estimateReaderByteCount();
   }
 
-  void close() {
-    source.close();
+  /** Closes the result, and runs {@code action}, once all fetched ranges are closed too. */
+  void close(Runnable action) {
+    onRelease = action;
+    releaseReference();
+  }
+
+  private void releaseReference() {
+    if (--referenceCount == 0) {
+      source.close();
+      onRelease.run();
+    }
   }
 
   /** Makes {@code batch} the one that holds the zero-based {@code row}; false if there is none. */
@@ -139,8 +156,10 @@ public final class Cursor {
     private final long start;
     private final long rowCount;
     private final boolean isReversed;
+    private boolean isClosed;
 
     RowRange(long start, long rowCount, boolean isReversed) {
+      referenceCount++;
       this.start = start;
       this.rowCount = rowCount;
       this.isReversed = isReversed;
@@ -176,6 +195,11 @@ public final class Cursor {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      if (!isClosed) {
+        isClosed = true;
+        releaseReference();
+      }
+    }
   }
 }

@@ -46,9 +46,17 @@ final class Portal {
     return statement == null ? "" : statement.get().getText();
   }
 
-  void close() {
-    if (cursor != null) {
-      cursor.close();
+  /** Tests whether SQL commands can name this portal: it has a result, or has not run yet. */
+  boolean isCursor() {
+    return cursor != null || !isStarted;
+  }
+
+  /** Runs {@code onRelease} once the result is freed, which a suspended FETCH can delay. */
+  void close(Runnable onRelease) {
+    if (cursor == null) {
+      onRelease.run();
+    } else {
+      cursor.close(onRelease);
     }
     if (statement != null) {
       statement.release();

@@ -1,5 +1,6 @@
 package dev.shunter.pgwire;
 
+import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.BatchSource;
@@ -7,6 +8,7 @@ import dev.shunter.core.vector.ObjectVector;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -95,8 +97,30 @@ public final class StatementRegistry {
     addPortal(name, portal);
   }
 
+  /** Returns the statement of the portal {@code name} if that is bound and has not run. */
+  public @Nullable PreparedStatement findUnstartedStatement(String name) {
+    Portal portal = portals.get(name);
+    return portal == null || portal.isStarted || portal.statement == null
+        ? null
+        : portal.statement.get();
+  }
+
+  /** Runs the statement of a bound portal. The portal owns a result of rows, and is its cursor. */
+  public StatementResult startPortal(String name, CancellationToken cancellation) {
+    Portal portal = getPortal(name);
+    portal.isStarted = true;
+    StatementResult result =
+        Objects.requireNonNull(portal.statement).get().execute(portal.parameters, cancellation);
+    if (result instanceof StatementResult.Rows rows) {
+      portal.cursor = new Cursor(rows.columns(), rows.rows(), false);
+      portal.tag = rows.tag();
+      reserveResult(name, rows.rows());
+    }
+    return result;
+  }
+
   /** Charges the result that the portal {@code name} has got, or closes the portal and throws. */
-  void reserveResult(String name, BatchSource rows) {
+  private void reserveResult(String name, BatchSource rows) {
     long byteCount =
         name.isEmpty()
             ? MemoryBudget.waiveIfSmall(rows.estimateReaderByteCount())
@@ -138,10 +162,17 @@ public final class StatementRegistry {
   public Cursor getCursor(String name) {
     Portal portal = portals.get(name);
     if (portal == null || portal.cursor == null) {
-      throw new SqlException(
-          SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
+      throw createMissingCursorError(name);
     }
     return portal.cursor;
+  }
+
+  /** Throws SQLSTATE 34000 unless the portal {@code name} has a result or has not run yet. */
+  public void requireCursor(String name) {
+    Portal portal = portals.get(name);
+    if (portal == null || !portal.isCursor()) {
+      throw createMissingCursorError(name);
+    }
   }
 
   public List<String> listStatementNames() {
@@ -160,9 +191,9 @@ public final class StatementRegistry {
     }
   }
 
-  /** Closes every portal that has a result. */
+  /** Closes every portal that has a result or has not run yet. */
   public void closeCursors() {
-    closePortalsIf(portal -> portal.cursor != null);
+    closePortalsIf(Portal::isCursor);
   }
 
   /** Returns a number that grows with each new portal. */
@@ -217,7 +248,7 @@ public final class StatementRegistry {
       }
       account.reserveBytes(byteCount);
     } catch (SqlException refusal) {
-      portal.close();
+      releasePortal(portal);
       throw refusal;
     }
     portal.reservedByteCount = byteCount;
@@ -259,8 +290,11 @@ public final class StatementRegistry {
   }
 
   private void releasePortal(Portal portal) {
-    account.reserveBytes(-portal.reservedByteCount);
-    portal.close();
+    portal.close(() -> account.reserveBytes(-portal.reservedByteCount));
+  }
+
+  private static SqlException createMissingCursorError(String name) {
+    return new SqlException(SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
   }
 
   private static SqlException createLimitError(String limit) {

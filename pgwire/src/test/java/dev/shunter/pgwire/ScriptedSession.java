@@ -116,8 +116,8 @@ final class ScriptedSession implements Session {
         List.of(List.of(1L, "tab\t\\ \"é\"\n"), List.of(2L, ""), Arrays.asList(3L, null));
     CopyFormat format =
         isCsv
-            ? new CopyFormat(CopyFormat.Kind.CSV, true, ',', "", '"', '"', Set.of())
-            : new CopyFormat(CopyFormat.Kind.TEXT, false, '\t', "\\N", '"', '"', Set.of());
+            ? new CopyFormat(CopyFormat.Kind.CSV, true, ',', "", '"', '"', Set.of(), null)
+            : new CopyFormat(CopyFormat.Kind.TEXT, false, '\t', "\\N", '"', '"', Set.of(), null);
     return new StatementResult.CopyOut(columns, createSource(columns, rows), format);
   }
 

@@ -106,6 +106,12 @@ public final class TimeZones {
     return createOffset(matcher.group(1).equals("-") ? seconds : -seconds);
   }
 
+  /** Returns the name that PostgreSQL gives a fixed offset, such as {@code <+02>-02}. */
+  public static String formatPosixName(ZoneOffset offset) {
+    String magnitude = offset.getId().replace("Z", "+00").substring(1).replaceFirst(":00$", "");
+    return (offset.getTotalSeconds() < 0 ? "<-%1$s>+%1$s" : "<+%1$s>-%1$s").formatted(magnitude);
+  }
+
   public static ZoneOffset createOffset(long secondsEast) {
     if (Math.abs(secondsEast) > ZoneOffset.MAX.getTotalSeconds()) {
       throw SqlException.createUnsupported("a time zone offset of more than 18 hours");

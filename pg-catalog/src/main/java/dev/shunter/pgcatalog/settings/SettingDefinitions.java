@@ -205,12 +205,8 @@ public final class SettingDefinitions {
   }
 
   private static String normalizeEncoding(String value) {
-    String spelling =
-        value.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]", "").replace("UNICODE", "UTF8");
-    return Arrays.stream(ClientEncoding.values())
+    return ClientEncoding.findByName(value)
         .map(ClientEncoding::name)
-        .filter(name -> name.replace("_", "").equals(spelling))
-        .findFirst()
         .orElseThrow(
             () ->
                 SqlException.createUnsupported("client_encoding \"" + value + "\"")
@@ -221,8 +217,7 @@ public final class SettingDefinitions {
     ZoneId zone = TimeZones.parse(value);
     if (zone instanceof ZoneOffset offset && Doubles.tryParse(value) != null) {
       // A bare number means hours east only here, so it becomes a POSIX zone, as in PostgreSQL.
-      String magnitude = offset.getId().replace("Z", "+00").substring(1).replaceFirst(":00$", "");
-      return (offset.getTotalSeconds() < 0 ? "<-%1$s>+%1$s" : "<+%1$s>-%1$s").formatted(magnitude);
+      return TimeZones.formatPosixName(offset);
     }
     return zone.getId().equalsIgnoreCase(value) ? zone.getId() : value;
   }

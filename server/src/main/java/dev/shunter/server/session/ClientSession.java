@@ -114,6 +114,14 @@ final class ClientSession implements Session, SessionContext {
         StatementAnalyzer.isSingleStatement(text)
             ? List.of(new StatementText(text))
             : runAnalysis(_ -> StatementAnalyzer.splitStatements(text));
+    if (statementTexts.size() > 1) {
+      runAnalysis(
+          _ -> {
+            statementTexts.forEach(StatementAnalyzer::checkSyntax);
+            return statementTexts;
+          });
+      transaction.beginImplicitBlock();
+    }
     for (StatementText statementText : statementTexts) {
       script.add(
           () -> {

@@ -3,6 +3,7 @@ package dev.shunter.server.session;
 import com.google.common.base.Splitter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.pgwire.ClientEncoding;
 import dev.shunter.pgwire.CopyFormat;
 import dev.shunter.pgwire.CopyFormat.Kind;
 import dev.shunter.sql.Statement;
@@ -25,9 +26,6 @@ final class CopyOptions {
   static CopyFormat createFormat(Map<String, String> options, List<String> columnNames) {
     Kind kind = parseKind(options.getOrDefault("format", "text"));
     options.keySet().forEach(name -> requireApplicable(name, kind));
-    if (!options.getOrDefault("encoding", "utf8").matches("(?i)utf-?8")) {
-      throw SqlException.createUnsupported("a COPY encoding other than UTF8");
-    }
     boolean isCsv = kind == Kind.CSV;
     char delimiter = getCharacter(options, "delimiter", isCsv ? ',' : '\t');
     char quote = getCharacter(options, "quote", '"');
@@ -51,7 +49,8 @@ final class CopyOptions {
         getCharacter(options, "escape", quote),
         options.containsKey("force_quote")
             ? findColumns(options.get("force_quote"), columnNames)
-            : Set.of());
+            : Set.of(),
+        options.containsKey("encoding") ? parseEncoding(options.get("encoding")) : null);
   }
 
   private static Kind parseKind(String name) {
@@ -61,6 +60,11 @@ final class CopyOptions {
       case "binary" -> Kind.BINARY;
       default -> throw createInvalidOption("COPY format \"" + name + "\" not recognized");
     };
+  }
+
+  private static ClientEncoding parseEncoding(String name) {
+    return ClientEncoding.findByName(name)
+        .orElseThrow(() -> SqlException.createUnsupported("the COPY encoding \"" + name + "\""));
   }
 
   private static void requireApplicable(String name, Kind kind) {

@@ -25,10 +25,17 @@ final class CursorCommands {
           case RELATIVE -> fetchRowAt(cursor, position + count);
         };
     recorder.recordSuccessOrUndo(
-        fetch.isMove() ? 0 : rows.getRowCount(), () -> cursor.setPosition(position));
-    return fetch.isMove()
-        ? new StatementResult.Command("MOVE " + rows.getRowCount())
-        : new StatementResult.Rows("FETCH", cursor.getColumns(), rows);
+        fetch.isMove() ? 0 : rows.getRowCount(),
+        () -> {
+          rows.close();
+          cursor.setPosition(position);
+        });
+    if (!fetch.isMove()) {
+      return new StatementResult.Rows("FETCH", cursor.getColumns(), rows);
+    }
+    try (rows) {
+      return new StatementResult.Command("MOVE " + rows.getRowCount());
+    }
   }
 
   static StatementResult closeCursor(
@@ -38,7 +45,7 @@ final class CursorCommands {
       registry.closeCursors();
       return new StatementResult.Command("CLOSE CURSOR ALL");
     }
-    registry.getCursor(name);
+    registry.requireCursor(name);
     recorder.recordSuccess(0);
     registry.closePortal(name);
     return new StatementResult.Command("CLOSE CURSOR");

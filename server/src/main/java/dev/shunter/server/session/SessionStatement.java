@@ -4,7 +4,6 @@ import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
-import dev.shunter.pgwire.ClientEncoding;
 import dev.shunter.pgwire.CopyFormat;
 import dev.shunter.pgwire.PreparedStatement;
 import dev.shunter.pgwire.ResultColumn;
@@ -80,7 +79,9 @@ final class SessionStatement implements PreparedStatement {
       case Statement.Show show -> SettingCommands.getColumns(show);
       case Statement.Execute execute -> findPreparedQuery(execute).getColumns();
       case Statement.Fetch fetch when !fetch.isMove() ->
-          registry.getCursor(fetch.name()).getColumns();
+          findBoundQuery(fetch) instanceof SessionStatement bound
+              ? bound.getColumns()
+              : registry.getCursor(fetch.name()).getColumns();
       default -> null;
     };
   }
@@ -97,7 +98,21 @@ final class SessionStatement implements PreparedStatement {
 
   @Override
   public StatementResult execute(List<@Nullable Object> parameters, CancellationToken token) {
+    if (statement instanceof Statement.Fetch fetch && findBoundQuery(fetch) != null) {
+      registry.startPortal(fetch.name(), token);
+    }
     return session.executeStatement(this, parameters, token);
+  }
+
+  /** Returns the query of the portal that {@code fetch} names, if no Execute has started it. */
+  private @Nullable SessionStatement findBoundQuery(Statement.Fetch fetch) {
+    return registry.findUnstartedStatement(fetch.name()) instanceof SessionStatement bound
+            && (bound.statement instanceof Statement.Query
+                || bound.statement instanceof Statement.Execute
+                || bound.statement instanceof Statement.Explain
+                || bound.statement instanceof Statement.Show)
+        ? bound
+        : null;
   }
 
   StatementResult run(List<@Nullable Object> parameters, CancellationToken token) {
@@ -202,10 +217,6 @@ final class SessionStatement implements PreparedStatement {
 
   private StatementResult copyQuery(
       Statement.CopyOut copy, List<@Nullable Object> parameters, CancellationToken token) {
-    if (copy.options().containsKey("encoding")
-        && session.getClientEncoding() != ClientEncoding.UTF8) {
-      throw SqlException.createUnsupported("a COPY encoding other than the client_encoding UTF8");
-    }
     CopyOptions.createFormat(copy.options(), getQuery().getQuery().getTemplate().getOutputNames());
     StatementResult.Rows result =
         copy.isTable() ? readTable(parameters, token) : getQuery().execute(parameters, token);
@@ -260,7 +271,7 @@ final class SessionStatement implements PreparedStatement {
   private StatementResult declareCursor(
       Statement.DeclareCursor declare, List<@Nullable Object> parameters, CancellationToken token) {
     if (!declare.isHeld()) {
-      session.transaction.requireBlock("DECLARE CURSOR");
+      session.transaction.requireAnyBlock("DECLARE CURSOR");
     }
     registry.declareCursor(
         declare.name(),

@@ -40,6 +40,7 @@ final class Transaction {
   private volatile TransactionStatus status = TransactionStatus.IDLE;
   private volatile long startMicros;
   private String isolationLevel = "";
+  private boolean isInImplicitBlock;
 
   Transaction(SessionSettings settings, SessionViews views, ClientConnection connection) {
     this.views = views;
@@ -63,6 +64,11 @@ final class Transaction {
       startMicros = nowMicros;
       isolationLevel = settings.getValues().getValue(SettingDefinitions.DEFAULT_ISOLATION);
     }
+  }
+
+  /** Makes the rest of a request of several statements a block that allows no savepoints. */
+  void beginImplicitBlock() {
+    isInImplicitBlock = true;
   }
 
   void beginBlock() {
@@ -101,6 +107,7 @@ final class Transaction {
   }
 
   void finishImplicit() {
+    isInImplicitBlock = false;
     if (status == TransactionStatus.IDLE) {
       finish(true);
     }
@@ -152,7 +159,13 @@ final class Transaction {
     readBackends.addAll(backends);
   }
 
-  void requireBlock(String command) {
+  void requireAnyBlock(String command) {
+    if (!isInImplicitBlock) {
+      requireBlock(command);
+    }
+  }
+
+  private void requireBlock(String command) {
     if (status == TransactionStatus.IDLE) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
@@ -160,7 +173,7 @@ final class Transaction {
   }
 
   void requireNoBlock(String command) {
-    if (status != TransactionStatus.IDLE) {
+    if (status != TransactionStatus.IDLE || isInImplicitBlock) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot run inside a transaction block");
     }

@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.TestNode;
-import dev.shunter.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
@@ -84,7 +83,6 @@ class TransactionStateTest {
 
   /** The request is parsed as a whole before its first statement runs. */
   @Test
-  @KnownBug(id = "USER308", symptom = "relation \"totals\" does not exist")
   void runsNoStatementOfARequestWithASyntaxError() throws SQLException {
     try (Connection client = node.connect("admin", "preferQueryMode=simple")) {
       runSql(client, "CREATE TEMP VIEW totals AS SELECT 1");
@@ -95,7 +93,6 @@ class TransactionStateTest {
   }
 
   @Test
-  @KnownBug(id = "QRY522", symptom = "the SQLSTATE of the request.*25P01")
   void declaresACursorInTheImplicitBlockOfARequest() throws SQLException {
     try (Connection client = node.connect("admin", "preferQueryMode=simple")) {
       assertThat(catchState(client, "DECLARE numbers CURSOR FOR VALUES (1); FETCH 1 FROM numbers"))
@@ -106,7 +103,6 @@ class TransactionStateTest {
 
   /** Sequelize sends this statement on each new connection. */
   @Test
-  @KnownBug(id = "USER307", symptom = "the SQLSTATE of SET.*0A000")
   void setsTheTimeZoneToAnInterval() throws SQLException {
     assertThat(catchState(connection, "SET TIME ZONE INTERVAL '+02:00' HOUR TO MINUTE"))
         .as("the SQLSTATE of SET")
@@ -116,7 +112,6 @@ class TransactionStateTest {
   }
 
   @Test
-  @KnownBug(id = "USER412", symptom = "a COPY encoding other than the client_encoding UTF8")
   void copiesInTheEncodingOfTheClient() throws Exception {
     try (Connection client = node.connect("admin", "allowEncodingChanges=true")) {
       runSql(client, "SET client_encoding = 'WIN1252'");
@@ -131,7 +126,6 @@ class TransactionStateTest {
 
   /** With a fetch size, pgJDBC suspends the portal of FETCH. */
   @Test
-  @KnownBug(id = "USER309", symptom = "the SQLSTATE of the remaining rows.*XX000")
   void keepsTheRowsOfASuspendedFetchAfterItsCursorIsClosed() throws SQLException {
     connection.setAutoCommit(false);
     runSql(connection, "DECLARE numbers CURSOR FOR SELECT generate_series(1, 20000)");
@@ -147,7 +141,6 @@ class TransactionStateTest {
 
   /** As asyncpg's {@code cursor.forward()} does. */
   @Test
-  @KnownBug(id = "USER306", symptom = "the SQLSTATE of MOVE.*34000")
   void movesInAPortalThatWasBoundButNotExecuted() throws Exception {
     runSql(connection, "BEGIN", "PREPARE series AS SELECT generate_series(1, 10)");
     bindPortal("numbers", "series");
@@ -155,6 +148,24 @@ class TransactionStateTest {
         .as("the SQLSTATE of MOVE")
         .isNull();
     assertThat(runSql(connection, "FETCH 1 FROM numbers")).containsExactly("6");
+  }
+
+  /** USER306. */
+  @ParameterizedTest
+  @ValueSource(strings = {"CLOSE numbers", "CLOSE ALL"})
+  void closesAPortalThatWasBoundButNotExecuted(String command) throws Exception {
+    runSql(connection, "BEGIN", "PREPARE series AS SELECT generate_series(1, 10)");
+    bindPortal("numbers", "series");
+    runSql(connection, command);
+    assertThat(runSql(connection, "SELECT name FROM pg_cursors")).isEmpty();
+  }
+
+  /** USER306. */
+  @Test
+  void fetchesFromAPortalThatWasBoundButNotExecuted() throws Exception {
+    runSql(connection, "BEGIN", "PREPARE series AS SELECT generate_series(1, 10)");
+    bindPortal("numbers", "series");
+    assertThat(runSql(connection, "FETCH 2 FROM numbers")).containsExactly("1", "2");
   }
 
   /** Sends Bind and Flush on pgJDBC's stream, since its API executes each portal that it binds. */

@@ -29,6 +29,7 @@ import dev.shunter.sql.lexer.Token;
 import dev.shunter.sql.parameter.ParameterTable;
 import dev.shunter.sql.parser.QueryParser;
 import dev.shunter.sql.parser.StatementParser;
+import dev.shunter.sql.parser.SyntaxCheck;
 import dev.shunter.sql.rewrite.ClosedViewException;
 import dev.shunter.sql.syntax.TypeName;
 import java.util.ArrayList;
@@ -71,6 +72,31 @@ public final class StatementAnalyzer {
       }
     }
     return statements.isEmpty() ? List.of(new StatementText(source)) : statements;
+  }
+
+  /**
+   * Throws SQLSTATE 42601 if the parser rejects {@code text}. Other errors of the statement, such
+   * as an unsupported command, are left to {@link #analyze}.
+   */
+  public static void checkSyntax(StatementText text) {
+    try {
+      reportErrors(text.source(), () -> PlanningBudget.runPlanning(() -> parseStatement(text)));
+    } catch (SqlException error) {
+      if (error.getState() == SqlState.SYNTAX_ERROR
+          || error.getState() == SqlState.QUERY_CANCELED) {
+        throw error;
+      }
+    }
+  }
+
+  private static List<Token> parseStatement(StatementText text) {
+    List<Token> tokens = tokenizeStatement(text);
+    if (QUERY_STARTS.contains(tokens.getFirst().text())) {
+      QueryParser.parseWholeQuery(text.source(), tokens);
+    } else {
+      SyntaxCheck.checkUtilityStatement(text.source(), tokens);
+    }
+    return tokens;
   }
 
   /** Analyzes one statement; a text with several is a syntax error. */

@@ -94,7 +94,10 @@ final class SessionCommandParser {
     if (!cursor.accept("to") && !cursor.accept("=") && !isSpecial) {
       throw cursor.createUnexpected();
     }
-    cursor.rejectUnsupported("SET TIME ZONE INTERVAL", "interval");
+    if (isSpecial && name.equals("timezone") && cursor.isAt("interval")) {
+      return new Statement.SetSetting(
+          name, List.of(IntervalZoneParser.parseZoneName(cursor)), isLocal);
+    }
     boolean isDefault =
         cursor.accept("default") || (name.equals("timezone") && cursor.accept("local"));
     return new Statement.SetSetting(

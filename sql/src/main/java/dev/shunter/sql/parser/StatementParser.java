@@ -236,6 +236,7 @@ public final class StatementParser {
     if (isBinary) {
       options.put("format", "binary");
     }
+    cursor.expectKind(Kind.END);
     return new Statement.CopyOut(analysis.get(), options, isTable);
   }
 

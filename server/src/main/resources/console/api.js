@@ -18,7 +18,7 @@
  * @typedef {{node: string, connectionCount: number, traffic: Sample[], backends: Backend[]}} NodeLoad
  * @typedef {{modelVersion: number, loads: NodeLoad[], traffic: Sample[], budgets: Budget[], drift: Drift[]}} Overview
  * @typedef {{node: string, pid: number, userName: string, text: string, startedAt: string,
- *   elapsedMs: number, phase: string, awaitedBackends: string[], completedStatementCount: number,
+ *   elapsedMs: number, phase: string, awaitedBackends: string[], queuedBackends?: string[]?, completedStatementCount: number,
  *   statementCount: number, receivedRows: number}} RunningQuery
  * @typedef {{queryId: string, node: string, finishedAt: string, userName: string, text: string,
  *   elapsedMs: number, rowCount: number, errorCode: string?, errorMessage?: string?}} FinishedQuery
@@ -37,10 +37,13 @@
  *   costRatio: number?}} Alternative
  * @typedef {{placement: string, reason: string, operatorMs: number, queueMs: number,
  *   root: PlanNode, alternatives: Alternative[]}} Plan
+ * @typedef {{discardedMs: number, queueMs: number, executionMs: number}} RunTimes
+ * @typedef {{summary: FinishedQuery, query: Query?, plan: Plan?, parameters: string[],
+ *   times?: RunTimes?, discardedPlan?: Plan?}} QueryDetail
  * @typedef {{time: string, runIndex: number, classId: string, oldPlacement: string,
  *   newPlacement: string}} PlanChange
  * @typedef {{templateId: string, text: string, latestQueryId: string, runCount: number,
- *   totalMs: number, changeCount: number, curve: {runCount: number, totalMs: number}[],
+ *   totalMs: number, changeCount: number, curve: {timeMs: number, runCount: number, totalMs: number}[],
  *   changes: PlanChange[]}} Template
  * @typedef {{node: string, template: Template}} NodeTemplate
  * @typedef {{classId: string, planId: string, placement: string?, isBestKnown: boolean,
@@ -56,7 +59,8 @@ const STATUS_TIMEOUT_MILLISECONDS = 4000;
 const warnings = new Set();
 
 export class MissingEntryError extends Error {}
-export class AccessError extends Error {}
+/** The planner has answered, with an error that the message describes. */
+export class RefusalError extends Error {}
 
 /** Returns the warnings about missing planners that responses have carried since the last call. */
 export function takeWarnings() {
@@ -77,13 +81,13 @@ export async function fetchResource(path) {
     warnings.add(warning);
   }
   if (response.status === 401 || response.status === 403) {
-    throw new AccessError(`The planner refuses this sign-in: ${await response.text()} Reload the page to sign in again.`);
+    throw new RefusalError(`The planner refuses this sign-in: ${await response.text()} Reload the page to sign in again.`);
   }
   if (response.status === 404) {
     throw new MissingEntryError("No reachable planner has this entry. It may have expired.");
   }
   if (!response.ok) {
-    throw new Error(await response.text());
+    throw new RefusalError(`The planner refuses this request: ${await response.text()}`);
   }
   return response.json();
 }

@@ -1,6 +1,6 @@
 // @ts-check
 /** @import {Status} from "./api.js" */
-import { AccessError, MissingEntryError, cancelQuery, fetchResource, takeWarnings } from "./api.js";
+import { MissingEntryError, RefusalError, cancelQuery, fetchResource, takeWarnings } from "./api.js";
 import { createSection, formatTime, setSiteNames } from "./elements.js";
 import { createCostPage, createTemplateListPage, createTemplatePage } from "./model-pages.js";
 import { createOverviewPage } from "./overview-page.js";
@@ -45,10 +45,22 @@ function showErrors(messages) {
   errorBanner.hidden = errorBanner.textContent === "";
 }
 
+/**
+ * Each page has its own search, which survives a reload.
+ *
+ * @param {HTMLInputElement} input
+ */
+function getSearchKey(input) {
+  return `${parseRoute().page} ${input.id}`;
+}
+
 function updateNavigation() {
   const { page, id } = parseRoute();
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === `#${page}` ? "page" : null;
+  }
+  for (const input of [userInput, textInput]) {
+    input.value = sessionStorage.getItem(getSearchKey(input)) ?? "";
   }
   userInput.hidden = id !== "" || page !== "queries";
   textInput.hidden = id !== "" || !["queries", "templates"].includes(page);
@@ -74,7 +86,7 @@ async function renderPage() {
   } catch (error) {
     if (renderIndex === renderCount) {
       main.classList.add("stale");
-      const reason = error instanceof AccessError ? error.message : `The planner does not answer (${error}).`;
+      const reason = error instanceof RefusalError ? error.message : `The planner does not answer (${error}).`;
       showErrors([`${reason} The data is from ${formatTime(updateTime)}.`]);
     }
   }
@@ -86,13 +98,24 @@ function shouldRefresh() {
   return liveCheckbox.checked && !document.hidden && !(page === "queries" && id && errorBanner.hidden);
 }
 
-addEventListener("hashchange", () => {
+/** The browser cannot restore the scroll position itself, since the content arrives later. */
+async function openPage() {
+  const scrollPosition = history.state ?? 0;
   main.replaceChildren();
   updateNavigation();
-  renderPage();
-});
-userInput.addEventListener("change", renderPage);
-textInput.addEventListener("change", renderPage);
+  await renderPage();
+  scrollTo(0, scrollPosition);
+}
+
+history.scrollRestoration = "manual";
+addEventListener("hashchange", openPage);
+addEventListener("click", () => history.replaceState(scrollY, ""));
+for (const input of [userInput, textInput]) {
+  input.addEventListener("change", () => {
+    sessionStorage.setItem(getSearchKey(input), input.value);
+    renderPage();
+  });
+}
 main.addEventListener("click", async ({ target }) => {
   // A refresh can move another query's button under the pointer, hence the confirmation.
   if (target instanceof HTMLButtonElement && confirm(target.title)) {
@@ -103,8 +126,7 @@ main.addEventListener("click", async ({ target }) => {
 setInterval(() => {
   ageLabel.textContent = `updated ${Math.round((Date.now() - updateTime) / 1000)} s ago`;
 }, 1000);
-updateNavigation();
-await renderPage();
+await openPage();
 for (;;) {
   await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MILLISECONDS));
   if (shouldRefresh()) {

@@ -23,9 +23,9 @@ export async function createTemplateListPage(filter) {
       "#First run": ([template]) => formatDuration(createCurve(template).points[0][1]),
       "#Now": ([template]) => formatDuration(createCurve(template).points.at(-1)?.[1]),
       "#Total": (group) => formatDuration(sumField(group, "totalMs")),
-      "#Plan changes": (group) => formatNumber(sumField(group, "changeCount")),
+      "#Plan changes": (group) => formatNumber(Math.max(...group.map((template) => template.changeCount))),
     }, ([template]) => template.templateId),
-    createElement("p.note", `Each planner selects its first ${limit} matches, and the sums cover all planners. A curve is that of the planner with the most runs.`)),
+    createElement("p.note", `Each planner selects its first ${limit} matches, and the sums cover all planners. A curve is that of the planner with the most runs. All planners follow one model, so plan changes are those of the planner that saw the most.`)),
   ];
 }
 
@@ -39,6 +39,9 @@ export async function createTemplatePage(templateId) {
   /** @type {{histories: NodeTemplate[], plans: MeasuredPlan[]}} */
   const { histories, plans } = await fetchResource(`templates/${templateId}`);
   const [{ node, template }] = sortByRunCount(histories);
+  /** @param {NodeTemplate} history */
+  const getLatestTime = (history) => history.template.curve.at(-1)?.timeMs ?? 0;
+  const [latest] = histories.toSorted((first, second) => getLatestTime(second) - getLatestTime(first));
   const changes = histories
     .flatMap((history) => history.template.changes.map((change) => ({ ...change, node: history.node })))
     .sort((first, second) => Date.parse(second.time) - Date.parse(first.time));
@@ -52,7 +55,7 @@ export async function createTemplatePage(templateId) {
     createSection(
       `Template ${template.templateId}`,
       createElement("pre", formatQueryText(template.text)),
-      createElement("p.note", createLink(`queries/${template.latestQueryId}`, "Plan of the latest run")),
+      createElement("p.note", createLink(`queries/${latest.template.latestQueryId}`, "Plan of the latest run")),
     ),
     createSection(`Learning curve on ${node}`, chart, createElement("p.note", "A dashed line marks a change of plan.")),
     createSection("Plan changes", createTable(changes, "The plan has not changed.", {

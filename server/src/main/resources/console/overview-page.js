@@ -23,6 +23,9 @@ export async function createOverviewPage() {
       "Planners included": `${loads.length} of ${nodes.length}`,
       "Model version": String(overview.modelVersion),
     }),
+    ...(loads.length < nodes.length
+      ? [createElement("p.note.warning", `The charts have only the traffic of ${loads.map((load) => load.node).join(", ")}, also for earlier times.`)]
+      : []),
     createTrafficCharts(traffic),
     createSection("Backends, over all planners", createTable(backends, "No backends.", {
       Backend: ([backend]) => createSiteLabel(backend.name),
@@ -48,7 +51,7 @@ export async function createOverviewPage() {
       Change: ({ event }) => event.description,
       "#Before": (drift) => formatDriftValue(drift, drift.oldValue),
       "#After": (drift) => formatDriftValue(drift, drift.newValue),
-    }), createElement("p.note", "The last 200 events that this planner has seen since its start.")),
+    }), createElement("p.note", "The last 200 events of each kind that this planner has seen since its start.")),
   ];
 }
 

@@ -1,5 +1,5 @@
 // @ts-check
-/** @import {FinishedQuery, Plan, PlanNode, Query, RunningQuery} from "./api.js" */
+/** @import {FinishedQuery, Plan, PlanNode, Query, QueryDetail, RunningQuery} from "./api.js" */
 import { fetchResource } from "./api.js";
 import {
   applySiteColor, createElement, createLink, createSection, createSiteLabel, createTable, createTiles,
@@ -38,19 +38,25 @@ function createRunningTable(queries) {
   /** @param {RunningQuery} query */
   const getKey = (query) => String(new URLSearchParams({ pid: String(query.pid), startedAt: query.startedAt }));
   return createTable(queries, "None.", {
-    Planner: (query) => query.node,
-    User: (query) => query.userName,
-    Query: (query) => createElement("span.sql", formatQueryText(query.text)),
-    State: (query) => (query.awaitedBackends.length === 0 ? query.phase.toLowerCase() : `waiting for ${query.awaitedBackends.join(", ")}`),
-    "#Statements done": (query) => `${query.completedStatementCount} of ${query.statementCount}`,
-    "#Rows received": (query) => formatNumber(query.receivedRows),
-    "#Elapsed": (query) => formatDuration(query.elapsedMs),
     Action: (query) =>
       Object.assign(createElement("button", "Cancel"), {
         value: getKey(query),
         title: `Cancel this query of ${query.userName}?\n\n${query.text}`,
       }),
+    Planner: (query) => query.node,
+    User: (query) => query.userName,
+    Query: (query) => createElement("span.sql", formatQueryText(query.text)),
+    State: describeState,
+    "#Statements done": (query) => `${query.completedStatementCount} of ${query.statementCount}`,
+    "#Rows received": (query) => formatNumber(query.receivedRows),
+    "#Elapsed": (query) => formatDuration(query.elapsedMs),
   }, getKey);
+}
+
+/** @param {RunningQuery} query */
+function describeState(query) {
+  const waits = query.awaitedBackends.map((name) => `${query.queuedBackends?.includes(name) ? "queued" : "waiting"} for ${name}`);
+  return waits.join(", ") || query.phase.toLowerCase();
 }
 
 /** @param {(FinishedQuery | Query)[]} queries */
@@ -80,8 +86,9 @@ function createResult(query, isExperiment) {
 
 /** @param {string} queryId */
 export async function createQueryPage(queryId) {
-  /** @type {{summary: FinishedQuery, query: Query?, plan: Plan?, parameters: string[]}} */
-  const { summary, query, plan, parameters } = await fetchResource(`queries/${queryId}`);
+  /** @type {QueryDetail} */
+  const detail = await fetchResource(`queries/${queryId}`);
+  const { summary, query, plan } = detail;
   return [
     createSection(
       `Query ${summary.queryId} by ${summary.userName} on ${summary.node} at ${formatTime(summary.finishedAt)}`,
@@ -89,38 +96,35 @@ export async function createQueryPage(queryId) {
       createElement("p", createResult(summary, query?.isExploration ?? false), ` after ${formatDuration(summary.elapsedMs)}`),
       createElement("p.note", query ? createLink(`templates/${query.templateId}`, "Learning curve of this template") : "No plan is recorded."),
     ),
-    ...(query && plan ? createPlanSections(query, plan, parameters) : []),
+    ...(query && plan ? createPlanSections(query, plan, detail) : []),
   ];
 }
 
 /**
  * @param {Query} query
  * @param {Plan} plan
- * @param {string[]} parameters
+ * @param {QueryDetail} detail
  */
-function createPlanSections(query, plan, parameters) {
+function createPlanSections(query, plan, detail) {
+  const { parameters, discardedPlan } = detail;
   return [
+    createTimeSection(query, detail),
     createTiles({
-      Planning: formatDuration(query.planningMs),
-      "Waits for connections": formatDuration(plan.queueMs),
-      Execution: formatDuration(query.executionMs),
       "Predicted execution": formatDuration(query.predictedMs),
-      "Shunter's operators": formatDuration(plan.operatorMs),
-      Replication: formatDuration(query.durabilityMs),
+      "Shunter's operators, over all threads": formatDuration(plan.operatorMs),
       "Rows transferred": formatNumber(query.transferredRows),
     }),
-    createSection("Plan", createElement("pre", parameters.join(", ")), createTable(flattenTree(plan.root, 0), "", {
-      Operator: ({ node, depth }) => createOperatorCell(node, depth),
-      Site: ({ node }) => createSiteLabel(node.site),
-      "#Predicted rows": ({ node }) => formatNumber(node.predictedRows && Math.round(node.predictedRows)),
-      "#Actual rows": ({ node }) => createActualValue(node.actualRows, node.predictedRows, formatNumber),
-      "#Predicted time": ({ node }) => formatDuration(node.predictedMs),
-      "#Actual time": ({ node }) => createActualValue(node.actualMs, node.predictedMs, formatDuration),
-    })),
+    createSection(
+      "Plan",
+      createElement("pre", parameters.join(", ")),
+      createPlanTable(plan),
+      createElement("p.note", "The values are the operators' parameters. A backend's statement numbers its own, and is shown before the values that decide their types are known."),
+    ),
+    ...(discardedPlan ? [createSection("Longest discarded run", createPlanTable(discardedPlan))] : []),
     createSection(
       "Why this plan",
       createElement("p", `${REASON_TEXTS[plan.reason] ?? plan.reason}: `, createElement("code", plan.placement)),
-      createTable(plan.alternatives, "No alternative has been considered yet.", {
+      createTable(plan.alternatives, "No other plan of this class has run recently.", {
         Alternative: (other) => createElement("code", other.placement ?? `plan ${other.planId}`),
         "#Predicted": (other) => formatDuration(other.predictedMs),
         "#Measured": (other) => formatDuration(other.measuredMs),
@@ -128,6 +132,35 @@ function createPlanSections(query, plan, parameters) {
       }),
     ),
   ];
+}
+
+/**
+ * @param {Query} query
+ * @param {QueryDetail} detail
+ */
+function createTimeSection(query, { summary, times }) {
+  const measured = {
+    Planning: query.planningMs,
+    "Discarded runs": times?.discardedMs,
+    "Waits for connections": times?.queueMs,
+    Execution: times?.executionMs ?? query.executionMs,
+    Replication: query.durabilityMs,
+  };
+  const measuredMs = Object.values(measured).reduce((/** @type {number} */ sum, partMs) => sum + (partMs ?? 0), 0);
+  const parts = Object.entries({ ...measured, "Analysis and other waits": Math.max(0, summary.elapsedMs - measuredMs) });
+  return createSection("Elapsed time", createTiles(Object.fromEntries(parts.map(([label, partMs]) => [label, formatDuration(partMs)]))));
+}
+
+/** @param {Plan} plan */
+function createPlanTable(plan) {
+  return createTable(flattenTree(plan.root, 0), "", {
+    Operator: ({ node, depth }) => createOperatorCell(node, depth),
+    Site: ({ node }) => createSiteLabel(node.site),
+    "#Predicted rows": ({ node }) => formatNumber(node.predictedRows && Math.round(node.predictedRows)),
+    "#Actual rows": ({ node }) => createActualValue(node.actualRows, node.predictedRows, formatNumber),
+    "#Predicted time": ({ node }) => formatDuration(node.predictedMs),
+    "#Actual time": ({ node }) => createActualValue(node.actualMs, node.predictedMs, formatDuration),
+  });
 }
 
 /**

@@ -49,9 +49,12 @@ test("shows traffic, plans, templates and costs", async (context) => {
 
   await page.setViewportSize({ width: 480, height: 800 });
   const cancelButton = page.getByRole("button", { name: "Cancel" });
+  // WEB305: the button is visible without scrolling.
+  const buttonBox = await cancelButton.boundingBox();
+  assert.ok(buttonBox.x + buttonBox.width <= 480, "Cancel starts off screen");
   await cancelButton.focus();
   const runningSection = page.locator("section").first();
-  const scrollLeft = await runningSection.evaluate((section) => section.scrollLeft);
+  const scrollLeft = await runningSection.evaluate((section) => ((section.scrollLeft = 50), section.scrollLeft));
   assert.ok(scrollLeft > 0, "the table does not scroll");
   const oldText = await runningSection.textContent();
   await runningSection.filter({ hasNotText: oldText }).waitFor();
@@ -76,7 +79,45 @@ test("shows traffic, plans, templates and costs", async (context) => {
     .evaluateAll((cells) => cells.map((cell) => getComputedStyle(cell).borderLeftColor));
   assert.ok(new Set(colors).size >= 2, "the sites of a cross-backend plan have one colour");
 
+  // WEB301: the parts of the elapsed time add up, apart from their rounding to three digits.
+  async function verifyTimes() {
+    const millisecondsByUnit = { s: 1000, ms: 1, µs: 1e-3, ns: 1e-6 };
+    const parseDuration = (text) => parseFloat(text) * millisecondsByUnit[text.split(" ")[1]];
+    const parts = await page.locator("main > section", { hasText: "Elapsed time" }).locator("strong").allTextContents();
+    const elapsedMs = parseDuration((await page.getByText(/ after \d/).textContent()).split(" after ")[1]);
+    const totalMs = parts.map(parseDuration).reduce((sum, partMs) => sum + partMs);
+    assert.ok(Math.abs(totalMs / elapsedMs - 1) <= 0.011, `the parts ${parts} do not add up to ${elapsedMs} ms`);
+  }
+  await verifyTimes();
+
+  // WEB300: QueryReportTest checks these fields after a real timeout.
+  const json = await page.evaluate(async () => (await fetch(`${location.origin}/api/${location.hash.slice(1)}`)).json());
+  json.discardedPlan = { ...json.plan, root: { ...json.plan.root, nativeText: "stalled_statement", actualMs: 3000 } };
+  json.times.discardedMs += 3000;
+  json.summary.elapsedMs += 3000;
+  await page.route("**/api/queries/*", (route) => route.fulfill({ json }));
+  await page.reload();
+  await verifyPage("fallback", "Longest discarded run", "stalled_statement");
+  await verifyTimes();
+  await page.unroute("**/api/queries/*");
+
+  // WEB25: the search has survived that reload, and Back restores the scroll position.
+  await page.setViewportSize({ width: 1360, height: 300 });
+  await page.getByRole("link", { name: "Queries", exact: true }).click();
+  const lastLink = page.getByText(queryMarker).last();
+  await page.getByText("Latest queries and experiments").waitFor();
+  assert.equal(await search.inputValue(), queryMarker);
+  await lastLink.click();
+  await page.getByText("Why this plan").waitFor();
+  await page.goBack();
+  await page.getByText("Latest queries and experiments").waitFor();
+  await page.waitForFunction(() => scrollY > 300);
+  await page.setViewportSize({ width: 1360, height: 900 });
+
+  // WEB305: a search among queries does not filter the templates.
   await page.getByRole("link", { name: "Templates" }).click();
+  await page.getByText("Templates by total time").waitFor();
+  assert.equal(await search.inputValue(), "");
   await verifyPage("templates", queryMarker);
   await page.getByText(queryMarker).click();
   await verifyPage("template", "mean latency", "Plan changes");
@@ -98,6 +139,11 @@ test("shows traffic, plans, templates and costs", async (context) => {
   await page.route("**/api/**", (route) => route.fulfill({ status: 401, body: "wrong password." }));
   await page.getByRole("alert").getByText("The planner refuses this sign-in: wrong password.").waitFor();
   assert.equal(await page.getByText("The planner does not answer").count(), 0);
+  await page.unroute("**/api/**");
+
+  // WEB303: neither is a planner without a majority.
+  await page.route("**/api/**", (route) => route.fulfill({ status: 503, body: "no majority." }));
+  await page.getByRole("alert").getByText("The planner refuses this request: no majority.").waitFor();
   await page.unroute("**/api/**");
 
   // A route that never responds resembles a paused planner.

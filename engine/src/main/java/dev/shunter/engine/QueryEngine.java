@@ -196,7 +196,8 @@ public final class QueryEngine implements AutoCloseable {
     List<PhysicalPlan> candidates =
         services.log().listEntriesAfter(0).stream()
             .filter(other -> other.classKey() == entry.classKey())
-            .map(other -> other.run().plan())
+            .flatMap(other -> QueryLog.listRetainedRuns(other.run(), other.completion()).stream())
+            .map(RunTrace.Run::plan)
             .distinct()
             .toList();
     return new PlanDescriber(entry.run())

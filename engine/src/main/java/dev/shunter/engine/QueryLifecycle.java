@@ -9,6 +9,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.engine.execution.Attempt;
+import dev.shunter.engine.execution.DiscardedRuns;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.engine.probe.ResultSizeCheck;
@@ -42,6 +43,11 @@ final class QueryLifecycle {
   private final QueryAdmission admission;
   private VersionedModel<Model> model;
   private long planningNanos;
+
+  /** The runs of all requests so far, which a further request discards. */
+  private DiscardedRuns finishedRuns = DiscardedRuns.NONE;
+
+  private DiscardedRuns discardedRuns = DiscardedRuns.NONE;
 
   QueryLifecycle(EngineServices services, RequestSource requests) {
     this.services = services;
@@ -87,6 +93,8 @@ final class QueryLifecycle {
                   attempt.setPinnedSnapshots(request.pinnedSnapshots());
                   requests.getProgress().startAttempt(attempt);
                 });
+    discardedRuns = finishedRuns.addRuns(outcome.trace().getDiscardedRuns());
+    finishedRuns = discardedRuns.addRun(outcome.trace().getLastRun());
     if (outcome.failure() instanceof SqlException error) {
       logQuery(request, decision, outcome, null, 0, error.getState());
     }
@@ -186,6 +194,7 @@ final class QueryLifecycle {
             durabilityNanos,
             outcome.rows() == null ? 0 : outcome.rows().getRowCount(),
             error,
+            discardedRuns,
             new QueryLog.IncumbentTimes(
                 decision.plan().getPlanId(),
                 outcome.sequence().getDiscardedNanos(),

@@ -1,5 +1,7 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.vector.Batch;
+import dev.shunter.core.vector.BatchSink;
 import dev.shunter.segments.read.CopyReads;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +26,7 @@ final class FragmentCounters {
   private @Nullable CopyReads copyReads;
   private boolean isStatementRunning;
   private long statementStartNanos;
+  private volatile boolean isForwarding;
 
   FragmentCounters(int fragmentId, int keySetCount) {
     this.fragmentId = fragmentId;
@@ -65,6 +68,16 @@ final class FragmentCounters {
     return rowCount;
   }
 
+  /** Passes {@code batch} to the downstream operators. */
+  void forwardBatch(Batch batch, BatchSink sink) {
+    isForwarding = true;
+    try {
+      sink.accept(batch);
+    } finally {
+      isForwarding = false;
+    }
+  }
+
   synchronized void setStatementRunning(boolean isRunning) {
     isStatementRunning = isRunning;
     statementStartNanos = System.nanoTime();
@@ -99,6 +112,7 @@ final class FragmentCounters {
         completionCount < executionCount,
         isStatementRunning ? System.nanoTime() - statementStartNanos : 0,
         hitCount,
-        copyReads == null ? 0 : copyReads.getWaitNanos());
+        copyReads == null ? 0 : copyReads.getWaitNanos(),
+        isForwarding);
   }
 }

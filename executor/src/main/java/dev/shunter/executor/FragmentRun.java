@@ -147,7 +147,8 @@ final class FragmentRun {
       counters.recordCompletion();
     } else {
       enforceCap(inputCount, control.inputCap(), scope);
-      Statement statement = new Statement(this, currentLease, scope, sink);
+      Statement statement =
+          new Statement(this, currentLease, scope, batch -> counters.forwardBatch(batch, sink));
       runningStatement = statement;
       try {
         long earlierNanos = counters.getBackendNanos();

@@ -9,6 +9,9 @@ import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.pgwire.ScramVerifier;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,6 +22,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.StringJoiner;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -125,6 +129,19 @@ public final class TestNode implements AutoCloseable {
   public String importUsers(String... options) throws IOException {
     return runCommands(
         "user import " + directory.resolve("users.yaml") + " " + String.join(" ", options));
+  }
+
+  /** Requests a path below {@code /api/} as {@code admin}. */
+  public URLConnection openConsoleResource(String path) throws IOException {
+    URLConnection connection =
+        URI.create("http://127.0.0.1:" + node.getConsolePort() + "/api/" + path)
+            .normalize()
+            .toURL()
+            .openConnection();
+    byte[] credentials = ("admin:" + PASSWORD).getBytes(StandardCharsets.UTF_8);
+    connection.setRequestProperty(
+        "Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
+    return connection;
   }
 
   public Connection connect(String user) throws SQLException {

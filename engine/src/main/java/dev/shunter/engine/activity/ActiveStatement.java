@@ -31,6 +31,7 @@ public record ActiveStatement(
         snapshot.statementCount(),
         snapshot.receivedRows(),
         progress.isPlanVisible(),
-        accountId);
+        accountId,
+        snapshot.queuedBackends());
   }
 }

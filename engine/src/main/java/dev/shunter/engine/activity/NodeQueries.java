@@ -5,8 +5,11 @@ import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.engine.QueryEngine;
+import dev.shunter.engine.execution.RunTrace;
+import dev.shunter.engine.report.PlanDescriber;
 import dev.shunter.engine.report.QueryLog;
 import dev.shunter.engine.report.QueryRecord;
+import dev.shunter.engine.report.RunTimes;
 import dev.shunter.peers.RowList;
 import java.time.Duration;
 import java.time.Instant;
@@ -160,6 +163,10 @@ public final class NodeQueries implements AutoCloseable {
         summarizer.apply(query),
         query,
         engine.describePlan(entry),
-        entry.parameters().formatValues());
+        entry.parameters().formatValues(),
+        RunTimes.createFromEntry(entry),
+        entry.completion().discardedRuns().longestRun() instanceof RunTrace.Run discarded
+            ? new PlanDescriber(discarded).describePlan("discarded", List.of(), null)
+            : null);
   }
 }

@@ -20,4 +20,5 @@ public record RunningQuery(
     int statementCount,
     long receivedRows,
     @NoColumn boolean isPlanVisible,
-    @NoColumn @Nullable String accountId) {}
+    @NoColumn @Nullable String accountId,
+    @NoColumn @Nullable List<String> queuedBackends) {}

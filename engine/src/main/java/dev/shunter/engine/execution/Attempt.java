@@ -37,7 +37,6 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,27 +150,6 @@ public final class Attempt {
   public void setPinnedSnapshots(Map<String, PinnedSnapshot> snapshots) {
     snapshots.forEach(
         (backend, snapshot) -> pinnedSnapshots.put(backend, snapshot.sessionFactory()));
-  }
-
-  /** Lists the statements that the attempt is waiting for. Callable from any thread. */
-  public List<Statement> listPendingStatements() {
-    return listStatements(FragmentStatistics::isPending);
-  }
-
-  private List<Statement> listStatements(Predicate<FragmentStatistics> filter) {
-    RunningPlan current = running;
-    if (current == null) {
-      return List.of();
-    }
-    ExecutionStatistics statistics = current.getStatistics();
-    List<Statement> pending = new ArrayList<>();
-    for (Statement statement : current.plan().getStatements()) {
-      FragmentStatistics fragment = statistics.findFragment(statement.remote().fragmentId());
-      if (fragment != null && filter.test(fragment)) {
-        pending.add(statement);
-      }
-    }
-    return pending;
   }
 
   public BatchSource run() {

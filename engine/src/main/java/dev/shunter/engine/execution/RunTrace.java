@@ -37,12 +37,14 @@ public final class RunTrace {
    * One run of one plan.
    *
    * @param counts the measured value of each of the plan's counts, or -1
+   * @param elapsedNanos {@code wallNanos} without the waits for connections
    */
   public record Run(
       PhysicalPlan plan,
       List<FragmentStatistics> fragments,
       long[] counts,
       long elapsedNanos,
+      long wallNanos,
       long workNanos) {}
 
   private final List<RowSample> rowSamples = new ArrayList<>();
@@ -50,12 +52,13 @@ public final class RunTrace {
   private final Map<String, Usage> usages = new HashMap<>();
   private Map<String, String> snapshotIds = Map.of();
   private Run lastRun;
+  private DiscardedRuns discardedRuns = DiscardedRuns.NONE;
   private int runCount;
   private long elapsedNanos;
   private double pricedWorkNanos;
 
   public RunTrace(PhysicalPlan plan) {
-    lastRun = new Run(plan, List.of(), new long[0], 0, 0);
+    lastRun = new Run(plan, List.of(), new long[0], 0, 0, 0);
   }
 
   /**
@@ -101,8 +104,15 @@ public final class RunTrace {
     }
     // Waiting for a connection says nothing about the plan.
     long activeNanos = Math.max(runNanos - waitNanos, Math.min(runNanos, busyNanos));
+    discardedRuns = discardedRuns.addRun(lastRun);
     lastRun =
-        new Run(plan, statistics.fragments(), collector.collectCounts(), activeNanos, runWorkNanos);
+        new Run(
+            plan,
+            statistics.fragments(),
+            collector.collectCounts(),
+            activeNanos,
+            runNanos,
+            runWorkNanos);
     runCount++;
     elapsedNanos += activeNanos;
     return newRowSamples;
@@ -144,6 +154,11 @@ public final class RunTrace {
 
   public Run getLastRun() {
     return lastRun;
+  }
+
+  /** Returns the runs before the last one. */
+  public DiscardedRuns getDiscardedRuns() {
+    return discardedRuns;
   }
 
   public int getRunCount() {

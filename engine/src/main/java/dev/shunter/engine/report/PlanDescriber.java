@@ -181,7 +181,7 @@ public final class PlanDescriber {
         actual == null ? null : actual.rowCount(),
         statement.time().median() / 1e6,
         createInterval(statement.time(), 1e-6),
-        actual == null ? null : actual.backendNanos() / 1e6,
+        actual == null ? null : (actual.backendNanos() + actual.runningNanos()) / 1e6,
         children);
   }
 

@@ -3,6 +3,7 @@ package dev.shunter.engine.report;
 import com.google.common.collect.Lists;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Texts;
+import dev.shunter.engine.execution.DiscardedRuns;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.planner.Decision;
@@ -38,6 +39,7 @@ public final class QueryLog {
       long durabilityNanos,
       long rowCount,
       @Nullable SqlState error,
+      DiscardedRuns discardedRuns,
       IncumbentTimes incumbent) {}
 
   /** What a run shows about its class's incumbent; {@link QueryRecord} describes the values. */
@@ -101,12 +103,13 @@ public final class QueryLog {
     String text = truncateText(request.text());
     RunTrace.Run run = trace.getLastRun();
     long byteCount =
-        ENTRY_BYTE_COUNT
-            + Texts.estimateTextByteCount(text)
-            + parameters.estimateByteCount()
-            + (long) FRAGMENT_BYTE_COUNT * run.fragments().size()
-            + (long) Long.BYTES * run.counts().length;
-    plans.addReference(run.plan().getRoot());
+        ENTRY_BYTE_COUNT + Texts.estimateTextByteCount(text) + parameters.estimateByteCount();
+    for (RunTrace.Run retained : listRetainedRuns(run, completion)) {
+      byteCount +=
+          (long) FRAGMENT_BYTE_COUNT * retained.fragments().size()
+              + (long) Long.BYTES * retained.counts().length;
+      plans.addReference(retained.plan().getRoot());
+    }
     plans.addReference(parameters.getPlan());
     synchronized (entries) {
       Entry entry =
@@ -134,11 +137,20 @@ public final class QueryLog {
           || (entries.size() > 1 && entryByteCount + plans.getByteCount() > BYTE_LIMIT)) {
         Entry oldest = entries.removeFirst();
         entryByteCount -= oldest.byteCount();
-        plans.removeReference(oldest.run().plan().getRoot());
+        for (RunTrace.Run retained : listRetainedRuns(oldest.run(), oldest.completion())) {
+          plans.removeReference(retained.plan().getRoot());
+        }
         plans.removeReference(oldest.parameters().getPlan());
       }
       return entry;
     }
+  }
+
+  /** Lists an entry's last run, and its longest discarded one if it has any. */
+  public static List<RunTrace.Run> listRetainedRuns(RunTrace.Run lastRun, Completion completion) {
+    return completion.discardedRuns().longestRun() instanceof RunTrace.Run discarded
+        ? List.of(lastRun, discarded)
+        : List.of(lastRun);
   }
 
   public void addExperiment(
@@ -162,6 +174,7 @@ public final class QueryLog {
             0,
             0,
             error,
+            trace.getDiscardedRuns(),
             new IncumbentTimes(decision.plan().getPlanId(), 0, 0, rivalNanos)));
   }
 

@@ -7,6 +7,7 @@ import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentStatistics;
 import dev.shunter.planner.search.PlanAnnotation;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How far one statement has come. Its session's thread writes, and any thread reads. */
@@ -22,11 +23,13 @@ public final class QueryProgress {
   /**
    * The state of the plan that runs for the client.
    *
-   * @param awaitedBackends those at which a statement is queued or running
+   * @param awaitedBackends those at which a statement is queued, or is producing rows
+   * @param queuedBackends those of them at which a statement waits for a connection
    */
   public record Snapshot(
       Phase phase,
       List<String> awaitedBackends,
+      List<String> queuedBackends,
       int completedStatementCount,
       int statementCount,
       long receivedRows) {}
@@ -99,20 +102,28 @@ public final class QueryProgress {
   }
 
   public Snapshot takeSnapshot() {
-    Attempt current = attempt;
-    Attempt.RunningPlan running = current == null ? null : current.getRunningPlan();
-    if (current == null || running == null) {
-      return new Snapshot(phase, List.of(), 0, 0, 0);
+    Attempt.RunningPlan running =
+        attempt instanceof Attempt current ? current.getRunningPlan() : null;
+    if (running == null) {
+      return new Snapshot(phase, List.of(), List.of(), 0, 0, 0);
     }
     List<FragmentStatistics> fragments = running.getStatistics().fragments();
+    List<FragmentStatistics> awaited =
+        fragments.stream().filter(FragmentStatistics::isWaitingForBackend).toList();
     return new Snapshot(
         phase,
-        current.listPendingStatements().stream()
-            .map(statement -> statement.remote().backend())
-            .distinct()
-            .toList(),
+        listBackends(running, awaited.stream()),
+        listBackends(running, awaited.stream().filter(fragment -> fragment.runningNanos() == 0)),
         (int) fragments.stream().filter(FragmentStatistics::isComplete).count(),
         running.plan().getStatements().size(),
         fragments.stream().mapToLong(FragmentStatistics::rowCount).sum());
+  }
+
+  private static List<String> listBackends(
+      Attempt.RunningPlan running, Stream<FragmentStatistics> fragments) {
+    return fragments
+        .map(fragment -> running.plan().getStatement(fragment.fragmentId()).remote().backend())
+        .distinct()
+        .toList();
   }
 }

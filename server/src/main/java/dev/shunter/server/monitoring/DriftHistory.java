@@ -9,8 +9,11 @@ import dev.shunter.model.Model;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.TableStatistics;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +36,9 @@ public final class DriftHistory {
 
   private static final int ENTRY_LIMIT = 200;
 
-  private final Queue<Entry> entries = EvictingQueue.create(ENTRY_LIMIT);
+  /** Frequent events of one kind must not displace the others. */
+  private final Map<String, Queue<Entry>> entriesByKind = new HashMap<>();
+
   private final Instant startTime;
   private Model previousModel = Model.EMPTY;
 
@@ -46,19 +51,25 @@ public final class DriftHistory {
     for (DriftEvent event : ModelViews.listDriftEvents(model, previousModel).reversed()) {
       PlanHistory history = findHistory(model, event);
       boolean isObserved = event.detectedAt().isAfter(startTime);
-      entries.add(
-          new Entry(
-              event,
-              isObserved ? findValue(previousModel, event) : null,
-              isObserved ? findValue(model, event) : null,
-              history == null ? null : QueryLog.formatId(history.templateId())));
+      entriesByKind
+          .computeIfAbsent(event.kind(), _ -> EvictingQueue.create(ENTRY_LIMIT))
+          .add(
+              new Entry(
+                  event,
+                  isObserved ? findValue(previousModel, event) : null,
+                  isObserved ? findValue(model, event) : null,
+                  history == null ? null : QueryLog.formatId(history.templateId())));
     }
     previousModel = model;
   }
 
   /** Returns the entries, newest first. */
   public synchronized List<Entry> listEntries() {
-    return List.copyOf(entries).reversed();
+    return entriesByKind.values().stream()
+        .flatMap(Queue::stream)
+        .sorted(Comparator.comparing(entry -> entry.event().detectedAt()))
+        .toList()
+        .reversed();
   }
 
   private static @Nullable Double findValue(Model model, DriftEvent event) {

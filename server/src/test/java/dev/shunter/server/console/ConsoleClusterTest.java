@@ -11,11 +11,9 @@ import dev.shunter.server.MixedCluster;
 import dev.shunter.server.TestCluster;
 import dev.shunter.server.TestNode;
 import java.net.HttpURLConnection;
-import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,14 +133,6 @@ class ConsoleClusterTest {
   }
 
   private URLConnection openResource(String path) throws Exception {
-    URLConnection connection =
-        URI.create("http://127.0.0.1:" + observer.node.getConsolePort() + "/api/" + path)
-            .normalize()
-            .toURL()
-            .openConnection();
-    byte[] credentials = ("admin:" + TestNode.PASSWORD).getBytes(UTF_8);
-    connection.setRequestProperty(
-        "Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
-    return connection;
+    return observer.openConsoleResource(path);
   }
 }

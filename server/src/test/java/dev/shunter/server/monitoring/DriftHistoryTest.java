@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.ModelDelta;
+import dev.shunter.model.SiteCosts;
 import dev.shunter.model.TableStatistics;
 import java.time.Instant;
 import java.util.List;
@@ -30,6 +31,35 @@ class DriftHistoryTest {
     ModelDelta delta = ModelDelta.createEmpty();
     delta.tables().put(Hashes.hashText(table.name()), table);
     return Model.EMPTY.applyDelta(delta);
+  }
+
+  /** WEB24. */
+  @Test
+  void keepsTheGrowthOfATableAmongManyChangesOfSpeed() {
+    DriftHistory history = new DriftHistory(Instant.EPOCH);
+    Model model = createModel(2, 1000);
+    SiteCosts prior = SiteCosts.createPrior("sales");
+    for (long time = 10; time < 500; time++) {
+      ModelDelta delta = ModelDelta.createEmpty();
+      delta
+          .sites()
+          .put(
+              Hashes.hashText("sales"),
+              new SiteCosts(
+                  "sales",
+                  prior.unitNanos(),
+                  prior.logDeviations(),
+                  0,
+                  prior.traffic(),
+                  time,
+                  time));
+      model = model.applyDelta(delta);
+      history.collectEvents(model);
+    }
+    assertThat(history.listEntries())
+        .hasSize(201)
+        .last()
+        .returns("table", entry -> entry.event().kind());
   }
 
   /** WEB4. */

@@ -1,0 +1,137 @@
+package dev.shunter.server.query;
+
+import static dev.shunter.server.TestNode.runSql;
+import static dev.shunter.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the console's resources say about the time of a query. */
+class QueryReportTest {
+  private StallingBackend backend;
+  private TestNode node;
+
+  @BeforeEach
+  void startNode(@TempDir Path directory) throws Exception {
+    backend = new StallingBackend(directory, 16);
+    node =
+        new TestNode(
+            directory,
+            TestNode.BASE_CONFIGURATION
+                + "  store: {type: stalling, max_connections: 2}\nexploration: {query_share: 0}\n",
+            new MemoryBackend(),
+            backend);
+    waitUntil(() -> runQuery("EXPLAIN SELECT id FROM store.a"));
+  }
+
+  @AfterEach
+  void stopNode() {
+    node.close();
+  }
+
+  /** WEB300 and WEB301. */
+  @Test
+  void accountsForARunThatTimedOut() throws Exception {
+    backend.shouldStall =
+        fragment -> StallingBackend.containsNode(fragment, PlanNode.Aggregate.class);
+    runQuery("SELECT max(parent) FROM store.a WHERE id < 6");
+    String queryId =
+        runQuery("SELECT query_id FROM shunter.queries WHERE reason = 'fallback'").getFirst();
+
+    JsonNode detail = readResource("queries/" + queryId);
+    JsonNode discarded = detail.at("/discardedPlan");
+    assertThat(discarded.at("/placement").asText()).isEqualTo("store(a aggregate)");
+    assertThat(detail.at("/plan/alternatives").findValuesAsText("placement"))
+        .contains("store(a aggregate)");
+    double statementMs =
+        discarded.findParents("nativeText").stream()
+            .mapToDouble(operator -> operator.path("actualMs").asDouble())
+            .max()
+            .orElseThrow();
+    assertThat(statementMs).isPositive();
+    assertThat(detail.at("/times/discardedMs").asDouble()).isGreaterThanOrEqualTo(statementMs);
+    assertThat(
+            Stream.of(
+                    "/query/planningMs",
+                    "/times/discardedMs",
+                    "/times/queueMs",
+                    "/times/executionMs",
+                    "/query/durabilityMs")
+                .mapToDouble(pointer -> detail.requiredAt(pointer).asDouble())
+                .sum())
+        .isLessThanOrEqualTo(detail.at("/summary/elapsedMs").asDouble());
+  }
+
+  /** WEB302. A volatile query gets no fallback. */
+  @Test
+  void distinguishesQueuedFromExecutingStatements() throws Exception {
+    backend.shouldStall = _ -> true;
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (String column : List.of("id", "parent", "id, parent")) {
+        Future<?> _ =
+            clients.submit(() -> runQuery("SELECT random(), " + column + " FROM store.a"));
+      }
+      try {
+        waitUntil(
+            () -> {
+              JsonNode running = readResource("queries").get("running");
+              assertThat(running.findValues("awaitedBackends"))
+                  .map(JsonNode::size)
+                  .containsExactly(1, 1, 1);
+              assertThat(running.findValues("queuedBackends"))
+                  .map(JsonNode::size)
+                  .containsOnly(0, 1);
+            });
+      } finally {
+        backend.resumeStatementsUnless(_ -> false);
+      }
+    }
+  }
+
+  /** WEB22. */
+  @Test
+  void namesNoBackendWhileTheQueryProcessesItsRows() throws Exception {
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> _ = clients.submit(() -> runQuery("SELECT pg_sleep(300), id FROM store.a"));
+      try {
+        waitUntil(
+            () ->
+                assertThat(
+                        runQuery(
+                            "SELECT awaited_backends FROM shunter.running_queries"
+                                + " WHERE received_rows > 0 AND pid <> pg_backend_pid()"))
+                    .containsExactly("{}"));
+      } finally {
+        runQuery(
+            "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid()");
+      }
+    }
+  }
+
+  private List<String> runQuery(String text) throws SQLException {
+    try (Connection connection = node.connect("admin")) {
+      return runSql(connection, text);
+    }
+  }
+
+  private JsonNode readResource(String path) throws IOException {
+    return new ObjectMapper().readTree(node.openConsoleResource(path).getInputStream());
+  }
+}

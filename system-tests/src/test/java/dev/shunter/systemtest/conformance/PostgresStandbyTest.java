@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
 import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
@@ -27,6 +28,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
@@ -406,6 +408,37 @@ final class PostgresStandbyTest {
 
       assertThat(connectionCount).hasValue(1);
       assertThat(readBalance(harness)).isEqualTo("3");
+    }
+  }
+
+  /** LIM21. The check's timeout leaves too little of the limit of silence for the failover. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsAResponseDuringASilentCheckOnlyFromAPromotedStandby(boolean isPromoted)
+      throws Exception {
+    AtomicInteger targetPort = new AtomicInteger(servers.primary.getPort());
+    try (ServerSocket silentServer = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        DroppingProxy proxy = new DroppingProxy(0, targetPort::get, "");
+        ConnectorHarness harness =
+            createHarness(proxy.getPort(), List.of(servers.standby.getPort()))) {
+      Connector connector = harness.getConnector();
+      targetPort.set(silentServer.getLocalPort());
+      proxy.dropConnections();
+      if (isPromoted) {
+        promoteServer(servers.standby);
+      }
+
+      CompletableFuture<?> check =
+          CompletableFuture.runAsync(connector::checkHealth, Thread::startVirtualThread);
+      boolean hasResponse = false;
+      while (!check.isDone()) {
+        hasResponse |= connector.findLastResponseNanos().isPresent();
+        Thread.sleep(10);
+      }
+
+      assertThat(hasResponse).as("a response during the check").isEqualTo(isPromoted);
+      assertThat(check.isCompletedExceptionally()).isEqualTo(!isPromoted);
+      assertThat(connector.findLastResponseNanos()).isEmpty();
     }
   }
 

@@ -42,6 +42,11 @@ record HostRoles(Map<String, HostRole> rolesByHost) {
             .toList();
   }
 
+  /** Tests whether a host was promoted from a standby of {@code accepted}. */
+  boolean hasSuccessor(Primary accepted) {
+    return listPrimaries().stream().anyMatch(primary -> isSuccessor(primary, accepted));
+  }
+
   String describeRoles() {
     return rolesByHost.entrySet().stream()
         .map(

@@ -13,9 +13,11 @@ import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -28,6 +30,9 @@ import org.slf4j.LoggerFactory;
 /** Reads the accepted primary among a backend's hosts, and never a standby. */
 final class PrimaryConnector extends FailoverConnector implements PrimaryTrackingConnector {
   private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryConnector.class);
+  private static final Duration SUCCESSOR_POLL_INTERVAL = Duration.ofMillis(200);
+
+  private record SuccessorResponse(Thread watcher, long nanos) {}
 
   private final PrimaryRecord primaryRecord = new PrimaryRecord();
   private final PostgresCopySource copySource =
@@ -38,6 +43,11 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
 
   /** The process that new sessions expect; null before the first discovery. */
   private volatile @Nullable Primary selectedPrimary;
+
+  /** Null between health checks. */
+  private volatile @Nullable Thread successorWatcher;
+
+  private volatile @Nullable SuccessorResponse successorResponse;
 
   PrimaryConnector(
       String backendName,
@@ -96,14 +106,50 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
 
   @Override
   public void checkHealth() {
+    startOtherReadings();
+    Thread watcher = Thread.startVirtualThread(this::watchForSuccessor);
+    successorWatcher = watcher;
+    try {
+      replaceHostIfDown(Connector::checkHealth);
+      selectPrimary();
+    } finally {
+      successorWatcher = null;
+      watcher.interrupt();
+    }
+  }
+
+  /** A promoted standby proves the backend alive while a check awaits the silent primary. */
+  @Override
+  public OptionalLong findLastResponseNanos() {
+    return successorResponse instanceof SuccessorResponse response
+            && response.watcher().equals(successorWatcher)
+        ? OptionalLong.of(response.nanos())
+        : OptionalLong.empty();
+  }
+
+  /** Reads the other hosts during one health check, until the current host has failed. */
+  private void watchForSuccessor() {
+    try {
+      Thread.sleep(SUCCESSOR_POLL_INTERVAL);
+      while (isServing() && selectedPrimary instanceof Primary current) {
+        startOtherReadings();
+        if (getLatestRoles().hasSuccessor(current)) {
+          successorResponse = new SuccessorResponse(Thread.currentThread(), System.nanoTime());
+        }
+        Thread.sleep(SUCCESSOR_POLL_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      // The check has ended.
+    }
+  }
+
+  private void startOtherReadings() {
     for (Host host : hosts) {
       // The sessions verify the current host, except during a conflict, when none runs.
       if (!host.equals(getHost()) || !isServing()) {
         getRoleReader(host).startBackgroundReading();
       }
     }
-    replaceHostIfDown(Connector::checkHealth);
-    selectPrimary();
   }
 
   @Override

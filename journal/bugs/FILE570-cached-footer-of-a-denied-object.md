@@ -1,9 +1,17 @@
-# FILE570: a cached footer answers for an S3 object that may no longer be read (open)
+# FILE570: a cached footer answered for an S3 object that may no longer be read
 
 **Found by** independent testing of the lake. After a policy denied one object, `count(*)` still included its rows, and filters showed its maximum.
 
 **Cause.** Footers are cached by version, which a policy does not change. A count or a pruned file needs no request.
 
-**Verdict.** Not fixed. The exact fix is one request per file and query, also for each pruned file, which ends the benefit of pruning on S3. The answers are those of the data, and no row is read. The manual states the limit.
+**Fix.** A file whose footer alone supplies rows, as for `count(*)` or partition columns, gets a request for one byte, on statements and on copies. Concurrent queries share it (`FileRights`).
+A statement that skips all its files checks a random one, so a revoked right on a table ends all its answers. A denial discards the file's footer, after which it prunes nothing.
+The local files of Delta and Iceberg tables had the same fault, since their versions come from the log and `chmod` does not change them. Statements check them too.
 
-**Test.** Expected to fail: `StoreFaultTest.answersNoCountFromTheFooterOfADeniedObject`.
+**Cost.** `count(*)` on S3 sends one request per file instead of none, so it takes about as long as a scan of one small column. A look-up that matches no file sends one request.
+
+**Open.** Beside readable files, the statistics of a denied object can still prune it, until a statement needs it. Such an answer is exact and has no row of that object, but its success shows that no row there matches.
+The exact rule is a request for every pruned file. A look-up in 1,000 files would then send 1,000 requests instead of one, as many as without statistics. Delta and Iceberg prune by their logs, for which no right on the file is needed either.
+
+**Test.** In `StoreFaultTest`: `answersNoCountFromTheFooterOfADeniedObject`, `prunesNoTableByTheFootersOfDeniedObjects` and `discardsTheFooterOfAnObjectOnceAReadIsDenied`; `LakeConformanceTest.servesNoCopyOfAFileThatIsDenied`.
+Expected to fail: `StoreFaultTest.prunesNoDeniedObjectBesideAReadableOne`.

@@ -11,8 +11,18 @@ The idle time does not apply to younger files: a rename in the timer tick of the
 Skipping the wait for a new size or footer was rejected, since a second overwrite can follow one that the planner did not see.
 
 **Cost.** File times do not distinguish an overwrite in place from one that truncates first, as pandas and `cp` do. After either, a query waits up to 2 s, and gets 40001 if the file is overwritten more often.
-A complete file that its writer keeps open blocks queries, and fails them with 40001 from 30 s after its last write.
+A complete file that its writer keeps open blocks queries, and fails them with 40001 from 30 s after its last write, unless it was [renamed](FILE812-renamed-open-file.md).
 
-**Limit.** A writer on another machine, in another container or of another user is invisible. If it pauses for over 2 s, or is killed, the file equals one that a finished writer could have left.
+**Second fix.** A writer on another machine, in another container or of another user is invisible, and so is one that was killed. What it leaves has the old footer.
+`BoundsCheckingReader` compares each value that a query reads with its chunk's minimum and maximum, and raises XX001 for one outside them. No finished writer leaves such a value, so no intact file is refused.
+The check needs no memory of the earlier version, so it also works after a restart. It applies to local files whose last write was over 2 s after their creation, or that have no birth time, and ends for a chunk once all its rows have passed.
 
-**Test.** `ConcurrentWriterTest.readsNoMixtureWhileAWriterInPlacePauses`, which replaces a test that required the mixture, and `readsAnOverwrittenFileOnlyAfterTwoIdleSeconds`.
+Refusing a file whose footer is unchanged after a write was rejected: `touch`, and a nightly export of unchanged data, look the same.
+
+**Its cost.** The first scan of such a file boxes each value. An aggregate of three columns and 10 million rows took 1.0 s instead of 0.6 to 0.7 s, and later scans 0.7 s (three files, single runs on a busy machine).
+
+**Open, and impossible.** If the new values lie within the old statistics, the mixture equals the output of a finished writer byte for byte, and file times cannot tell the two apart. The last test builds both files.
+The check also misses nested columns, files without statistics, an overwrite within 2 s of the file's creation, and a query that reads none of the contradicting values.
+
+**Test.** In `ConcurrentWriterTest`: `readsNoMixtureWhileAWriterInPlacePauses`, which replaces a test that required the mixture, `readsAnOverwrittenFileOnlyAfterTwoIdleSeconds` and `refusesAnUnfinishedOverwriteThatContradictsItsFooter`.
+Expected to fail: `readsNoMixtureThatAgreesWithItsFooter`.

@@ -9,6 +9,7 @@
 **Cost.** Such a query, and the barrier of its copy, list all partitions, unless the table declares `columns`. KA11 has measurements of that listing; they were not repeated.
 
 **Limit.** An integer or decimal column keeps its narrower type until the next discovery. Its numbers are the same, but the result's type, its decimal places and the rounding of an average can differ afterwards.
-Verifying those too would end the pruning of listings for nearly every query.
+The table's type depends on every file, and neither S3 nor a file system shows a change below a directory without a listing. So the only exact rule lists the whole table for each query that reads a stored number.
+That is nearly every query, and it would end the narrowed listings on which look-ups in large tables and their copies rely. The answer is that of the types which the catalog shows at the time. `columns` removes the dependence.
 
-**Test.** `LayoutTest.noticesAWiderDateOrRealInAnUnlistedPartition`.
+**Test.** `LayoutTest.noticesAWiderDateOrRealInAnUnlistedPartition`. Expected to fail: `noticesAWiderNumberInAnUnlistedPartition`.

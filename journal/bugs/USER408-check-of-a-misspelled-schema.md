@@ -8,6 +8,8 @@
 
 **Fix.** The check of a backend fails, and names the namespace, if the `schema` of PostgreSQL or the `database` of MongoDB or ClickHouse has no relation, whatever `include` and `exclude` select.
 
-**Cost.** An existing namespace without any table fails the check too; a planner still starts with it. A declared lake column that no file has is still not reported.
+**Cost.** An existing namespace without any table fails the check too; a planner still starts with it.
 
-**Test.** `DistributionTest.failsTheCheckOfAMisspelledSchema`.
+**Lake columns.** A declared column that no file has was NULL without a notice. The check now prints a warning with the files' columns. It does not fail, since declaring a column before its first file is the way to keep a schema stable.
+
+**Test.** `DistributionTest.failsTheCheckOfAMisspelledSchema` and `LayoutTest.warnsOfADeclaredColumnThatNoFileHas`.

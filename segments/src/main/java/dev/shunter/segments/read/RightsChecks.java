@@ -35,7 +35,7 @@ final class RightsChecks {
 
   /**
    * Starts a check of the parts that {@code fragment} reads, or under a limit, notes those that it
-   * reaches. A scan without columns needs none, since a statement answers it from cached metadata.
+   * reaches.
    */
   synchronized void addReads(FragmentRead fragment) {
     if (!(backend.findSource() instanceof PartRights source && source.hasPartRights())) {
@@ -43,9 +43,6 @@ final class RightsChecks {
     }
     for (ScanRead read : fragment.listReads()) {
       TableCopy copy = read.getTableRead().copy();
-      if (read.getScan().getColumns().isEmpty()) {
-        continue;
-      }
       if (fragment.getFragment().isLimitedScan()) {
         read.recordUsedParts(
             reachedParts.computeIfAbsent(

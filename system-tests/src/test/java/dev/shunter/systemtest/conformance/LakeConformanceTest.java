@@ -12,7 +12,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -72,32 +71,39 @@ final class LakeConformanceTest extends ConnectorConformance {
       configuration.put("endpoint", "http://127.0.0.1:" + proxy.getPort());
       try (ConnectorHarness own = new ConnectorHarness("lake", configuration).discoverTables()) {
         own.readRowsFromCopies("SELECT sum(id), sum(pay) FROM payroll");
-        for (String query :
-            List.of("SELECT count(*) FROM payroll", "SELECT pay FROM payroll LIMIT 1")) {
-          own.readRowsFromCopies(query);
-          AtomicInteger requestCount = new AtomicInteger();
-          proxy.setInterceptor(
-              chunk -> {
-                requestCount.addAndGet(chunk.contains(".parquet HTTP") ? 1 : 0);
-                return true;
-              });
-          assertThat(own.readRows(query)).hasSize(1);
-          assertThat(requestCount).as("FILE571: %s", query).hasValueLessThan(5);
-        }
+        String limitedQuery = "SELECT pay FROM payroll LIMIT 1";
+        own.readRowsFromCopies(limitedQuery);
+        AtomicInteger requestCount = new AtomicInteger();
+        proxy.setInterceptor(
+            chunk -> {
+              requestCount.addAndGet(chunk.contains(".parquet HTTP") ? 1 : 0);
+              return true;
+            });
+        assertThat(own.readRows(limitedQuery)).hasSize(1);
+        assertThat(requestCount).as("FILE571").hasValueLessThan(5);
         assertThatALookupPassesAStalledCheck(proxy, own);
         for (int id = 1; id <= 3; id++) {
           proxy.setRewriter(UnaryOperator.identity());
           assertThat(own.readRowsFromCopies("SELECT sum(id), sum(pay) FROM payroll"))
               .containsExactly("780|280");
-          String path = "/payroll/%d.parquet".formatted(id);
-          proxy.setRewriter(
-              chunk -> chunk.contains(path) ? chunk.replace("Signature=", "Signature=0") : chunk);
+          denyObject(proxy, id);
           assertThat(own.readRows("SELECT pay FROM payroll WHERE id = 39")).containsExactly("7");
           String query = "SELECT pay FROM payroll WHERE id = " + id + (id == 2 ? " LIMIT 1" : "");
           assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("403");
         }
+        proxy.setRewriter(UnaryOperator.identity());
+        String count = "SELECT count(*) FROM payroll";
+        assertThat(own.readRowsFromCopies(count)).containsExactly("40");
+        denyObject(proxy, 4);
+        assertThatThrownBy(() -> own.readRows(count)).as("FILE570").hasMessageContaining("403");
       }
     }
+  }
+
+  private static void denyObject(CuttingProxy proxy, int id) {
+    String path = "/payroll/%d.parquet".formatted(id);
+    proxy.setRewriter(
+        chunk -> chunk.contains(path) ? chunk.replace("Signature=", "Signature=0") : chunk);
   }
 
   /** An object store runs no statements. */

@@ -9,6 +9,7 @@ import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.connector.lake.table.DataPaths;
 import dev.shunter.connector.lake.table.LogEntry;
+import dev.shunter.connector.lake.table.PartitionConflicts;
 import dev.shunter.connector.lake.table.TableEntries;
 import dev.shunter.connector.lake.table.TableFiles;
 import dev.shunter.connector.lake.table.TableHandle;
@@ -175,10 +176,17 @@ final class FileFinder {
     if (key.isRecursive()) {
       return List.of();
     }
-    List<Directory> keys =
+    List<DataFile> directories =
         entries.directories().stream()
             .filter(
                 directory -> !directory.object().path().equals(key.prefix()) && canMatch(directory))
+            .toList();
+    // Only the files of one listing are compared with each other.
+    if (fragment.getHandle().stem() != null && PartitionConflicts.hasTwoSpellings(directories)) {
+      return List.of(new Directory(key.prefix(), true));
+    }
+    List<Directory> keys =
+        directories.stream()
             .map(
                 directory ->
                     createKey(

@@ -75,13 +75,15 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
             ? null
             : new IcebergCatalog(backendName, configuration.icebergCatalog());
     formats = new SupportedFormats(catalog, configuration.icebergAssumeCommitted());
+    TableStates tableStates = new TableStates(tableFiles, store);
     resources =
         new LakeResources(
             backendName,
             footers,
             new SharedListings(store),
             tableFiles,
-            new TableStates(tableFiles, store),
+            tableStates,
+            new FileRights(tableStates),
             new KeyIndex());
     copySource = configuration.allowsCopies() ? new LakeCopySource(resources, store) : null;
   }

@@ -12,4 +12,5 @@ record LakeResources(
     SharedListings listings,
     TableFiles tableFiles,
     TableStates tableStates,
+    FileRights fileRights,
     KeyIndex keyIndex) {}

@@ -119,9 +119,8 @@ final class LakeSession implements StateSession {
       LakeSplit.ListingRequest request, FragmentArguments arguments, BatchSink sink) {
     TableScan scan = createScan(request.scan(), arguments, sink);
     List<DataFile> files =
-        findFiles(request.scan(), scan.getZoneTest(), arguments.context()).stream()
-            .filter(scan::canFileMatch)
-            .toList();
+        scan.selectMatchingFiles(
+            findFiles(request.scan(), scan.getZoneTest(), arguments.context()));
     TableHandle table = request.scan().getHandle();
     List<StoredObject> logObjects =
         table.log() == null || files.isEmpty()

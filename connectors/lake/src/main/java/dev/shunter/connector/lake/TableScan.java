@@ -2,6 +2,7 @@ package dev.shunter.connector.lake;
 
 import dev.shunter.connector.lake.parquet.FooterCache;
 import dev.shunter.connector.lake.parquet.MemoryCharge;
+import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.DataFile;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
@@ -39,7 +41,7 @@ final class TableScan {
   /** Files are planned up to this size of their footers and row bitmaps, and then read. */
   private static final long WINDOW_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 128;
 
-  private record ReadTask(FileScan fileScan, List<FileScan.Selection> selections) {}
+  private record ReadTask(DataFile file, FileScan fileScan, List<FileScan.Selection> selections) {}
 
   private final LakeResources resources;
   private final LakeFragment fragment;
@@ -50,7 +52,9 @@ final class TableScan {
   private final FooterCache footers;
   private final ReadScope scope;
   private final BatchSink sink;
+  private final long startNanos = System.nanoTime();
   private Map<StoredObject, LakeSplit.Part> parts = Map.of();
+  private volatile boolean hasReadFile;
   private long remainingOffset;
   private long remainingRowCount = Long.MAX_VALUE;
 
@@ -76,9 +80,47 @@ final class TableScan {
     return zoneTest;
   }
 
-  /** Returns false if the footer of {@code file} is cached and excludes every row. */
-  boolean canFileMatch(DataFile file) {
-    return !footers.containsFile(file.object()) || openFile(file, scope).canMatch(zoneTest);
+  /** Omits the files whose footer is cached and excludes every row. */
+  List<DataFile> selectMatchingFiles(List<DataFile> candidates) {
+    List<DataFile> files =
+        candidates.stream()
+            .filter(
+                file ->
+                    !footers.containsFile(file.object())
+                        || openFile(file, scope).canMatch(zoneTest))
+            .toList();
+    if (files.isEmpty()) {
+      requireRightToRandomFile(candidates);
+    }
+    return files;
+  }
+
+  /** Cached footers must not answer a whole statement after the right to the table is revoked. */
+  private void requireRightToRandomFile(List<DataFile> files) {
+    if (!files.isEmpty()) {
+      requireReadRight(files.get(ThreadLocalRandom.current().nextInt(files.size())), scope);
+    }
+  }
+
+  private void requireReadRight(DataFile file, ReadScope readScope) {
+    if (footers.canOutliveRight(file.object())
+        && !resources.fileRights().canReadFile(new FilePart(file), startNanos, readScope)) {
+      footers.removeFile(file.object());
+      // The new request for the footer reports the store's reason.
+      ParquetFile _ = footers.getFile(file.object(), readScope);
+    }
+  }
+
+  /** Discards the footer of a file that is denied, so that it prunes no later statement. */
+  private void runRead(DataFile file, Runnable read) {
+    try {
+      read.run();
+    } catch (SqlException e) {
+      if (e.getState() == SqlState.INSUFFICIENT_PRIVILEGE) {
+        footers.removeFile(file.object());
+      }
+      throw e;
+    }
   }
 
   /** Reads, of each of {@code files}, only the row groups of its part. */
@@ -88,16 +130,18 @@ final class TableScan {
   }
 
   void scanFiles(List<DataFile> candidates) {
-    Limit limit = fragment.getLimit();
-    if (limit != null) {
+    if (fragment.getLimit() instanceof Limit limit) {
       scanWithLimit(candidates, limit);
-      return;
-    }
-    try (ReadScope statementScope = scope.createChild()) {
-      AtomicInteger nextFileIndex = new AtomicInteger();
-      while (nextFileIndex.get() < candidates.size()) {
-        scanWindow(candidates, nextFileIndex, statementScope);
+    } else {
+      try (ReadScope statementScope = scope.createChild()) {
+        AtomicInteger nextFileIndex = new AtomicInteger();
+        while (nextFileIndex.get() < candidates.size()) {
+          scanWindow(candidates, nextFileIndex, statementScope);
+        }
       }
+    }
+    if (!hasReadFile && remainingRowCount > 0) {
+      requireRightToRandomFile(candidates);
     }
   }
 
@@ -164,7 +208,12 @@ final class TableScan {
 
   private void readTask(ReadTask task, ReadScope readScope, Predicate<Batch> consumer) {
     checkProgress(readScope);
-    task.fileScan().readSelections(task.selections(), consumer);
+    hasReadFile = true;
+    // The footer alone gives the rows of a scan without stored columns.
+    if (task.selections().getFirst().byteCount() == 0) {
+      requireReadRight(task.file(), readScope);
+    }
+    runRead(task.file(), () -> task.fileScan().readSelections(task.selections(), consumer));
   }
 
   private void checkProgress(ReadScope readScope) {
@@ -215,13 +264,15 @@ final class TableScan {
     LakeSplit.Part part = parts.get(file.object());
     List<ReadTask> tasks = new ArrayList<>();
     long taskByteCount = 0;
-    for (FileScan.Selection selection : fileScan.selectRowGroups(zoneTest)) {
+    List<FileScan.Selection> selections = new ArrayList<>();
+    runRead(file, () -> selections.addAll(fileScan.selectRowGroups(zoneTest)));
+    for (FileScan.Selection selection : selections) {
       if (part != null
           && !part.hasRowGroup(selection.rowGroupIndex(), fileScan.getRowGroupCount())) {
         continue;
       }
       if (tasks.isEmpty() || taskByteCount + selection.byteCount() > MAXIMUM_TASK_BYTE_COUNT) {
-        tasks.add(new ReadTask(fileScan, new ArrayList<>()));
+        tasks.add(new ReadTask(file, fileScan, new ArrayList<>()));
         taskByteCount = 0;
       }
       tasks.getLast().selections().add(selection);

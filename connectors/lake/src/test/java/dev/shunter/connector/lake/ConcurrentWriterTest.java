@@ -15,9 +15,11 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -26,6 +28,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -37,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plain tables in a directory, while a program writes one of their files. */
 final class ConcurrentWriterTest {
@@ -259,14 +263,86 @@ final class ConcurrentWriterTest {
     }
   }
 
+  /** LIM10. The file keeps the first version's footer, as after a writer was killed. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "range + %d * 100000",
+        "range * 1.5::DOUBLE + %d * 100000",
+        "-range::DOUBLE - %d * 100000",
+        "chr(97 + %d) || range"
+      })
+  void refusesAnUnfinishedOverwriteThatContradictsItsFooter(String value, @TempDir Path root)
+      throws Exception {
+    Path file = root.resolve("t.parquet");
+    byte[] next = writeTwoVersions(file, value);
+    Thread.sleep(Duration.ofMillis(2100));
+    Files.write(file, Arrays.copyOf(next, next.length / 2), StandardOpenOption.WRITE);
+    try (Connector lake = LakeFixture.openDirectory(root)) {
+      Scan overwrittenScan = createScan(lake, "t");
+      assertThatThrownBy(() -> readRows(lake, overwrittenScan))
+          .hasMessageContainingAll("t.parquet", "statistics", "overwrit")
+          .isInstanceOfSatisfying(
+              SqlException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.DATA_CORRUPTED));
+      Files.write(file, next, StandardOpenOption.WRITE);
+      assertThat(readRows(lake, overwrittenScan)).hasSize(10_000);
+    }
+  }
+
+  /** LIM10. A finished writer leaves the bytes that the interrupted one does. */
+  @Test
+  @KnownBug(id = "LIM10", symptom = "the rows of the interrupted overwrite")
+  void readsNoMixtureThatAgreesWithItsFooter(@TempDir Path root) throws Exception {
+    String value = "CASE range WHEN 0 THEN 0 WHEN 1 THEN 99999 ELSE range + %s END";
+    Path file = root.resolve("t.parquet");
+    Path finishedFile = root.resolve("finished.parquet");
+    byte[] next = writeTwoVersions(file, value);
+    writeColumn(finishedFile, value.formatted("(range < 5000)::INTEGER"));
+    byte[] finished = Files.readAllBytes(finishedFile);
+    Thread.sleep(Duration.ofMillis(2100));
+    Files.write(
+        file, Arrays.copyOf(next, Arrays.mismatch(next, finished)), StandardOpenOption.WRITE);
+    assertThat(file).hasSameBinaryContentAs(finishedFile);
+    try (Connector lake = LakeFixture.openDirectory(root)) {
+      List<String> mixedRows = readRows(lake, createScan(lake, "finished"));
+      assertThat(readRows(lake, createScan(lake, "t")).equals(mixedRows))
+          .as("the rows of the interrupted overwrite")
+          .isFalse();
+    }
+  }
+
+  /** FILE812. */
+  @Test
+  void readsACompleteFileThatIsRenamedBeforeItsWriterClosesIt(@TempDir Path root) throws Exception {
+    Path file = root.resolve("t.parquet");
+    Path stagedFile = root.resolve("_staged.parquet");
+    byte[] next = writeTwoVersions(file);
+    try (Connector lake = LakeFixture.openDirectory(root);
+        var writer = Files.newOutputStream(stagedFile)) {
+      Scan replacedScan = createScan(lake, "t");
+      Thread.sleep(Duration.ofMillis(50));
+      writer.write(next);
+      Files.move(stagedFile, file, StandardCopyOption.ATOMIC_MOVE);
+      assertThat(readRows(lake, replacedScan)).startsWith("1").endsWith("19999");
+    }
+  }
+
   /** Writes even numbers to {@code file}, and returns the content of a file of odd ones. */
   private static byte[] writeTwoVersions(Path file) throws Exception {
+    return writeTwoVersions(file, "range * 2 + %d");
+  }
+
+  /** {@code valueFormat} is an expression of {@code range}, and of the version, which is 0 or 1. */
+  private static byte[] writeTwoVersions(Path file, String valueFormat) throws Exception {
     Path nextFile = file.resolveSibling("_next.parquet");
-    String query = "SELECT range * 2 + %d AS v FROM range(10000)";
-    writeQuery(file, query.formatted(0), "COMPRESSION uncompressed");
-    writeQuery(nextFile, query.formatted(1), "COMPRESSION uncompressed");
+    writeColumn(file, valueFormat.formatted(0));
+    writeColumn(nextFile, valueFormat.formatted(1));
     // A write within the resolution of the birth time would count as a part of the file's creation.
     Thread.sleep(Duration.ofMillis(50));
     return Files.readAllBytes(nextFile);
+  }
+
+  private static void writeColumn(Path file, String value) throws Exception {
+    writeQuery(file, "SELECT " + value + " AS v FROM range(10000)", "COMPRESSION uncompressed");
   }
 }

@@ -16,6 +16,7 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
 import java.io.IOException;
@@ -216,6 +217,31 @@ final class ExportDirectoryTest {
         "orders_2025_01 orders_25_01",
         "orders_20250115 orders_250115",
         "month=01/part-0 month=1/data_0",
+        "day=001/part-0 day=1/part-0",
+        "month=1/part-0 month=1.0/part-0",
+        "month=1/part-0 month=Jan/part-0",
+        "month=2025-01/part-0 month=202501/part-0",
+        "day=2025-01-02/part-0 day=2025-1-2/part-0",
+        "day=2025-01-02/part-0 day=20250102/part-0",
+        "day=2025-01-02/part-0 day=2025-01-02%2000%3A00%3A00/part-0",
+        "period=2025-01/part-0 period=2025-01-15/part-0",
+        "day=2025-01-02/part-0 day=2025-01-02-1/part-0",
+        "month=1/part-0 month=1+-+Copy/part-0",
+        "month=1/part-0 month=1+(1)/part-0",
+        "month=1/part-0 month=1_old/part-0",
+        "orders_20250101_20250131 orders_20250115_20250215",
+        "orders_2025-01-01_to_2025-03-31 orders_2025-02-01_to_2025-02-28",
+        "orders_2025-01_2025-03 orders_2025-02_2025-04",
+        "orders_2021-2023 orders_2022-2024",
+        "orders_20250101T00_20250101T12 orders_20250101T06_20250101T18",
+        "orders_01-01-2025_31-01-2025 orders_15-01-2025_15-02-2025",
+        "orders_01-01-2025_01-31-2025 orders_01-15-2025_02-15-2025",
+        "orders_01Jan2025-31Jan2025 orders_15Jan2025-15Feb2025",
+        "orders_jan-mar_2025 orders_feb-apr_2025",
+        "2025-01-01_2025-01-31/part-0 2025-01-15_2025-02-15/part-0",
+        "orders_20250101_20250201_0200 orders_20250101_20250201_0915",
+        "orders_20250101_20250201T00 orders_20250101_20250201T01",
+        "orders_20250101_20250201_02_00 orders_20250101_20250201_09_01",
         "2025/01/data_0 2025/part-0",
         "orders_2023-2025 orders_2024",
         "orders_20250101_20250131 orders_20250101_20250228",
@@ -264,6 +290,20 @@ final class ExportDirectoryTest {
         "export_000000002025 export_000000202501",
         "orders_2025-01-01T10:00:00.123456 orders_2025-01-01T11:00:00",
         "orders_20250101_20250131 orders_20250201_20250228",
+        "orders_20250101_20250201 orders_20250201_20250301",
+        "orders_01-01-2025_01-31-2025 orders_02-01-2025_02-07-2025 orders_03-01-2025_03-07-2025",
+        "orders_2023-2024 orders_2024-2025",
+        "orders_jan-mar_2025 orders_apr-jun_2025",
+        "orders_2025-01_2025-06-01 orders_2025-02_2025-06-01",
+        "store_1_20250101_20250131 store_2_20250115_20250215",
+        "orders_20250101_20250131_0 orders_20250101_20250131_1 orders_20250201_20250228_0",
+        "orders_2025-01-01_2025-01-31-0001 orders_2025-01-01_2025-01-31-0002",
+        "HIVE_UNION_SUBDIR_1/000000_0 HIVE_UNION_SUBDIR_2/000000_0 000000_0",
+        "day=1/HIVE_UNION_SUBDIR_1/000000_0 day=1/HIVE_UNION_SUBDIR_2/000000_0 day=2/000000_0",
+        "orders_2025_01:id,__index_level_0__ orders_2025_02:id,added",
+        "city=York/part-0 city=York+Beach/part-0 city=york/part-0",
+        "age=18/part-0 age=18-24/part-0",
+        "version=1.1/part-0 version=1.10/part-0",
         "orders_01Jan2025 orders_02Jan2025",
         "orders_2025-01-01T10Z orders_2025-01-01T11Z orders_2025-01-02T11Z",
         "web_events_1 web_events_2 web_events_2019",
@@ -277,6 +317,44 @@ final class ExportDirectoryTest {
   void servesFilesThatCannotOverlapAsOneTable(String files) throws Exception {
     List<String> paths = writeFiles(files);
     assertThat(readTables(connector)).containsExactly(Set.copyOf(paths));
+  }
+
+  /** FILE560. These names could be values, so only the files show the copy. */
+  @ParameterizedTest
+  @ValueSource(strings = {"region=eu - Copy", "region=eu_2", "region=EU"})
+  void refusesAPartitionWithTheFilesOfAnother(String copyName) throws Exception {
+    writeFiles("region=eu/day=1/part-0 region=us/day=1/part-0");
+    Scan scan = createScan(connector, "t");
+    Files.copy(
+        directory.resolve("t/region=eu/day=1/part-0.parquet"),
+        Files.createDirectories(directory.resolve("t/" + copyName + "/day=1"))
+            .resolve("part-0.parquet"));
+    assertThatThrownBy(() -> readRows(connector, scan)).hasMessageContaining(copyName);
+    String reason = findReasons(connector).get("t");
+    try (Connector joined = openDeclared(reason, JOINING_TEXT);
+        Connector separated = openDeclared(reason, SEPARATING_TEXT)) {
+      assertThat(readRows(joined, createScan(joined, "t"))).hasSize(3);
+      assertThat(readRows(separated, createScan(separated, "t"))).hasSize(2);
+    }
+  }
+
+  /** FILE810. With 20 partitions, the filter narrows the listing. */
+  @Test
+  void noticesASecondSpellingOfASelectedPartitionWithoutADiscovery() throws Exception {
+    for (int day = 1; day <= 20; day++) {
+      writeFiles("day=" + day + "/part-0");
+    }
+    Scan scan = Plans.createScan(createScan(connector, "t").table(), List.of(0, 2));
+    writeFiles("day=01/part-0");
+    Filter filter = new Filter(scan, LakeFixture.matchKeys(scan, "day", List.of(1L)));
+    assertThatThrownBy(() -> readRows(connector, filter)).hasMessageContaining("two spellings");
+  }
+
+  /** FILE811. Earlier releases served each of these directories as a table. */
+  @Test
+  void appliesAnExclusionOfAUnionDirectoryOfHive() throws Exception {
+    writeFiles("HIVE_UNION_SUBDIR_1/000000_0");
+    assertThat(discoverWithout("t_HIVE_UNION_SUBDIR_1")).isEmpty();
   }
 
   /** FILE568. */
@@ -524,13 +602,14 @@ final class ExportDirectoryTest {
   }
 
   /**
-   * Takes names under {@code t/} without the extension, each with optional columns after a colon.
+   * Takes names under {@code t/} without the extension, each with optional columns after a colon. A
+   * plus sign stands for a space.
    */
   private List<String> writeFiles(String files) throws IOException {
     List<String> paths = new ArrayList<>();
     for (String file : Splitter.on(' ').split(files)) {
       List<String> parts = Splitter.onPattern("[:,]").splitToList(file);
-      paths.add("t/" + parts.getFirst() + ".parquet");
+      paths.add("t/" + parts.getFirst().replace('+', ' ') + ".parquet");
       writeFile(
           paths.getLast(), parts.size() == 1 ? List.of("amount") : parts.subList(1, parts.size()));
     }

@@ -24,6 +24,7 @@ import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -546,6 +547,10 @@ final class LayoutTest {
   @CsvSource({"make_date(0), make_date(0)::TIMESTAMP", "0.1::REAL, 0.1::DOUBLE"})
   void noticesAWiderDateOrRealInAnUnlistedPartition(String value, String widerValue)
       throws Exception {
+    assertThatWiderColumnIsNoticed(value, widerValue);
+  }
+
+  private void assertThatWiderColumnIsNoticed(String value, String widerValue) throws Exception {
     writeQuery(
         directory.resolve("t"),
         "SELECT " + value + " AS v, 0 AS w, range AS p FROM range(20)",
@@ -557,6 +562,27 @@ final class LayoutTest {
         .hasMessageContaining("schema has changed");
   }
 
+  /** LIM12. The result would have the type of the last discovery. */
+  @Test
+  @KnownBug(id = "LIM12", symptom = "Expecting code to raise a throwable")
+  void noticesAWiderNumberInAnUnlistedPartition() throws Exception {
+    assertThatWiderColumnIsNoticed("7", "1.25::DECIMAL(12, 2)");
+  }
+
+  /** USER408. */
+  @Test
+  void warnsOfADeclaredColumnThatNoFileHas() throws Exception {
+    writeFiles("t/day=1/a.parquet");
+    declareColumns(
+        new ColumnDeclaration("v", "bigint"),
+        new ColumnDeclaration("day", "bigint"),
+        new ColumnDeclaration("V", "bigint"));
+    assertThat(connector.discoverRelations(RelationFilter.ALL).warnings())
+        .singleElement()
+        .asString()
+        .contains("tables.t.columns", "\"V\"", "[v, day]");
+  }
+
   /** KA11. The dangling link fails every listing of the whole table. */
   @Test
   void listsNoOtherPartitionOfATableWithDeclaredColumns() throws Exception {
@@ -564,16 +590,10 @@ final class LayoutTest {
         directory.resolve("t"),
         "SELECT 7 AS v, 0 AS w, range AS p FROM range(20)",
         "PARTITION_BY p");
-    List<ColumnDeclaration> columns =
-        List.of(
-            new ColumnDeclaration("p", "bigint"),
-            new ColumnDeclaration("v", "numeric(12,1)"),
-            new ColumnDeclaration("absent", "text[]"));
-    connector =
-        LakeFixture.openDirectory(
-            directory,
-            Map.of(
-                "t", new TableDeclaration(null, List.of(), List.of(), List.of(), null, columns)));
+    declareColumns(
+        new ColumnDeclaration("p", "bigint"),
+        new ColumnDeclaration("v", "numeric(12,1)"),
+        new ColumnDeclaration("absent", "text[]"));
     Scan scan = createScan(connector, "t");
     Files.createSymbolicLink(
         directory.resolve("t/p=2/data_1.parquet"), directory.resolve("absent"));
@@ -593,6 +613,16 @@ final class LayoutTest {
   private void writeText(String path) throws IOException {
     Files.createDirectories(directory.resolve(path).getParent());
     Files.writeString(directory.resolve(path), "some text");
+  }
+
+  private void declareColumns(ColumnDeclaration... columns) {
+    connector =
+        LakeFixture.openDirectory(
+            directory,
+            Map.of(
+                "t",
+                new TableDeclaration(
+                    null, List.of(), List.of(), List.of(), null, List.of(columns))));
   }
 
   private void declarePaths(Map<String, String> paths) {

@@ -60,7 +60,7 @@ final class MockS3Server implements AutoCloseable {
 
   private volatile String lastAuthorization;
   private volatile boolean hasEmptyListings;
-  private volatile boolean areReadsForbidden;
+  private volatile String forbiddenKeyPrefix;
   private volatile PageListener pageListener = _ -> {};
 
   static {
@@ -121,7 +121,11 @@ final class MockS3Server implements AutoCloseable {
   }
 
   void forbidReads() {
-    areReadsForbidden = true;
+    forbidReads("");
+  }
+
+  void forbidReads(String keyPrefix) {
+    forbiddenKeyPrefix = keyPrefix;
   }
 
   void setPageListener(PageListener listener) {
@@ -146,7 +150,11 @@ final class MockS3Server implements AutoCloseable {
         return;
       }
       boolean isRead = !exchange.getRequestURI().getPath().equals(BUCKET_PATH);
-      if (isRead && areReadsForbidden) {
+      if (forbiddenKeyPrefix != null
+          && exchange
+              .getRequestURI()
+              .getPath()
+              .startsWith(BUCKET_PATH + "/" + forbiddenKeyPrefix)) {
         exchange.sendResponseHeaders(403, -1);
         return;
       }

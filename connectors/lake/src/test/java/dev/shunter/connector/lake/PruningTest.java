@@ -64,7 +64,7 @@ final class PruningTest extends MockS3Suite {
         .hasSize(20_000);
     assertThat(server.takeReadLengths()).hasSize(1);
     assertThat(readRows(connector, new Project(scan, List.of()))).hasSize(ROW_COUNT);
-    assertThat(server.takeReadLengths()).isEmpty();
+    assertThat(server.takeReadLengths()).containsExactly(1L, 1L, 1L);
   }
 
   @Test

@@ -141,10 +141,45 @@ final class StoreFaultTest extends MockS3Suite {
 
   /** FILE570. */
   @Test
-  @KnownBug(id = "FILE570", symptom = "Expecting code to raise a throwable")
   void answersNoCountFromTheFooterOfADeniedObject() {
     Project count = new Project(createScan(connector, "t"), List.of());
     server.forbidReads();
     assertThatThrownBy(() -> readRows(connector, count)).hasMessageContaining("403");
+  }
+
+  /** FILE570. The absence of an error would reveal the maximum. */
+  @Test
+  void prunesNoTableByTheFootersOfDeniedObjects() {
+    Scan scan = createScan(connector, "t");
+    server.forbidReads();
+    assertThatThrownBy(() -> readRows(connector, selectKey(scan, 2))).hasMessageContaining("403");
+  }
+
+  /** FILE570. */
+  @Test
+  void discardsTheFooterOfAnObjectOnceAReadIsDenied() throws Exception {
+    Scan scan = denySecondObject();
+    assertThatThrownBy(() -> readRows(connector, selectKey(scan, 2))).hasMessageContaining("403");
+    assertThatThrownBy(() -> readRows(connector, selectKey(scan, 1))).hasMessageContaining("403");
+  }
+
+  /** FILE570. */
+  @Test
+  @KnownBug(id = "FILE570", symptom = "Expecting code to raise a throwable")
+  void prunesNoDeniedObjectBesideAReadableOne() throws Exception {
+    Scan scan = denySecondObject();
+    assertThatThrownBy(() -> readRows(connector, selectKey(scan, 1))).hasMessageContaining("403");
+  }
+
+  /** Adds an object with the value 2, whose footer is cached before it is denied. */
+  private Scan denySecondObject() throws Exception {
+    writeQuery(directory.resolve("t/b.parquet"), "SELECT 2 AS v");
+    Scan scan = createScan(connector, "t");
+    server.forbidReads("t/b.parquet");
+    return scan;
+  }
+
+  private static Filter selectKey(Scan scan, long key) {
+    return new Filter(scan, LakeFixture.matchKeys(scan, "v", List.of(key)));
   }
 }

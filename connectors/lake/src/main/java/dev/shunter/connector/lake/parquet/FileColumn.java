@@ -26,6 +26,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
@@ -49,6 +51,7 @@ public final class FileColumn {
   private final Type type;
   private final AtomicReferenceArray<@Nullable ValueRange> rowGroupRanges;
   private final AtomicReferenceArray<@Nullable PageIndex> pageIndexes;
+  private final Set<Integer> verifiedRowGroups = ConcurrentHashMap.newKeySet();
   private volatile @Nullable ValueRange fileRange;
 
   /** Takes the units of the file's durations, by the index of their leaf. */
@@ -215,7 +218,7 @@ public final class FileColumn {
     }
     ColumnReader reader =
         isFlat
-            ? openFlatReader(cursors.getFirst(), decoders.getFirst())
+            ? addBoundsCheck(openFlatReader(cursors.getFirst(), decoders.getFirst()), rowGroupIndex)
             : new NestedReader(this, field, schema, cursors, decoders);
     return (rowIndexes, rowCount) -> {
       try {
@@ -246,6 +249,23 @@ public final class FileColumn {
 
   String getName() {
     return field.name();
+  }
+
+  /** Returns {@code reader} itself unless the chunk may be newer than its statistics. */
+  private ColumnReader addBoundsCheck(ColumnReader reader, int rowGroupIndex) {
+    if (!file.mayHaveOutdatedFooter()
+        || verifiedRowGroups.contains(rowGroupIndex)
+        || !(getFirstChunk(rowGroupIndex).metaData().statistics()
+            instanceof Statistics statistics)) {
+      return reader;
+    }
+    return new BoundsCheckingReader(
+        reader,
+        this,
+        getRowGroupRange(rowGroupIndex).minimum(),
+        createStatisticsDecoder().decodeMaximum(statistics),
+        file.getRowCount(rowGroupIndex),
+        () -> verifiedRowGroups.add(rowGroupIndex));
   }
 
   private static ColumnReader openFlatReader(PageCursor cursor, ValueDecoder decoder) {

@@ -28,6 +28,15 @@ public final class FooterCache {
     return files.getIfPresent(object) != null;
   }
 
+  /** Tests whether the footer of {@code object} would stay cached after a revocation. */
+  public boolean canOutliveRight(StoredObject object) {
+    return !store.hasVersionedRights(object);
+  }
+
+  public void removeFile(StoredObject object) {
+    files.invalidate(object);
+  }
+
   /** Concurrent misses each read the footer, so that no query depends on another's cancellation. */
   public ParquetFile getFile(StoredObject object, ReadScope scope) {
     ParquetFile file = files.getIfPresent(object);
@@ -44,6 +53,7 @@ public final class FooterCache {
     StoredObject pinned = store.pinObject(object, scope);
     ParquetFile file = getFile(pinned, scope);
     store.awaitCompleteContent(pinned, scope);
+    file.inspectFileTimes(scope);
     return file;
   }
 

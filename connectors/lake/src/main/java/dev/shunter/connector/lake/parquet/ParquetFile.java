@@ -2,6 +2,7 @@ package dev.shunter.connector.lake.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import dev.hardwood.internal.thrift.FileMetaDataReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
@@ -59,7 +60,9 @@ public final class ParquetFile {
   private final List<ByteRange> indexRanges = new ArrayList<>();
   private final FieldResolver resolver;
   private final int footerLength;
+  private final long footerHash;
   private final boolean hasDurations;
+  private volatile @Nullable Boolean mayHaveOutdatedFooter;
   private volatile @Nullable RangeBuffers indexBuffers;
 
   ParquetFile(String backendName, ObjectStore store, StoredObject object, ReadScope scope) {
@@ -69,6 +72,7 @@ public final class ParquetFile {
     try {
       ByteBuffer footer = readFooter(scope);
       footerLength = footer.remaining();
+      footerHash = Hashing.murmur3_128().hashBytes(footer.duplicate()).asLong();
       metadata = FileMetaDataReader.read(new ThriftCompactReader(footer));
       schema =
           FileSchema.fromSchemaElements(
@@ -130,6 +134,21 @@ public final class ParquetFile {
   /** Returns the approximate heap size of the parsed footer. */
   public long estimateFooterByteCount() {
     return (long) footerLength * METADATA_EXPANSION;
+  }
+
+  public long getFooterHash() {
+    return footerHash;
+  }
+
+  /** Decides {@link #mayHaveOutdatedFooter}, which only the readers of rows need. */
+  void inspectFileTimes(ReadScope scope) {
+    if (mayHaveOutdatedFooter == null) {
+      mayHaveOutdatedFooter = store.mayHaveOutdatedFooter(object, scope);
+    }
+  }
+
+  boolean mayHaveOutdatedFooter() {
+    return Objects.requireNonNullElse(mayHaveOutdatedFooter, false);
   }
 
   public boolean hasProperty(String key) {

@@ -31,12 +31,16 @@ public final class ReaderMemoryPool {
   /** A reader of up to this size may pass waiting readers. */
   private final long smallByteLimit;
 
+  /** Small selective readers may hold this much although others fill {@code byteLimit}. */
+  private final long lookUpByteLimit;
+
   /** A reader with this reservation may exceed it, up to the limit of its query. */
   private final long maximumReservedByteCount;
 
   private final Duration stallTimeout;
   private final List<Reservation> waiters = new ArrayList<>();
   private long totalByteCount;
+  private long lookUpByteCount;
   private int largeReaderCount;
 
   /** The one selective reader that runs although the queue or {@code byteLimit} would delay it. */
@@ -50,6 +54,7 @@ public final class ReaderMemoryPool {
     byteLimit = heapByteCount * 5 / 16;
     uncountedByteLimit = heapByteCount / 256;
     smallByteLimit = heapByteCount / 32;
+    lookUpByteLimit = heapByteCount / 16;
     maximumReservedByteCount = heapByteCount / 4;
     this.stallTimeout = stallTimeout;
   }
@@ -140,8 +145,12 @@ public final class ReaderMemoryPool {
     boolean isLarge = reservation.requiredByteCount > smallByteLimit;
     boolean isOnlyLargeReader = isLarge && largeReaderCount == (wasLarge ? 1 : 0);
     long addedByteCount = reservation.requiredByteCount - reservation.reservedByteCount;
+    boolean fitsLookUpShare =
+        reservation.isSelective && !isLarge && lookUpByteCount + addedByteCount <= lookUpByteLimit;
     if ((isLarge && !wasLarge && hasEarlierWaiter)
-        || (totalByteCount + addedByteCount > byteLimit && !isOnlyLargeReader)) {
+        || (totalByteCount + addedByteCount > byteLimit
+            && !isOnlyLargeReader
+            && !fitsLookUpShare)) {
       if (priorityReader == null && reservation.isSelective) {
         priorityReader = reservation;
       }
@@ -158,6 +167,13 @@ public final class ReaderMemoryPool {
     largeReaderCount +=
         (byteCount > smallByteLimit ? 1 : 0)
             - (reservation.reservedByteCount > smallByteLimit ? 1 : 0);
+    if (reservation.isSelective) {
+      lookUpByteCount +=
+          (byteCount > smallByteLimit ? 0 : byteCount)
+              - (reservation.reservedByteCount > smallByteLimit
+                  ? 0
+                  : reservation.reservedByteCount);
+    }
     reservation.reservedByteCount = byteCount;
     if (byteCount == 0 && reservation.equals(priorityReader)) {
       priorityReader = null;

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns Parquet statistics into ranges under PostgreSQL's ordering, dropping unreliable bounds. */
 record StatisticsDecoder(ColumnSchema schema, ValueDecoder decoder, @Nullable ColumnOrder order) {
   ValueRange decodeStatistics(Statistics statistics, int rowCount) {
-    // The deprecated fields were computed with signed comparison, whatever the logical type.
-    boolean isUsable = !statistics.isMinMaxDeprecated() || hasSignedOrder();
+    boolean isUsable = hasUsableBounds(statistics);
     return createRange(
         isUsable ? statistics.minValue() : null,
         isUsable ? statistics.maxValue() : null,
@@ -31,6 +30,16 @@ record StatisticsDecoder(ColumnSchema schema, ValueDecoder decoder, @Nullable Co
         statistics.minValue() != null
             || statistics.maxValue() != null
             || !isRowCount(statistics.nullCount(), rowCount));
+  }
+
+  /** Returns the bound of all values but NaN, which the range of a floating-point column lacks. */
+  @Nullable Object decodeMaximum(Statistics statistics) {
+    return hasUsableBounds(statistics) ? decodeBound(statistics.maxValue()) : null;
+  }
+
+  /** The deprecated fields were computed with signed comparison, whatever the logical type. */
+  private boolean hasUsableBounds(Statistics statistics) {
+    return !statistics.isMinMaxDeprecated() || hasSignedOrder();
   }
 
   ValueRange decodePageEntry(ColumnIndex index, int pageIndex, int rowCount) {

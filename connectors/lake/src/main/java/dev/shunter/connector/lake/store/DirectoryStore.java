@@ -175,6 +175,20 @@ public final class DirectoryStore implements ObjectStore {
         progressListener -> readFile(object, range, scope, progressListener));
   }
 
+  /** {@code chmod} and {@code chown} change a version, unless it comes from a table's log. */
+  @Override
+  public boolean hasVersionedRights(StoredObject object) {
+    return !object.isImmutable();
+  }
+
+  @Override
+  public boolean mayHaveOutdatedFooter(StoredObject object, ReadScope scope) {
+    return !object.isImmutable()
+        && !PinnedContents.isPinned(object)
+        && !isCreatedAfter(
+            object, FileVersion.parseVersion(object).modificationTime().minus(WRITER_PAUSE), scope);
+  }
+
   @Override
   public StoredObject pinObject(StoredObject object, ReadScope scope) {
     return scope.getPinnedContents().pinObject(object, this, scope);
@@ -244,6 +258,11 @@ public final class DirectoryStore implements ObjectStore {
    * duration}.
    */
   private boolean isCreatedWithin(StoredObject object, Duration duration, ReadScope scope) {
+    return isCreatedAfter(
+        object, FileVersion.parseVersion(object).changeTime().minus(duration), scope);
+  }
+
+  private boolean isCreatedAfter(StoredObject object, Instant time, ReadScope scope) {
     Path file = root.resolve(object.path());
     return calls.runCall(
         SILENCE_TIMEOUT,
@@ -253,8 +272,7 @@ public final class DirectoryStore implements ObjectStore {
             return Files.readAttributes(file, BasicFileAttributes.class)
                     .creationTime()
                     .toInstant()
-                    .plus(duration)
-                    .isAfter(FileVersion.parseVersion(object).changeTime())
+                    .isAfter(time)
                 && hasBirthTime(requireNonNull(file.getParent()));
           } catch (IOException _) {
             // The read of the file reports the failure.

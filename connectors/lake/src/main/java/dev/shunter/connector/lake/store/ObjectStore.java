@@ -32,6 +32,11 @@ public interface ObjectStore extends AutoCloseable {
    */
   byte[] readRange(StoredObject object, ByteRange range, ReadScope scope);
 
+  /** Tests whether a revocation of the right to read {@code object} changes its version. */
+  default boolean hasVersionedRights(StoredObject object) {
+    return false;
+  }
+
   void checkHealth();
 
   /** Returns the {@link System#nanoTime} of the latest successful request or call. */
@@ -58,6 +63,14 @@ public interface ObjectStore extends AutoCloseable {
    * valid, so only its rows need the wait.
    */
   default void awaitCompleteContent(StoredObject object, ReadScope scope) {}
+
+  /**
+   * Tests whether {@code object} may be what an unfinished writer has left of an older file, whose
+   * footer is then still in place.
+   */
+  default boolean mayHaveOutdatedFooter(StoredObject object, ReadScope scope) {
+    return false;
+  }
 
   /** Waits until {@link #hasStableVersion}. Only content that is read afterwards may be cached. */
   default void awaitStableVersion(StoredObject object, ReadScope scope) {

@@ -61,6 +61,9 @@ public final class DataPaths {
   private static final Pattern ANONYMOUS_DIRECTORY =
       Pattern.compile("\\d[\\d_.:TZ -]*|[\\p{XDigit}-]{16,}");
 
+  /** Where Hive writes the rows of one branch of a {@code UNION ALL}. */
+  private static final Pattern UNION_DIRECTORY = Pattern.compile("HIVE_UNION_SUBDIR_\\d+");
+
   private DataPaths() {}
 
   /** Tests whether a path, relative to a table or a location, is a marker or uncommitted output. */
@@ -225,7 +228,11 @@ public final class DataPaths {
   }
 
   static boolean isAnonymous(String directoryName) {
-    return ANONYMOUS_DIRECTORY.matcher(directoryName).matches();
+    return ANONYMOUS_DIRECTORY.matcher(directoryName).matches() || isUnionBranch(directoryName);
+  }
+
+  static boolean isUnionBranch(String directoryName) {
+    return UNION_DIRECTORY.matcher(directoryName).matches();
   }
 
   static String removeExtension(String name) {

@@ -13,10 +13,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -105,29 +107,35 @@ final class FileConflicts {
       Matcher copy = PARTITION_COPY.matcher(path);
       if (copy.lookingAt()
           && directories.stream().anyMatch(other -> other.startsWith(copy.group(1) + "/"))) {
-        throw new UnservedTableException(
-            "\"%s\" may be a staged or backup copy of \"%s/\"; %s"
-                .formatted(
-                    copy.group(),
-                    copy.group(1),
-                    Declarations.describeChoice(
-                        declareAllFiles(),
-                        new Declarations().addPath(tableName + "_copy", copy.group()))));
+        throw createCopyConflict(copy.group(), copy.group(1) + "/", declareAllFiles());
       }
     }
+  }
+
+  private UnservedTableException createCopyConflict(
+      String path, String originalPath, Declarations joined) {
+    return new UnservedTableException(
+        "\"%s\" may be a staged or backup copy of \"%s\"; %s"
+            .formatted(
+                path,
+                originalPath,
+                Declarations.describeChoice(
+                    joined, new Declarations().addPath(tableName + "_copy", path))));
   }
 
   /**
    * Requires that the names of an undeclared table's files differ only in numbers, dates and ids
    * that state no version, and that their columns agree. Partitions are compared separately, since
    * they share no row.
+   *
+   * @param contentTest tests whether two files of one size have equal content
    */
-  void rejectDifferences(@Nullable String commonStem) {
+  void rejectDifferences(@Nullable String commonStem, BiPredicate<DataFile, DataFile> contentTest) {
     Pattern idPattern = commonStem == null ? null : FileStems.findIdPattern(commonStem);
     rejectSuffixes();
     rejectOtherPartitionNames();
     Collection<Collection<DataFile>> partitions =
-        Multimaps.index(summaries.keySet(), FileConflicts::identifyPartition).asMap().values();
+        Multimaps.index(summaries.keySet(), PartitionConflicts::normalizeValues).asMap().values();
     Map<DataFile, NameParts> names = new HashMap<>();
     partitions.forEach(files -> names.putAll(parseNames(files, idPattern)));
     Function<DataFile, NameParts> nameOf = file -> requireNonNull(names.get(file));
@@ -141,9 +149,54 @@ final class FileConflicts {
           .asMap()
           .values()
           .forEach(namesakes -> rejectOtherPeriods(namesakes, nameOf));
-      rejectRepeatedPositions(files, nameOf);
+      rejectRepeatedPositions(removeLaterShards(files, nameOf), nameOf);
+      rejectOverlappingRanges(files);
       rejectOtherColumns(files, nameOf);
     }
+    if (PartitionConflicts.findCopy(directory, summaries.keySet(), contentTest)
+        instanceof PartitionConflicts.Copy(String path, String originalPath)) {
+      throw createCopyConflict(path, originalPath, declareJoinedTable());
+    }
+  }
+
+  private void rejectOverlappingRanges(Collection<DataFile> files) {
+    List<DataFile> overlap = DateRanges.findOverlap(directory, files);
+    if (!overlap.isEmpty()) {
+      throw createConflict(
+          overlap.getFirst(),
+          overlap.getLast(),
+          "may hold the same rows, since their ranges of dates overlap",
+          overlap.getLast()::equals);
+    }
+  }
+
+  /**
+   * Keeps one file of each export whose names end in consecutive counters from 0 or 1. Other
+   * numbers after a second date may be the times of several exports.
+   */
+  private static List<DataFile> removeLaterShards(
+      Collection<DataFile> files, Function<DataFile, NameParts> nameOf) {
+    Map<Object, Map<String, DataFile>> shardsByExport = new HashMap<>();
+    for (DataFile file : files) {
+      NameParts name = nameOf.apply(file);
+      if (name.findFinalCounter() instanceof String counter) {
+        List<String> versions = name.getVersions();
+        shardsByExport
+            .computeIfAbsent(
+                List.of(name.getPosition(), versions.subList(0, versions.size() - 1)),
+                _ -> new HashMap<>())
+            .putIfAbsent(counter.replaceFirst("^0+(?=\\d)", ""), file);
+      }
+    }
+    Set<DataFile> laterShards = new HashSet<>();
+    for (Map<String, DataFile> shards : shardsByExport.values()) {
+      int counter = shards.containsKey("0") ? 0 : 1;
+      while (shards.containsKey(Integer.toString(counter))
+          && shards.get(Integer.toString(++counter)) instanceof DataFile next) {
+        laterShards.add(next);
+      }
+    }
+    return files.stream().filter(file -> !laterShards.contains(file)).toList();
   }
 
   private void rejectOtherSpellings(Collection<DataFile> files) {
@@ -158,13 +211,6 @@ final class FileConflicts {
             other -> spellingOf.apply(other).equals(spellingOf.apply(file)));
       }
     }
-  }
-
-  /** Omits the padding of a month or a day. */
-  private static Map<String, String> identifyPartition(DataFile file) {
-    return Map.copyOf(
-        Maps.transformValues(
-            file.partitionValues(), value -> value.matches("0\\d") ? value.substring(1) : value));
   }
 
   /**
@@ -312,7 +358,7 @@ final class FileConflicts {
   }
 
   private Set<String> getColumnNames(DataFile file) {
-    return requireNonNull(summaries.get(file)).getColumnNames();
+    return requireNonNull(summaries.get(file)).getDataColumnNames();
   }
 
   private UnservedTableException createConflict(

@@ -2,6 +2,7 @@ package dev.shunter.connector.lake.table;
 
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.core.connector.FactRecordingConnector.Facts;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -50,6 +51,9 @@ final class FileExclusions {
    * refer to {@code orders/data.parquet}, unless that file has been a table.
    */
   boolean isExcluded(StoredObject file, String prefix) {
+    if (hasExcludedUnionBranch(file)) {
+      return true;
+    }
     if (!isAmbiguousMatch(file, prefix)) {
       return (!FileStems.computeStem(file.path()).isEmpty()
               && test.test(layout.getStemTableName(prefix, file)))
@@ -77,6 +81,15 @@ final class FileExclusions {
       return false;
     }
     return test.test(layout.getTableName(DataPaths.createStemPrefix(prefix, labelledStem)));
+  }
+
+  /** Up to release c60665fa, such a directory was a table, as in {@code t_HIVE_UNION_SUBDIR_1}. */
+  private boolean hasExcludedUnionBranch(StoredObject file) {
+    List<String> directories = DataPaths.splitDirectories(file.path());
+    return !directories.isEmpty()
+        && DataPaths.isUnionBranch(directories.getLast())
+        && directories.stream().noneMatch(DataPaths::isPartition)
+        && test.test(String.join("_", directories));
   }
 
   /** Release 38670cd3 named such a file's table after its whole name, as in {@code hr_pay_may}. */

@@ -15,6 +15,7 @@ import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.TypeKind;
@@ -41,6 +42,8 @@ public final class FileSummaries {
   private static final Pattern ICEBERG_NAME =
       Pattern.compile("(?!part-).*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}.*");
 
+  private static final Pattern PANDAS_INDEX_NAME = Pattern.compile("__index_level_\\d+__");
+
   /**
    * The schema of a file.
    *
@@ -61,8 +64,12 @@ public final class FileSummaries {
       return failure == null && columns.stream().noneMatch(column -> column.name().equals(name));
     }
 
-    Set<String> getColumnNames() {
-      return columns.stream().map(TableColumn::name).collect(Collectors.toSet());
+    /** Omits an unnamed index of pandas, which it stores only if the index is not a range. */
+    Set<String> getDataColumnNames() {
+      return columns.stream()
+          .map(TableColumn::name)
+          .filter(name -> !PANDAS_INDEX_NAME.matcher(name).matches())
+          .collect(Collectors.toSet());
     }
 
     boolean hasFailed(SqlState state) {
@@ -97,6 +104,16 @@ public final class FileSummaries {
     Map<DataFile, Summary> result = new LinkedHashMap<>();
     files.forEach(file -> result.put(file, requireNonNull(found.get(file.object()))));
     return result;
+  }
+
+  /** Returns false for a file that has changed, which fails the read of its rows. */
+  boolean hasEqualFooters(DataFile file, DataFile other, ReadScope scope) {
+    try {
+      return footers.probeFile(file.object(), scope).getFooterHash()
+          == footers.probeFile(other.object(), scope).getFooterHash();
+    } catch (SnapshotChangedException _) {
+      return false;
+    }
   }
 
   private Summary loadSummary(DataFile file, ReadScope scope) {

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake.table;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Range;
 import java.time.Month;
 import java.util.ArrayList;
@@ -82,6 +83,9 @@ final class NameParts {
   /** Whether the name has a year and a month, which another name may give without the century. */
   private final boolean hasMonthOfYear;
 
+  /** Whether the last of {@link #versions} is the only number after a second date. */
+  private boolean endsWithCounter;
+
   /**
    * Parses the path of {@code file} below {@code directory}.
    *
@@ -92,7 +96,9 @@ final class NameParts {
       DataFile file, String directory, @Nullable Pattern idPattern, boolean allowsWriterName) {
     for (String name :
         DataPaths.splitDirectories(file.object().path().substring(directory.length()))) {
-      if (!DataPaths.isPartition(name)) {
+      if (DataPaths.isUnionBranch(name)) {
+        ids.add(name);
+      } else if (!DataPaths.isPartition(name)) {
         addRuns(removeIds(name, null).replaceAll("[TZ]", "-"));
       }
     }
@@ -141,6 +147,11 @@ final class NameParts {
   /** Returns the numbers that may denote a version or a quantity. */
   List<String> getVersions() {
     return versions;
+  }
+
+  /** Returns the unlabelled number that ends the name after a second date, or null. */
+  @Nullable String findFinalCounter() {
+    return endsWithCounter ? versions.getLast() : null;
   }
 
   List<String> getIds() {
@@ -228,17 +239,21 @@ final class NameParts {
     boolean followsSecondDate = false;
     String firstYear = "";
     int versionEnd = -1;
+    int secondDateEnd = -1;
     for (Matcher run = RUN.matcher(text); run.find(); ) {
+      endsWithCounter = false;
       if (Character.isDigit(run.group().charAt(0))) {
         // A padded counter keeps one zero, so that it never reads as a date.
         String number =
             run.group().replaceFirst("^0+(?=\\d{4})", "0").replaceFirst("^0+(?=\\d{1,3}$)", "");
         // A second date ends a range, or is that of the export.
         // Neither precedes the first date's year.
-        followsSecondDate |=
-            followsDate
-                && FULL_DATE.matcher(text).region(run.start(), text.length()).lookingAt()
-                && run.group().compareTo(firstYear) >= 0;
+        Matcher date = FULL_DATE.matcher(text).region(run.start(), text.length());
+        if (followsDate && date.lookingAt() && run.group().compareTo(firstYear) >= 0) {
+          followsSecondDate = true;
+          secondDateEnd = date.end();
+        }
+        endsWithCounter = followsSecondDate && label == null && run.start() == secondDateEnd + 1;
         boolean continuesVersion =
             versionEnd >= 0 && run.start() == versionEnd + 1 && text.charAt(versionEnd) == '.';
         if (continuesVersion
@@ -290,8 +305,13 @@ final class NameParts {
         && !FileStems.CALENDAR_WORD.matcher(unit.group()).matches();
   }
 
+  /** Returns a month or a day with two digits, and the empty text for null. */
+  static String padNumber(@Nullable String digits) {
+    return digits == null ? "" : Strings.padStart(digits, 2, '0');
+  }
+
   /** Returns the number of a month, or a weekday itself. */
-  private static String formatCalendarWord(String word) {
+  static String formatCalendarWord(String word) {
     return Arrays.stream(Month.values())
         .filter(month -> month.name().regionMatches(true, 0, word, 0, 3))
         .map(month -> Integer.toString(month.getValue()))

@@ -49,7 +49,7 @@ final class StemGroups {
       objects.add(file.object());
       if (summary.failure() == null) {
         columnSets.add(
-            summary.getColumnNames().stream()
+            summary.getDataColumnNames().stream()
                 .map(name -> name.toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet()));
       } else {

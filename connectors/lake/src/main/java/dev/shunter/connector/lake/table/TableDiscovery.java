@@ -64,6 +64,7 @@ public final class TableDiscovery {
   private final Map<String, TableLog> catalogLogs = new TreeMap<>();
   private final Map<String, String> prefixesByName = new HashMap<>();
   private final List<Table> tables = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
   private final Set<UnservedRelation> unservedRelations = new LinkedHashSet<>();
 
   public TableDiscovery(
@@ -110,7 +111,7 @@ public final class TableDiscovery {
     reportTemporaryDirectories();
     fallbackReasons.keySet().removeAll(prefixesByName.keySet());
     fallbackReasons.forEach(this::addUnserved);
-    return new Discovery(tables, List.copyOf(unservedRelations));
+    return new Discovery(tables, List.copyOf(unservedRelations), Set.of(), warnings);
   }
 
   private void reportTemporaryDirectories() {
@@ -523,7 +524,8 @@ public final class TableDiscovery {
         requireCommonStem(prefix, TableFiles.selectParquetFiles(files), this::addStoredRelation);
     tableFiles.rejectExcludedFiles(prefix, files.keySet());
     String directory = DataPaths.removeStem(prefix);
-    tableFiles.rejectConflicts(name, prefix, stem, files, () -> listFiles(directory));
+    tableFiles.rejectConflicts(
+        name, prefix, stem, files, () -> listFiles(directory), ReadScope.createWithoutDeadline());
     if (DataPaths.findStem(prefix) instanceof String ownStem) {
       stemGroupsByDirectory
           .computeIfAbsent(
@@ -548,6 +550,7 @@ public final class TableDiscovery {
     Map<DataFile, Summary> restoredFiles = schemaChanges.restoreSummaries(prefix, covered, files);
     schemaChanges.recordDiscovery(prefix, restoredFiles);
     tables.add(schemas.createTable(name, prefix, stem, restoredFiles));
+    warnings.addAll(schemas.describeAbsentColumns(name, restoredFiles));
   }
 
   /** The table of a stem takes the name of its directory when the other stems are removed. */

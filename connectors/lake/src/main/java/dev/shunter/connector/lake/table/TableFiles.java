@@ -166,7 +166,7 @@ public final class TableFiles {
     Map<DataFile, Summary> files = selectFiles(prefix, objects, scope);
     rejectExcludedFiles(prefix, files.keySet());
     rejectOtherStems(table.name(), handle, selectParquetFiles(files));
-    rejectConflicts(table.name(), prefix, handle.stem(), files, () -> listFiles(prefix));
+    rejectConflicts(table.name(), prefix, handle.stem(), files, () -> listFiles(prefix), scope);
     for (StoredObject object : objects) {
       if (!DataPaths.isFileCandidate(object)
           && !object.isDirectory()
@@ -325,7 +325,8 @@ public final class TableFiles {
       String prefix,
       @Nullable String commonStem,
       Map<DataFile, Summary> files,
-      Supplier<List<StoredObject>> directoryFiles) {
+      Supplier<List<StoredObject>> directoryFiles,
+      ReadScope scope) {
     if (!DataPaths.isDirectory(DataPaths.removeStem(prefix))) {
       return;
     }
@@ -337,7 +338,8 @@ public final class TableFiles {
       conflicts.rejectCopies();
     }
     if (!layout.isDeclared(prefix)) {
-      conflicts.rejectDifferences(commonStem);
+      conflicts.rejectDifferences(
+          commonStem, (file, other) -> summaries.hasEqualFooters(file, other, scope));
     }
   }
 

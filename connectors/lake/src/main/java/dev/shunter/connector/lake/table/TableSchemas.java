@@ -96,6 +96,23 @@ public final class TableSchemas {
             null));
   }
 
+  /** Returns a warning for each declared column of a table that none of its {@code files} has. */
+  List<String> describeAbsentColumns(String tableName, Map<DataFile, Summary> files) {
+    List<TableColumn> columns = declaredColumns.getOrDefault(tableName, List.of());
+    if (columns.isEmpty()
+        || files.values().stream().anyMatch(summary -> summary.failure() != null)) {
+      return List.of();
+    }
+    List<String> names = deriveColumns(files).stream().map(TableColumn::name).toList();
+    return columns.stream()
+        .filter(column -> !names.contains(column.name()))
+        .map(
+            column ->
+                "tables.%s.columns declares \"%s\", which is always NULL, since the files have only the columns %s"
+                    .formatted(tableName, column.name(), names))
+        .toList();
+  }
+
   /** Tests whether an earlier discovery of this planner found a table at {@code prefix}. */
   boolean hasCreatedTable(String prefix) {
     return previousTables.containsKey(prefix);

@@ -8,7 +8,6 @@ import dev.shunter.connector.lake.parquet.ReaderMemoryPool.Reservation;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -62,13 +61,25 @@ final class ReaderMemoryPoolTest {
 
   /** A reader whose {@code addBytes} is refused waits in the queue. */
   @Test
-  @KnownBug(id = "FILE44", symptom = "the second look-up.*out of memory for Parquet readers")
   void admitsConcurrentLookUpsBesideAWideScan() {
     Reservation _ = reserveBytes(256);
     pool.createReservation(true).addBytes(100);
     assertThatCode(() -> pool.createReservation(true).addBytes(10))
         .as("the second look-up")
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void limitsTheShareOfSmallSelectiveReaders() {
+    Reservation _ = reserveBytes(256);
+    pool.createReservation(true).addBytes(100);
+    Reservation lookUp = pool.createReservation(true);
+    lookUp.addBytes(32);
+    pool.createReservation(true).addBytes(32);
+    assertThatThrownBy(() -> pool.createReservation(true).addBytes(5))
+        .hasMessageContaining("out of memory");
+    lookUp.close();
+    pool.createReservation(true).addBytes(32);
   }
 
   @Test

@@ -9,9 +9,8 @@
 **Fix.** Statements qualify all aggregates, all operators other than comparisons, and the comparisons of the types that have none of their own: arrays, enums, `varchar` and `cidr`.
 `IS DISTINCT FROM` cannot be qualified, so it is expanded for those types. Cost: an index of an extension's operator class, such as `gin__int_ops`, serves no pushed condition.
 
-The other comparisons and the names of types stay unqualified. They resolve to `pg_catalog` unless the search path lists it after another schema.
+The other comparisons and the names of types resolve to `pg_catalog`, unless the search path lists it after another schema. Only then are they qualified too, so that ordinary statements stay readable.
+That property is part of each table's digest, so a connection with another search path than the discovery's causes a new discovery. Changing the session's search path was rejected: functions below views depend on it.
+The connector's own catalog queries still compare identifiers, names and integers with unqualified operators.
 
-**Test.** `PostgresDatabaseTest.ignoresTheOperatorsAndAggregatesOfExtensions`.
-
-**Open** for such a search path: an operator of the earlier schema then replaces a comparison.
-`PostgresDatabaseTest.ignoresAComparisonInASchemaThatPrecedesTheSystemCatalog` is an expected failure.
+**Test.** `PostgresDatabaseTest.ignoresTheOperatorsAndAggregatesOfExtensions` and `ignoresAComparisonInASchemaThatPrecedesTheSystemCatalog`.

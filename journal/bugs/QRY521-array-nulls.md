@@ -7,6 +7,6 @@
 **Cause.** Arrays of a backend's own types were bound in text form, whose input depends on that setting. So does a pushed cast of text to an array.
 
 **Fix.** All parameters are bound in binary form, which also covers sent tables. Such a cast is pushed only while `array_nulls` is on, which costs a check of that setting with the statement.
-By reading, an array of `char(n)` under a nondeterministic collation is still read through its text form.
+An array of `char(n)` under a nondeterministic collation was read through its text form too, which gave the same wrong element. It is now converted element by element.
 
-**Test.** `PostgresDatabaseTest.keepsNullElementsWhateverArrayNullsIs`.
+**Test.** `PostgresDatabaseTest.keepsNullElementsWhateverArrayNullsIs` and `keepsNullElementsOfAPaddedArrayWhateverArrayNullsIs`.

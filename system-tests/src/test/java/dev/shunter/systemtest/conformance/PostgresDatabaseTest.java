@@ -18,7 +18,6 @@ import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.conformance.ConnectorHarness.PushedRun;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -236,23 +235,62 @@ final class PostgresDatabaseTest {
     }
   }
 
+  /** PUB307. */
   @Test
-  @KnownBug(id = "PUB307", symptom = "the count of equal dates.*\\[\"0\"]")
   void ignoresAComparisonInASchemaThatPrecedesTheSystemCatalog() throws SQLException {
+    String table =
+        "CREATE TABLE trips AS SELECT date '2024-01-01' AS first_day, date '2024-01-01' AS last_day, timestamp '2024-01-01 12:00' AS start";
+    server.executeStatement(table);
     server.executeStatement("CREATE DATABASE shadowed");
     server.executeIn(
         "shadowed",
-        """
-        CREATE TABLE trips AS SELECT date '2024-01-01' AS first_day, date '2024-01-01' AS last_day;
-        CREATE FUNCTION reject_dates(date, date) RETURNS boolean RETURN false;
-        CREATE OPERATOR = (FUNCTION = reject_dates, LEFTARG = date, RIGHTARG = date);
-        ALTER DATABASE shadowed SET search_path = store, public, pg_catalog
-        """);
+        table
+            + """
+            ; CREATE FUNCTION reject_dates(date, date) RETURNS boolean RETURN false;
+            CREATE OPERATOR = (FUNCTION = reject_dates, LEFTARG = date, RIGHTARG = date);
+            CREATE OPERATOR <= (FUNCTION = reject_dates, LEFTARG = date, RIGHTARG = date);
+            CREATE DOMAIN date AS timestamp;
+            ALTER DATABASE shadowed SET search_path = store, public, pg_catalog
+            """);
     try (ConnectorHarness harness =
         server.createHarness(Map.of("database", "shadowed")).discoverTables()) {
-      assertThat(harness.readRows("SELECT count(*) FROM trips WHERE first_day = last_day"))
-          .as("the count of equal dates")
-          .containsExactly("1");
+      for (String condition :
+          List.of(
+              "first_day = last_day",
+              "first_day BETWEEN last_day AND last_day",
+              "first_day IN (last_day, date '2020-01-01')",
+              "first_day = ANY ('{2024-01-01}')",
+              "first_day IN (SELECT last_day FROM trips)",
+              "first_day IS NOT DISTINCT FROM date '2024-01-01'",
+              "NOT (first_day IS DISTINCT FROM last_day)",
+              "nullif(first_day, last_day) IS NULL",
+              "start::date = first_day")) {
+        String query = "SELECT count(*) FROM trips WHERE " + condition;
+        PushedRun run = harness.runPushed(query, ZoneOffset.UTC);
+        assertThat(run.outcome().rows())
+            .as("%s as %s", query, run.nativeTexts())
+            .containsExactly("1");
+      }
+    }
+  }
+
+  /** QRY521. */
+  @Test
+  void keepsNullElementsOfAPaddedArrayWhateverArrayNullsIs() throws SQLException {
+    server.executeStatement("CREATE DATABASE padded");
+    server.executeIn(
+        "padded",
+        """
+        CREATE COLLATION folding (provider = icu, locale = 'und-u-ks-level1', deterministic = false);
+        CREATE TABLE labels (id int, codes char(4)[] COLLATE folding);
+        INSERT INTO labels VALUES (1, ARRAY['a', NULL, 'NULL']), (2, '{}'), (3, NULL);
+        ALTER DATABASE padded SET array_nulls = off
+        """);
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("database", "padded")).discoverTables()) {
+      assertThat(harness.readRows("SELECT codes FROM labels WHERE id < 3 ORDER BY id"))
+          .containsExactly("{\"a   \",NULL,\"NULL\"}", "{}");
+      assertThat(harness.readRows("SELECT count(codes) FROM labels")).containsExactly("2");
     }
   }
 

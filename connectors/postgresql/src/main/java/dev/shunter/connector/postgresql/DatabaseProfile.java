@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param caseMapping that of the default collation; null for a Turkic or Lithuanian locale
  * @param hasReferenceMoney whether money has the text form and the scale of the locale C
  * @param differingSettings the keys of {@link #REFERENCE_SETTINGS} that have another value
+ * @param hasLateSystemSchema whether {@code search_path} may list {@code pg_catalog} after another
+ *     schema, whose operators and types then replace the built-in ones
  */
 record DatabaseProfile(
     long majorVersion,
@@ -27,7 +29,12 @@ record DatabaseProfile(
     boolean isUtf8,
     @Nullable CaseMapping caseMapping,
     boolean hasReferenceMoney,
-    List<String> differingSettings) {
+    List<String> differingSettings,
+    boolean hasLateSystemSchema) {
+
+  /** The expression of {@link #hasLateSystemSchema}. */
+  static final String LATE_SYSTEM_SCHEMA =
+      "(pg_catalog.current_setting('search_path') OPERATOR(pg_catalog.~*) ',.*pg_catalog')";
 
   /** The settings that affect text forms. Views depend on them too, so they are never changed. */
   static final Map<String, String> REFERENCE_SETTINGS =
@@ -46,7 +53,7 @@ record DatabaseProfile(
   /** The profile that needs every compensation. */
   static final DatabaseProfile UNKNOWN =
       new DatabaseProfile(
-          0, false, false, false, null, false, List.copyOf(REFERENCE_SETTINGS.keySet()));
+          0, false, false, false, null, false, List.copyOf(REFERENCE_SETTINGS.keySet()), true);
 
   static final int REFERENCE_VERSION = 18;
   private static final int FIRST_VERSION_WITH_BUILTIN_LOCALE = 17;
@@ -63,20 +70,22 @@ record DatabaseProfile(
                       WHEN provider = 'i' OR locale = 'PG_UNICODE_FAST' THEN 'FULL'
                       WHEN locale IN ('C', 'POSIX') THEN 'ASCII' ELSE 'SIMPLE' END,
                  (-1234.5)::money::text = '-$1,234.50',
-                 ARRAY(%s)
+                 ARRAY(%s), %s
           FROM pg_catalog.pg_database d,
                coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') provider,
                coalesce(to_jsonb(d) ->> 'datlocale', datctype::text) locale
           WHERE datname = current_database()
           """
-              .formatted(formatDifferingSettingsQuery(REFERENCE_SETTINGS.keySet())),
+              .formatted(
+                  formatDifferingSettingsQuery(REFERENCE_SETTINGS.keySet()), LATE_SYSTEM_SCHEMA),
           Type.BIGINT,
           Type.BOOLEAN,
           Type.BOOLEAN,
           Type.BOOLEAN,
           Type.TEXT,
           Type.BOOLEAN,
-          Type.createArray(Type.TEXT));
+          Type.createArray(Type.TEXT),
+          Type.BOOLEAN);
 
   /** Converts the row of {@link #QUERY}. */
   static DatabaseProfile createFromRow(Row row) {
@@ -87,7 +96,8 @@ record DatabaseProfile(
         row.getBoolean(3),
         row.getString(4).isEmpty() ? null : CaseMapping.valueOf(row.getString(4)),
         row.getBoolean(5),
-        row.getStrings(6));
+        row.getStrings(6),
+        row.getBoolean(7));
   }
 
   /** Returns a query for those of {@code settingNames} whose value is not the reference's. */

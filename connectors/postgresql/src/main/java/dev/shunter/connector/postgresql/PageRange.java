@@ -9,7 +9,16 @@ import org.jspecify.annotations.Nullable;
  */
 record PageRange(long startPage, @Nullable Long endPage) {
   String formatCondition(String alias) {
-    String start = alias + ".ctid >= '(" + startPage + ",0)'::tid";
-    return endPage == null ? start : start + " AND " + alias + ".ctid < '(" + endPage + ",0)'::tid";
+    String start = formatBound(alias, ">=", startPage);
+    return endPage == null ? start : start + " AND " + formatBound(alias, "<", endPage);
+  }
+
+  private static String formatBound(String alias, String symbol, long page) {
+    return alias
+        + ".ctid "
+        + PostgresValues.qualifyOperator(symbol)
+        + " '("
+        + page
+        + ",0)'::pg_catalog.tid";
   }
 }

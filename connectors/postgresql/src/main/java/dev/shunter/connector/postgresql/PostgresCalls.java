@@ -180,7 +180,8 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
             argument ->
                 PostgresValues.isCollatable(argument.type())
                     ? collator.apply(
-                        argument.text() + (argument.getKind() == TypeKind.CITEXT ? "::text" : ""))
+                        argument.text()
+                            + (argument.getKind() == TypeKind.CITEXT ? "::pg_catalog.text" : ""))
                     : argument.text())
         .toList();
   }

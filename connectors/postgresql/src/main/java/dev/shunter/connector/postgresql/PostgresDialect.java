@@ -1,6 +1,5 @@
 package dev.shunter.connector.postgresql;
 
-import static dev.shunter.connector.postgresql.PostgresValues.formatType;
 import static dev.shunter.connector.postgresql.PostgresValues.hasCommonCollation;
 import static dev.shunter.connector.postgresql.PostgresValues.isCollatable;
 import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupport;
@@ -161,7 +160,7 @@ final class PostgresDialect extends SqlDialect {
                   ? "NULL"
                   : PostgresValues.quoteString(TextCodec.format(type, value, ZoneOffset.UTC)))
               + "::"
-              + formatType(boundType);
+              + values.formatType(boundType);
     }
     return values.createValue(text, type).withConstant(constant);
   }
@@ -200,15 +199,17 @@ final class PostgresDialect extends SqlDialect {
         && type.equals(Type.TEXT)
         && operand.stored() != null) {
       return values
-          .createValue(operand.text() + "::text", type)
-          .withStored(operand.getStoredText() + "::text", operand.stored().storageType());
+          .createValue(operand.text() + "::" + values.formatType(type), type)
+          .withStored(
+              operand.getStoredText() + "::" + values.formatType(type),
+              operand.stored().storageType());
     }
     boolean isArray = operand.getKind() == TypeKind.ARRAY;
     String source = versionRules.adaptCast(operand, type).text();
     if (Types.isPaddedOpaque(isArray ? operand.type().getElementType() : operand.type())) {
-      source += isArray ? "::bpchar[]" : "::bpchar";
+      source += isArray ? "::pg_catalog.bpchar[]" : "::pg_catalog.bpchar";
     }
-    SqlExpression cast = values.createValue(source + "::" + formatType(type), type);
+    SqlExpression cast = values.createValue(source + "::" + values.formatType(type), type);
     if (type.equals(Type.TEXT)
         && PARSED_KEY_KINDS.contains(operand.getKind())
         && isComparable(operand.type())) {
@@ -292,7 +293,7 @@ final class PostgresDialect extends SqlDialect {
   @Override
   protected String formatMembershipOperator(Type type) {
     checkComparison(ComparisonOperator.EQUAL, type);
-    return type.kind() == TypeKind.CITEXT || PostgresValues.lacksOwnComparisons(type)
+    return type.kind() == TypeKind.CITEXT || values.needsQualifiedComparisons(type)
         ? formatOperator(ComparisonOperator.EQUAL, type) + " ANY"
         : "IN";
   }
@@ -313,7 +314,7 @@ final class PostgresDialect extends SqlDialect {
     return values.createValue(
         "(ARRAY["
             + String.join(", ", texts)
-            + (isInferred ? "]" : "]::" + formatType(type.withoutModifiers()))
+            + (isInferred ? "]" : "]::" + values.formatType(type.withoutModifiers()))
             + ")",
         type);
   }
@@ -367,7 +368,9 @@ final class PostgresDialect extends SqlDialect {
       names.add("c" + index);
       columns.add(values.createValue(alias + ".c" + index, type));
     }
-    return new Relation("unnest(" + arrays + ") AS " + alias + "(" + names + ")", columns);
+    // With several arrays, the unqualified name is syntax for the built-in function.
+    String function = columns.size() == 1 ? "pg_catalog.unnest(" : "unnest(";
+    return new Relation(function + arrays + ") AS " + alias + "(" + names + ")", columns);
   }
 
   @Override
@@ -465,7 +468,7 @@ final class PostgresDialect extends SqlDialect {
   private String addBinding(
       Object key, Type type, Function<FragmentArguments, @Nullable Object> reader) {
     if (!typeOids.containsKey(type)) {
-      formatType(type);
+      values.formatType(type);
     }
     return getPlaceholders().addBinding(key, new Binding(type, reader));
   }
@@ -480,7 +483,7 @@ final class PostgresDialect extends SqlDialect {
       ComparisonOperator operator, Type type, String left, String right) {
     boolean isNullSafe =
         operator == ComparisonOperator.DISTINCT || operator == ComparisonOperator.NOT_DISTINCT;
-    if (isNullSafe && PostgresValues.lacksOwnComparisons(type)) {
+    if (isNullSafe && values.needsQualifiedComparisons(type)) {
       // IS DISTINCT FROM cannot name the schema of its operator.
       return SqlExpression.createPredicate(
           "(%scoalesce(%s, %s IS NULL AND %s IS NULL))"
@@ -497,7 +500,7 @@ final class PostgresDialect extends SqlDialect {
   /** Outside the search path, an unqualified operator would compare citext as text. */
   private String formatOperator(ComparisonOperator operator, Type type) {
     if (type.kind() != TypeKind.CITEXT) {
-      return PostgresValues.lacksOwnComparisons(type)
+      return values.needsQualifiedComparisons(type)
           ? PostgresValues.qualifyOperator(operator.getSymbol())
           : operator.getSymbol();
     }

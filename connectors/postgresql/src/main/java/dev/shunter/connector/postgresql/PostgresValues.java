@@ -106,13 +106,14 @@ record PostgresValues(DatabaseProfile profile) {
   }
 
   /**
-   * Tests whether PostgreSQL compares {@code type} with polymorphic operators or with those of
-   * another type. An operator for that exact type anywhere in the search path precedes them.
+   * Tests whether a comparison of {@code type} must name the schema of its operator. PostgreSQL
+   * compares some types with polymorphic operators or with those of another type. An operator for
+   * that exact type anywhere in the search path precedes them.
    */
-  static boolean lacksOwnComparisons(Type type) {
+  boolean needsQualifiedComparisons(Type type) {
     return switch (type.kind()) {
       case ARRAY, ENUM, VARCHAR, CIDR -> true;
-      default -> false;
+      default -> profile.hasLateSystemSchema();
     };
   }
 
@@ -121,15 +122,17 @@ record PostgresValues(DatabaseProfile profile) {
     return (value.contains("\\") ? "E" : "") + SqlText.quoteString(value.replace("\\", "\\\\"));
   }
 
-  static String formatType(Type type) {
+  String formatType(Type type) {
     String name =
         switch (type.kind()) {
           case ARRAY -> formatType(type.getElementType()) + "[]";
-          case UNKNOWN -> TypeKind.TEXT.getCatalogName();
-          case CHAR -> type.kind().getSqlName();
+          case UNKNOWN -> formatType(Type.TEXT);
+          case CHAR -> qualifyType(type.kind().getSqlName());
+          // This keyword always means the built-in type, and only it takes a precision alone.
+          case INTERVAL -> type.kind().getCatalogName();
           case RECORD, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, ENUM, CITEXT, OPAQUE ->
               throw new UnsupportedPushdownException("type " + type);
-          default -> type.kind().getCatalogName();
+          default -> qualifyType(type.kind().getCatalogName());
         };
     if (type.precision() == Type.UNCONSTRAINED || type.kind() == TypeKind.ARRAY) {
       return name;
@@ -138,7 +141,11 @@ record PostgresValues(DatabaseProfile profile) {
     return name + "(" + type.precision() + scale + ")";
   }
 
-  private static String convertOpaqueParts(String text, Type type) {
+  private String qualifyType(String name) {
+    return profile.hasLateSystemSchema() ? "pg_catalog." + name : name;
+  }
+
+  private String convertOpaqueParts(String text, Type type) {
     if (!type.containsKind(TypeKind.OPAQUE)) {
       return text;
     }
@@ -147,10 +154,18 @@ record PostgresValues(DatabaseProfile profile) {
       return "pg_catalog.textin(pg_catalog.bpcharout(" + text + "))";
     }
     if (type.kind() == TypeKind.ARRAY && Types.isPaddedOpaque(type.getElementType())) {
-      return text + "::text::text[]";
+      // The text form has no NULL under array_nulls = off. It remains for unsupported dimensions.
+      return """
+          (CASE WHEN pg_catalog.array_ndims(%1$s) %2$s 1 AND pg_catalog.array_lower(%1$s, 1) %2$s 1 \
+          THEN ARRAY(SELECT %3$s FROM pg_catalog.unnest(%1$s) AS _element) ELSE %1$s::%4$s::%4$s[] END)"""
+          .formatted(
+              text,
+              qualifyOperator("="),
+              convertOpaqueParts("_element", type.getElementType()),
+              formatType(Type.TEXT));
     }
     if (type.kind() != TypeKind.RECORD) {
-      return text + (type.kind() == TypeKind.ARRAY ? "::text[]" : "::text");
+      return text + "::" + formatType(Type.TEXT) + (type.kind() == TypeKind.ARRAY ? "[]" : "");
     }
     StringJoiner fields = new StringJoiner(", ");
     for (int index = 0; index < type.components().size(); index++) {
@@ -159,7 +174,13 @@ record PostgresValues(DatabaseProfile profile) {
               "(" + text + ")." + SqlText.quoteIdentifier(type.getFieldName(index)),
               type.getComponentType(index)));
     }
-    return "CASE WHEN pg_catalog.num_nulls(" + text + ") = 0 THEN ROW(" + fields + ") END";
+    return "CASE WHEN pg_catalog.num_nulls("
+        + text
+        + ") "
+        + qualifyOperator("=")
+        + " 0 THEN ROW("
+        + fields
+        + ") END";
   }
 
   private static String getCollation(SqlExpression value) {

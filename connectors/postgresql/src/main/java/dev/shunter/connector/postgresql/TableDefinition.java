@@ -42,8 +42,9 @@ record TableDefinition(
         (SELECT ROW(encoding, datcollate, datctype, j -> 'datlocprovider', j -> 'datlocale', j -> 'daticulocale',
                     pg_catalog.current_setting('server_version_num')::int4 / 10000)
          FROM pg_catalog.pg_database d, pg_catalog.to_jsonb(d) j
-         WHERE datname = pg_catalog.current_database()))::text, 0)
-      """;
+         WHERE datname = pg_catalog.current_database()))::text, %s::integer)
+      """
+          .formatted(DatabaseProfile.LATE_SYSTEM_SCHEMA);
 
   /** An expression over the {@code pg_type} row {@code t}. */
   static final String ENUM_DIGEST =

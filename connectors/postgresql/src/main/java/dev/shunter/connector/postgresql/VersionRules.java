@@ -72,7 +72,7 @@ record VersionRules(long majorVersion, StatementRequirements requirements) {
         if (majorVersion < 16 && type.kind() == TypeKind.INTERVAL && isTimestamp(first)) {
           // The addition fails for a value whose difference could overflow silently.
           return arguments.stream()
-              .map(value -> wrapValue("(%s + " + RANGE_EXCESS + ")", value))
+              .map(value -> wrapValue("(%s OPERATOR(pg_catalog.+) " + RANGE_EXCESS + ")", value))
               .toList();
         }
       }
@@ -103,7 +103,7 @@ record VersionRules(long majorVersion, StatementRequirements requirements) {
         && (target.kind() == TypeKind.BOOLEAN
             || TypeCategory.classify(target) == TypeCategory.NUMBER)) {
       requireSupport(!isArray, "a cast of JSON nulls in an array");
-      return wrapValue("nullif(%s, 'null'::jsonb)", operand);
+      return wrapValue("(CASE WHEN %1$s OPERATOR(pg_catalog.<>) 'null' THEN %1$s END)", operand);
     }
     if (!PostgresValues.isCollatable(operand.type())) {
       return operand;
@@ -132,7 +132,7 @@ record VersionRules(long majorVersion, StatementRequirements requirements) {
         if (majorVersion < 16) {
           // These versions accept more words, so any letter outside ISO 8601 causes an error.
           return wrapValue(
-              "pg_catalog.regexp_replace(%s::text COLLATE pg_catalog.\"C\", '(?!T[0-9]|Z$)[A-Za-z]', ' invalid ')",
+              "pg_catalog.regexp_replace(%s::pg_catalog.text COLLATE pg_catalog.\"C\", '(?!T[0-9]|Z$)[A-Za-z]', ' invalid ')",
               text);
         }
       }

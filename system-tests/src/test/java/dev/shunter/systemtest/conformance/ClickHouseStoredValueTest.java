@@ -2,6 +2,8 @@ package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -141,6 +143,51 @@ final class ClickHouseStoredValueTest extends ClickHouseFixture {
                   .outcome()
                   .errorCode())
           .isEqualTo("22003");
+    }
+  }
+
+  /** PUB303: the column holds the highest integer of its width, which has one more digit. */
+  @ParameterizedTest
+  @ValueSource(ints = {32, 64, 128, 256})
+  void computesWithTheHighestStoredDecimal(int bitCount) throws Exception {
+    BigDecimal highest =
+        new BigDecimal(BigInteger.TWO.pow(bitCount - 1).subtract(BigInteger.ONE), 2);
+    createDatabase(
+        "CREATE TABLE @.t (id Int32, amount Decimal%d(2)) ORDER BY id".formatted(bitCount),
+        "INSERT INTO @.t SELECT 1, reinterpret(toInt%1$d('%2$s'), 'Decimal%1$d(2)')"
+            .formatted(bitCount, highest.unscaledValue()),
+        "INSERT INTO @.t VALUES (2, -7.5)");
+    try (ConnectorHarness harness = createHarness(Map.of())) {
+      assertSameValues(
+          harness,
+          false,
+          """
+          amount IN (#, 20)
+          amount NOT IN (#, 20)
+          amount * amount * 9
+          amount * amount * amount * amount * 99
+          amount * amount IN (# * #, 20)
+          coalesce(amount, 0.0001) IN (#, 20)
+          amount + 0.0001 > #
+          """
+              .replace("#", highest.toPlainString()));
+      String query = "SELECT max(amount)::numeric(%d, 2) FROM t".formatted(highest.precision() - 1);
+      assertThat(harness.runPushed(query, ZoneOffset.UTC).outcome().errorCode()).isEqualTo("22003");
+    }
+  }
+
+  /** PUB303. As in PostgreSQL, a cast to the column's own type is no operation. */
+  @ParameterizedTest
+  @ValueSource(strings = {"amount::numeric(6, 2)", "amount::numeric(5, 1)"})
+  void failsACastOfADecimalThatExceedsItsPrecision(String cast) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (id Int32, amount Decimal(5, 2)) ORDER BY id",
+        "INSERT INTO @.t SELECT 1, toDecimal32('12345.67', 2)");
+    try (ConnectorHarness harness = createHarness(Map.of())) {
+      assertSameValues(harness, true, "amount::numeric(5, 2)");
+      String query = "SELECT " + cast + " FROM t";
+      assertThat(harness.runUnpushed(query, ZoneOffset.UTC).errorCode()).isEqualTo("22003");
+      assertThat(harness.runPushed(query, ZoneOffset.UTC).outcome().errorCode()).isEqualTo("22003");
     }
   }
 

@@ -186,12 +186,17 @@ public final class ClickHouseDialect extends CompensatingDialect {
 
   /** The integer that stores a decimal can have one digit more than its width's precision. */
   @Override
+  protected boolean mayExceedPrecision(Type type) {
+    return type.precision() == ClickHouseValues.getWidthPrecision(type.precision());
+  }
+
+  @Override
   protected SqlExpression widenForKeys(SqlExpression value, List<?> keys) {
     Type type = value.type();
     boolean needsDigit =
         type.kind() == TypeKind.NUMERIC
             && value.stored() == null
-            && type.precision() < ClickHouseValues.MAXIMUM_PRECISION
+            && mayExceedPrecision(type)
             && keys.stream()
                 .anyMatch(
                     key ->
@@ -201,7 +206,7 @@ public final class ClickHouseDialect extends CompensatingDialect {
     if (!needsDigit) {
       return value;
     }
-    Type widerType = Type.createNumeric(type.precision() + 1, type.scale());
+    Type widerType = Type.createNumeric(limitPrecision(type.precision() + 1), type.scale());
     return new SqlExpression(formatCast(value.text(), widerType), widerType);
   }
 

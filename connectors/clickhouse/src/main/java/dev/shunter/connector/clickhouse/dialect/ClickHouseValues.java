@@ -130,7 +130,7 @@ public final class ClickHouseValues {
   }
 
   /** Returns the highest precision that has the same width as {@code precision}. */
-  private static int getWidthPrecision(int precision) {
+  static int getWidthPrecision(int precision) {
     return switch (NativeReader.getDecimalWidth(precision)) {
       case 4 -> 9;
       case 8 -> 18;

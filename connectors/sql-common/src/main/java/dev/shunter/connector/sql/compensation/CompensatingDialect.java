@@ -358,7 +358,11 @@ public abstract class CompensatingDialect extends SqlDialect {
     return new Decimals(this);
   }
 
-  /** Drops the elements that no value of the tested type equals, and keeps NULL's effect. */
+  /** Tests whether a value of {@code type} can have one integer digit more than its precision. */
+  protected boolean mayExceedPrecision(Type type) {
+    return false;
+  }
+
   /** Returns a stored numeric in its declared type. The statement fails for a value outside it. */
   protected SqlExpression restrictToDeclaredType(SqlExpression value) {
     return value;
@@ -369,6 +373,7 @@ public abstract class CompensatingDialect extends SqlDialect {
     return value;
   }
 
+  /** Drops the elements that no value of the tested type equals, and keeps NULL's effect. */
   private String testMembership(SqlExpression value, List<?> elements) {
     List<Object> keys = new ArrayList<>(elements.size());
     boolean hasNull = false;

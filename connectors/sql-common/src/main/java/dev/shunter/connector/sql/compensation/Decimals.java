@@ -10,6 +10,7 @@ import dev.shunter.core.type.Type;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,12 @@ record Decimals(CompensatingDialect dialect) {
         : null;
   }
 
-  static int getIntegerDigitCount(SqlExpression value) {
+  private int getIntegerDigitCount(SqlExpression value) {
+    boolean hasExtraDigit = value.constant() == null && dialect.mayExceedPrecision(value.type());
+    return getDeclaredDigitCount(value) + (hasExtraDigit ? 1 : 0);
+  }
+
+  private static int getDeclaredDigitCount(SqlExpression value) {
     return value.type().precision() - value.type().scale();
   }
 
@@ -72,9 +78,13 @@ record Decimals(CompensatingDialect dialect) {
   List<SqlExpression> unifyValues(List<SqlExpression> values) {
     List<SqlExpression> present = values.stream().filter(value -> !value.isNullConstant()).toList();
     int scale = present.stream().mapToInt(value -> value.type().scale()).max().orElse(0);
-    Type type =
-        createType(
-            present.stream().mapToInt(Decimals::getIntegerDigitCount).max().orElse(1), scale);
+    // A value that keeps its scale also keeps its type, or gets at least one more digit.
+    ToIntFunction<SqlExpression> digitCounter =
+        value ->
+            value.type().scale() == scale
+                ? getDeclaredDigitCount(value)
+                : getIntegerDigitCount(value);
+    Type type = createType(present.stream().mapToInt(digitCounter).max().orElse(1), scale);
     return values.stream()
         .map(
             value -> {
@@ -93,8 +103,15 @@ record Decimals(CompensatingDialect dialect) {
   /** Translates {@code +}, {@code -} or {@code *}. */
   SqlExpression applyOperator(String symbol, SqlExpression left, SqlExpression right) {
     boolean isProduct = symbol.equals("*");
-    int leftDigitCount = getIntegerDigitCount(left);
-    int rightDigitCount = getIntegerDigitCount(right);
+    // The product of two integers of one width fits into twice that width.
+    boolean fillsDoubleWidth =
+        isProduct
+            && left.type().precision() == right.type().precision()
+            && dialect.mayExceedPrecision(Type.createNumeric(2 * left.type().precision(), 0));
+    int leftDigitCount =
+        fillsDoubleWidth ? getDeclaredDigitCount(left) : getIntegerDigitCount(left);
+    int rightDigitCount =
+        fillsDoubleWidth ? getDeclaredDigitCount(right) : getIntegerDigitCount(right);
     Type type =
         isProduct
             ? createType(
@@ -116,7 +133,7 @@ record Decimals(CompensatingDialect dialect) {
 
   /** Translates {@code -} or {@code abs}, which overflow for the lowest integer of a width. */
   SqlExpression changeSign(String function, SqlExpression value) {
-    Type type = createType(getIntegerDigitCount(value) + 1, value.type().scale());
+    Type type = createType(getDeclaredDigitCount(value) + 1, value.type().scale());
     return new SqlExpression("(" + function + "(" + widenValue(value, type) + "))", type)
         .withDisplayScale(value.displayScale());
   }

@@ -46,7 +46,8 @@ public interface PrimaryTrackingConnector extends Connector {
   void setPrimaryStore(PrimaryStore store);
 
   /**
-   * Replaces the record with the only host that responds as a primary, and returns its address.
+   * Replaces the record with the only host that responds as a primary, or with the first host of an
+   * engine without roles, and returns its address.
    *
    * @throws dev.shunter.core.error.SqlException and changes nothing, if there are none or several
    */

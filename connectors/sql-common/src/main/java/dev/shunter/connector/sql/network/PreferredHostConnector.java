@@ -1,7 +1,10 @@
 package dev.shunter.connector.sql.network;
 
+import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.PrimaryTrackingConnector;
+import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
 import java.util.List;
@@ -19,11 +22,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts with the first host, and keeps a host until it fails or a {@link FailbackPolicy} allows a
- * return. It serves engines whose copies cannot be proved current, so the configuration must allow
- * stale reads.
+ * Reads the host that the cluster has recorded, or else the first. It keeps a host until that
+ * fails, another planner records a change, or a {@link FailbackPolicy} allows a return. It serves
+ * engines whose copies cannot be proved current, so the configuration must allow stale reads.
  */
-public final class PreferredHostConnector extends FailoverConnector {
+public final class PreferredHostConnector extends FailoverConnector
+    implements PrimaryTrackingConnector {
   /** Decides whether a planner can leave a responding host without losing any of its writes. */
   public interface FailbackPolicy {
     boolean allowsFailback(Connector current, Connector first, List<Connector> others);
@@ -36,7 +40,9 @@ public final class PreferredHostConnector extends FailoverConnector {
   private final @Nullable FailbackPolicy failbackPolicy;
   private CompletableFuture<?> latestCheck = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> latestFailback = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> latestCommit = CompletableFuture.completedFuture(null);
   private boolean hasPreviousCheckFailed;
+  private final HostRecord hostRecord = new HostRecord();
 
   private PreferredHostConnector(
       String backendName,
@@ -82,6 +88,34 @@ public final class PreferredHostConnector extends FailoverConnector {
     }
   }
 
+  @Override
+  public void setPrimaryStore(PrimaryStore store) {
+    hostRecord.setStore(store);
+  }
+
+  /** Returns all planners to the first host. */
+  @Override
+  public String resetPrimary() {
+    Host first = hosts.getFirst();
+    prepareHost(first);
+    followRecord();
+    moveToHost(getHost(), first, "an administrator has reset it");
+    hostRecord.commitAddress();
+    return first.endpoint().toString();
+  }
+
+  @Override
+  <T> T callCurrentHost(Function<Connector, T> action) {
+    followRecord();
+    return super.callCurrentHost(action);
+  }
+
+  @Override
+  public BackendSession openSession(SessionOptions options) {
+    followRecord();
+    return super.openSession(options);
+  }
+
   /**
    * Succeeds if any host responds. A slow check of the current host then continues in the
    * background, so that the backend's queries can wait for the failover.
@@ -95,7 +129,11 @@ public final class PreferredHostConnector extends FailoverConnector {
         hasPreviousCheckFailed = latestCheck.isCompletedExceptionally();
         latestCheck =
             CompletableFuture.runAsync(
-                () -> replaceHostIfDown(Connector::checkHealth), Thread::startVirtualThread);
+                () -> {
+                  followRecord();
+                  replaceHostIfDown(Connector::checkHealth);
+                },
+                Thread::startVirtualThread);
       }
       if (failbackPolicy instanceof FailbackPolicy policy
           && latestFailback.isDone()
@@ -103,6 +141,10 @@ public final class PreferredHostConnector extends FailoverConnector {
         latestFailback =
             CompletableFuture.runAsync(
                 () -> returnToFirstHost(policy), createExecutor(FAILBACK_INTERVAL));
+      }
+      if (latestCommit.isDone() && hostRecord.hasUncommittedAddress()) {
+        latestCommit =
+            CompletableFuture.runAsync(hostRecord::commitAddress, Thread::startVirtualThread);
       }
       check = latestCheck;
       acceptsOtherHosts = !hasPreviousCheckFailed;
@@ -125,7 +167,42 @@ public final class PreferredHostConnector extends FailoverConnector {
 
   @Override
   protected void replaceFailedHost(Host failedHost, BackendUnavailableException failure) {
-    replaceHost(failedHost, findReplacement(failedHost, failure), failure.getReason());
+    moveToHost(failedHost, findReplacement(failedHost, failure), failure.getReason());
+  }
+
+  /** As {@link #replaceHost}, and records the result in the background. */
+  private synchronized void moveToHost(Host host, Host replacement, String reason) {
+    replaceHost(host, replacement, reason);
+    hostRecord.proposeAddress(getHost().endpoint().toString());
+    latestCommit =
+        CompletableFuture.runAsync(hostRecord::commitAddress, Thread::startVirtualThread);
+  }
+
+  /** Does I/O only after another planner has changed the record. */
+  private void followRecord() {
+    hostRecord.applyNewAddress(
+        (address, isFirst) -> {
+          Host current = getHost();
+          Host recorded =
+              hosts.stream()
+                  .filter(host -> host.endpoint().toString().equals(address))
+                  .findFirst()
+                  .orElse(current);
+          if (recorded.equals(current)) {
+            return;
+          }
+          try {
+            prepareHost(recorded);
+            replaceHost(current, recorded, "the cluster has recorded it");
+          } catch (SqlException failure) {
+            LOGGER.warn(
+                "Backend {} cannot read its recorded host {}", backendName, address, failure);
+            // Otherwise two planners that reach different hosts would change the record in turn.
+            if (isFirst) {
+              hostRecord.proposeAddress(current.endpoint().toString());
+            }
+          }
+        });
   }
 
   private static Executor createExecutor(Duration delay) {
@@ -153,7 +230,7 @@ public final class PreferredHostConnector extends FailoverConnector {
     List<Connector> others =
         hosts.stream().skip(1).filter(host -> !host.equals(current)).map(Host::connector).toList();
     if (policy.allowsFailback(current.connector(), first.connector(), others)) {
-      replaceHost(current, first, "it responds again, and has caught up");
+      moveToHost(current, first, "it responds again, and has caught up");
     }
   }
 

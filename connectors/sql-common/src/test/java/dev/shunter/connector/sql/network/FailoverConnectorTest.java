@@ -9,6 +9,8 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.InferredSchema.ColumnSearch;
+import dev.shunter.core.connector.PrimaryTrackingConnector;
+import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -18,6 +20,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
@@ -26,6 +29,7 @@ final class FailoverConnectorTest {
   private static final String FIRST_HOST = "localhost:1";
 
   private volatile Executable firstHostCheck;
+  private volatile boolean isFirstHostDiscoverable;
 
   /** An inherited default would silently replace the behaviour of the host's connector. */
   @Test
@@ -74,6 +78,48 @@ final class FailoverConnectorTest {
     }
   }
 
+  /** LIM19. Three planners share a store, and only the first one meets the outage. */
+  @Test
+  @Timeout(60)
+  void followsTheRecordedHostUntilItIsReset() {
+    AtomicReference<Object> record = new AtomicReference<>(List.of());
+    PrimaryStore store =
+        createProxy(
+            PrimaryStore.class,
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "getPrimaries" -> record.get();
+                  case "replacePrimaries" -> record.compareAndSet(arguments[0], arguments[1]);
+                  default -> true;
+                });
+    PrimaryTrackingConnector failing = createTrackingConnector(store);
+    PrimaryTrackingConnector running = createTrackingConnector(store);
+    assertThat(getCurrentHost(running)).isEqualTo(FIRST_HOST);
+
+    firstHostCheck =
+        () -> {
+          throw new BackendUnavailableException("shop", "timed out", null);
+        };
+    failing.checkNewConnection();
+    firstHostCheck = () -> {};
+    while (record.get().equals(List.of())) {
+      Thread.yield();
+    }
+    PrimaryTrackingConnector started = createTrackingConnector(store);
+    assertThat(getCurrentHost(started)).isEqualTo("localhost:2");
+    assertThat(getCurrentHost(running)).isEqualTo("localhost:2");
+
+    isFirstHostDiscoverable = true;
+    assertThat(started.resetPrimary()).isEqualTo(FIRST_HOST);
+    assertThat(getCurrentHost(running)).isEqualTo(FIRST_HOST);
+  }
+
+  private PrimaryTrackingConnector createTrackingConnector(PrimaryStore store) {
+    PrimaryTrackingConnector connector = (PrimaryTrackingConnector) createConnector();
+    connector.setPrimaryStore(store);
+    return connector;
+  }
+
   private Connector createConnector() {
     return PreferredHostConnector.createConnector(
         "shop",
@@ -88,7 +134,7 @@ final class FailoverConnectorTest {
           BackendSession.class,
           (_, call, _) -> call.getName().equals("findSnapshotId") ? "snapshot" : null);
     }
-    if (isFirst && method.getName().equals("discoverRelations")) {
+    if (isFirst && !isFirstHostDiscoverable && method.getName().equals("discoverRelations")) {
       throw new BackendUnavailableException("shop", "timed out", null);
     }
     if (isFirst && method.getName().startsWith("check")) {

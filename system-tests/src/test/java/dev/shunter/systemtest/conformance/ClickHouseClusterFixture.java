@@ -102,6 +102,8 @@ abstract class ClickHouseClusterFixture {
     Map<String, Object> configuration =
         new HashMap<>(
             Map.of("type", "clickhouse", "host", HOST, "port", port, "database", database));
+    // The cluster "main" has replicas.
+    configuration.put("allow_stale_reads", true);
     configuration.putAll(overrides);
     return new ConnectorHarness(ConformanceData.BACKEND, configuration).discoverTables();
   }

@@ -301,7 +301,7 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
         "CREATE TABLE @.t (k Int32, a Int32) ENGINE = SummingMergeTree ORDER BY k",
         "CREATE TABLE @.d AS @.t ENGINE = Distributed(local_shards, @, t)",
         "CREATE TABLE @.above " + definition);
-    try (ConnectorHarness own = createHarness(Map.of())) {
+    try (ConnectorHarness own = createHarness(Map.of("allow_stale_reads", true))) {
       executeStatements("ALTER TABLE @.t ADD COLUMN b Int32", "INSERT INTO @.t VALUES (1, 0, 1)");
       String query = "SELECT DISTINCT k FROM above";
       assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("has changed");
@@ -411,7 +411,7 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
         "CREATE TABLE @.complete_merged AS @.t ENGINE = Merge(@, '^t$')",
         "CREATE TABLE @.called (k Int32, a Int32) AS cluster(local_shards, @, t)",
         "CREATE TABLE @.above " + definition);
-    try (ConnectorHarness own = createHarness(Map.of())) {
+    try (ConnectorHarness own = createHarness(Map.of("allow_stale_reads", true))) {
       assertThat(own.readRows("SELECT DISTINCT k FROM above ORDER BY k")).containsExactly("1", "3");
     }
   }
@@ -451,7 +451,8 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     executeStatements(
         "CREATE TABLE @.complete AS @.t ENGINE = Distributed(local_shards, @, t)",
         "CREATE TABLE @.above " + definition);
-    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
+    try (ConnectorHarness own =
+        createHarness(Map.of("allow_stale_reads", true, "user", "read_only"))) {
       assertThat(own.readRows("SELECT DISTINCT k FROM above ORDER BY k")).containsExactly("1", "3");
     }
   }

@@ -395,7 +395,6 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
 
   /** The dictionary reads u, which gets its row after t. */
   @Test
-  @KnownBug(id = "LIM12", symptom = "the rows of t and of the dictionary.*\"\\[]\\[1]\"")
   void readsADictionaryOverALocalTableInTheSnapshotOfTheQuery() throws Exception {
     createDatabase(
         "CREATE TABLE @.t (k UInt64) ORDER BY k",

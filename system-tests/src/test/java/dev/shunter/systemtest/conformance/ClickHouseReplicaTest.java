@@ -14,12 +14,12 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
-import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -217,17 +217,68 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
     }
   }
 
-  /** Without a Keeper, the attached table reports that it has never caught up. */
+  /** LIM11: only the second replica has the row, and nothing on the first one shows that. */
   @ParameterizedTest
-  @ValueSource(strings = {"default", "exact_read_only"})
-  void readsAStaleReplicaOnlyIfStaleReadsAreAllowed(String user) throws Exception {
+  @ValueSource(strings = {"d", "viewed", "merged", "called", "hidden", "function_table"})
+  void servesReplicasOnlyIfStaleReadsAreAllowed(String relation) throws Exception {
+    executeOn(2, "INSERT INTO @.t VALUES (1, 1)");
+    createRelationsOverCluster("main");
+    try (ConnectorHarness own = createStrictHarness("without_indexes");
+        ConnectorHarness allowing = createHarness("without_indexes")) {
+      assertThat(allowing.readRows("SELECT count(*) FROM " + relation)).containsExactly("0");
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .filteredOn(unserved -> unserved.name().equals(relation))
+          .singleElement()
+          .asString()
+          .contains("allow_stale_reads: true");
+      assertThat(own.readRows("SELECT count(*) FROM t")).containsExactly("0");
+    }
+  }
+
+  /** LIM11. */
+  @Test
+  void servesShardsWithoutReplicasToAUserWhoMayListClusters() throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
-    attachStaleReplica(2);
+    createRelationsOverCluster("remote");
+    try (ConnectorHarness own = createStrictHarness("without_indexes");
+        ConnectorHarness ungranted = createStrictHarness("unprivileged")) {
+      for (String relation : List.of("d", "viewed", "merged", "called", "function_table")) {
+        assertThat(own.readRows("SELECT count(*) FROM " + relation)).containsExactly("2");
+      }
+      assertThat(ungranted.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .filteredOn(unserved -> unserved.name().equals("d"))
+          .singleElement()
+          .asString()
+          .contains("GRANT SELECT ON system.clusters TO `unprivileged`");
+    }
+  }
+
+  /** LIM11. */
+  @Test
+  void expandsAMacroInTheNameOfACluster() throws Exception {
+    executeOn(
+        0,
+        "DROP VIEW @.viewed",
+        "CREATE TABLE @.single AS @.d ENGINE = Distributed('{unreplicated}', @, t)",
+        "CREATE OR REPLACE TABLE @.d AS @.t ENGINE = Distributed('{replicated}', @, t)");
+    try (ConnectorHarness own = createStrictHarness("cluster_listing")) {
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .singleElement()
+          .satisfies(relation -> assertThat(relation.name()).isEqualTo("d"));
+      assertThat(own.readRows("SELECT count(*) FROM single")).containsExactly("0");
+    }
+  }
+
+  /** Without a Keeper, the attached table reports that it has never caught up. */
+  @Test
+  void readsAStaleReplicaOnlyIfStaleReadsAreAllowed() throws Exception {
+    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
+    createRelationsOverCluster("remote");
     String query = "SELECT count(*) FROM d";
-    try (ConnectorHarness own = createHarness(user);
-        ConnectorHarness allowing = createHarness(Map.of("allow_stale_reads", true))) {
+    try (ConnectorHarness own = createStrictHarness("default");
+        ConnectorHarness allowing = createHarness("default")) {
       assertThat(own.readRows(query)).containsExactly("2");
-      servers.get(1).getProcess().kill();
+      attachStaleReplica(2);
       assertThatThrownBy(() -> own.discoverTables().readRows(query))
           .isInstanceOf(BackendUnavailableException.class)
           .hasMessageContaining("allow_stale_reads");
@@ -236,22 +287,51 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
   }
 
   @Test
-  void refusesReplicatedShardsIfTheUserCannotExcludeStaleReplicas() throws Exception {
+  void refusesReplicatedShardsForAReadOnlyUserUnlessStaleReadsAreAllowed() throws Exception {
     attachStaleReplica(1);
     attachStaleReplica(2);
-    try (ConnectorHarness own = createHarness("ordered_read_only");
-        ConnectorHarness allowing =
-            createHarness(Map.of("user", "ordered_read_only", "allow_stale_reads", true))) {
+    try (ConnectorHarness own = createStrictHarness("ordered_read_only");
+        ConnectorHarness allowing = createHarness("ordered_read_only")) {
       assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
           .hasSize(2)
-          .allSatisfy(
-              relation ->
-                  assertThat(relation.reason())
-                      .contains(
-                          "readonly = 2",
-                          "fallback_to_stale_replicas_for_distributed_queries = 0"));
+          .allSatisfy(relation -> assertThat(relation.reason()).contains("allow_stale_reads"));
       assertThat(allowing.readRows("SELECT count(*) FROM d")).containsExactly("0");
     }
+  }
+
+  /** LIM18: the proxy lowers the version in the responses that describe the shards' tables. */
+  @Test
+  void refusesAShardBelowTheMinimumVersion() throws Exception {
+    String version = servers.getFirst().executeStatement("SELECT version()").strip();
+    String replacement = "24.8." + version.substring("24.8.".length());
+    try (CuttingProxy proxy =
+        new CuttingProxy(
+            ServerSocketFactory.getDefault(), servers.getFirst().getAddress().port())) {
+      proxy.setRewriter(
+          chunk -> chunk.contains("CREATE TABLE") ? chunk.replace(version, replacement) : chunk);
+      try (ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
+        assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+            .hasSize(2)
+            .allSatisfy(
+                relation ->
+                    assertThat(relation.reason())
+                        .contains("ClickHouse 25.3 or later is required, not " + replacement));
+      }
+    }
+  }
+
+  private ConnectorHarness createStrictHarness(String user) {
+    return createHarness(Map.of("user", user, "allow_stale_reads", false));
+  }
+
+  private void createRelationsOverCluster(String cluster) throws Exception {
+    executeOn(
+        0,
+        "CREATE OR REPLACE TABLE @.d%sENGINE = Distributed(%s, @, t)".formatted(COLUMNS, cluster),
+        "CREATE TABLE @.merged AS @.d ENGINE = Merge(@, '^d$')",
+        "CREATE VIEW @.called AS SELECT k, v FROM cluster(%s, @, t)".formatted(cluster),
+        "CREATE VIEW @.hidden AS SELECT k, v FROM merge(@, '^d$')",
+        "CREATE TABLE @.function_table AS cluster(%s, @, t)".formatted(cluster));
   }
 
   private void attachStaleReplica(int serverIndex) throws Exception {
@@ -319,7 +399,6 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
 
   /** The second connector is that of a restarted planner. Only the failover host has the row. */
   @Test
-  @KnownBug(id = "LIM19", symptom = "the row count after the restart.*\\[\"0\"]")
   void keepsTheFailoverHostAfterARestartOfThePlanner() throws Exception {
     executeOn(2, "INSERT INTO @.t VALUES (1, 1)");
     var store = new PostgresStandbyTest.MemoryStore();

@@ -1,5 +1,6 @@
 package dev.shunter.connector.clickhouse.catalog;
 
+import dev.shunter.connector.clickhouse.snapshot.TableName;
 import java.util.List;
 import java.util.Map;
 
@@ -16,4 +17,8 @@ public record Declarations(
     Map<String, List<String>> primaryKeys,
     Map<String, String> versionColumns,
     Map<String, List<String>> timestampColumns,
-    List<String> externalTables) {}
+    List<String> externalTables) {
+  boolean isExternal(TableName name) {
+    return name.database().equals(database) && externalTables.contains(name.table());
+  }
+}

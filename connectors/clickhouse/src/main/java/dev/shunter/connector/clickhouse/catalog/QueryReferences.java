@@ -15,11 +15,18 @@ import java.util.stream.Stream;
  *
  * @param fromTables the names in FROM clauses, except those of common tables
  * @param identifiers the names on the right of IN, and others with a dot: columns or tables
- * @param functions the table functions that read something, and the functions that read a
- *     dictionary or a Join table
+ * @param functions the table functions that read something, and the functions that read a Join
+ *     table, or a dictionary whose name is computed
+ * @param dictionaries those that other calls name
  */
 record QueryReferences(
-    List<TableName> fromTables, List<TableName> identifiers, List<String> functions) {
+    List<TableName> fromTables,
+    List<TableName> identifiers,
+    List<String> functions,
+    List<TableName> dictionaries) {
+  private static final Pattern DICTIONARY_CALL =
+      Pattern.compile(
+          "Function (?:dict[A-Z]\\w*|dictionary) .*\\n *ExpressionList .*\\n *(?:Identifier |Literal ')([^'\\n]+)");
   private static final String QUALIFIED_NAME = " ([^.\\n]+)\\.(.+?)(?: \\((?:alias|children) .*)?$";
   private static final Pattern FROM_TABLE =
       Pattern.compile("^ *TableIdentifier" + QUALIFIED_NAME, Pattern.MULTILINE);
@@ -58,7 +65,7 @@ record QueryReferences(
             .collect(joining("\n"));
     List<String> functions =
         READING_FUNCTION
-            .matcher(tree)
+            .matcher(DICTIONARY_CALL.matcher(tree).replaceAll(""))
             .results()
             .map(call -> call.group(1))
             .filter(SELF_CONTAINED_FUNCTION.asMatchPredicate().negate())
@@ -70,7 +77,19 @@ record QueryReferences(
                 findNames(IDENTIFIER, tree).stream(),
                 findUnqualifiedNames(UNQUALIFIED_SET, tree, query))
             .toList(),
-        functions);
+        functions,
+        DICTIONARY_CALL
+            .matcher(tree)
+            .results()
+            .map(call -> parseDictionaryName(call.group(1), ""))
+            .toList());
+  }
+
+  /** Parses the string by which a function or an engine names a dictionary. */
+  static TableName parseDictionaryName(String text, String defaultDatabase) {
+    int dotIndex = text.indexOf('.');
+    return new TableName(
+        dotIndex < 0 ? defaultDatabase : text.substring(0, dotIndex), text.substring(dotIndex + 1));
   }
 
   /** Resolves the unqualified names that are among the {@code relations} of {@code database}. */
@@ -80,10 +99,15 @@ record QueryReferences(
         qualifyTables(identifiers, database, relations),
         functions.stream()
             .map(name -> relations.contains(name) ? database + "." + name : name)
+            .toList(),
+        dictionaries.stream()
+            .map(name -> name.database().isEmpty() ? new TableName(database, name.table()) : name)
             .toList());
   }
 
-  /** Tests whether the query reads a dictionary, or calls a table function such as {@code url}. */
+  /**
+   * Tests whether the query calls a function such as {@code url}, or computes a dictionary's name.
+   */
   boolean readsOtherSystem() {
     return !functions.stream().allMatch(TABLE_READING_FUNCTION.asMatchPredicate());
   }
@@ -91,6 +115,11 @@ record QueryReferences(
   /** Tests whether the query names a table in a string, or calls a parameterized view. */
   boolean readsUnnamedTable() {
     return functions.stream().anyMatch(TABLE_READING_FUNCTION.asMatchPredicate());
+  }
+
+  /** Tests whether the query calls {@code merge} or a parameterized view. */
+  boolean readsUnnamedLocalRelation() {
+    return functions.stream().anyMatch(name -> name.equals("merge") || name.contains("."));
   }
 
   /** Tests whether a function reads a table that can have skipping indexes, unlike a Join table. */

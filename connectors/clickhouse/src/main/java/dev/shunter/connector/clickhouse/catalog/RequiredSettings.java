@@ -31,13 +31,6 @@ final class RequiredSettings {
     List<TableDefinition> inputs = tables.listKnownDependencies(relation);
     boolean hasUnknownInput = tables.listDependencies(relation) == null;
     verifyViewConditions(inputs, hasUnknownInput, tables.hasUnknownIndexes(relation));
-    Map<String, String> replicaSettings = client.getSettings().getReplicaSettings();
-    if (!client.getSettings().listForbiddenAssignments(replicaSettings).isEmpty()
-        && inputs.stream().anyMatch(this::mayChooseStaleReplica)) {
-      requireSettings(
-          replicaSettings,
-          "ClickHouse could read a stale replica, and allow_stale_reads is not true");
-    }
   }
 
   /** A statement can hide its own conditions from indexes, but not those of a view. */
@@ -105,18 +98,6 @@ final class RequiredSettings {
           "a view reads a table whose skipping indexes are unknown, and could skip matching rows; name that table in the view instead of a table function, and grant SELECT on it, or run in ClickHouse: "
               + client.getUser().formatSettingsChange(assignments));
     }
-  }
-
-  /** ClickHouse knows the lag only of replicated engines. */
-  private boolean mayChooseStaleReplica(TableDefinition relation) {
-    if (tables.isLocalShardReader(relation)) {
-      return tables.readShardTables(relation).hasReplicatedEngine()
-          && tables.mayHaveReplicas(relation);
-    }
-    return relation.isView()
-        && tables.isLocal(relation)
-        && tables.listDependencies(relation) == null
-        && tables.mayReadOtherServers(relation);
   }
 
   private void requireSettings(Map<String, String> settings, String cause) {

@@ -140,11 +140,11 @@ record ShardTables(
             .noneMatch(TableDefinition::readsShards);
   }
 
-  /** Each row ends with the replica that has the table. */
+  /** Each row ends with the replica that has the table, and its version. */
   private static List<Row> readTableRows(
       ClickHouseClient client, TableDefinition distributed, ShardJoin join, String condition) {
     String query =
-        "SELECT _shard.*, %s FROM %s%s"
+        "SELECT _shard.*, %s, version() FROM %s%s"
             .formatted(
                 Source.ScannedParts.REPLICA,
                 join.formatFromClause(
@@ -152,7 +152,15 @@ record ShardTables(
                     formatTableQuery(TableDefinition.SELECT_LIST, condition),
                     client.getSettings()),
                 client.getSettings().getOverrideClause());
-    return client.queryTexts(query, TableDefinition.COLUMN_COUNT + 1);
+    List<Row> rows = client.queryTexts(query, TableDefinition.COLUMN_COUNT + 2);
+    for (Row row : rows) {
+      if (ClickHouseClient.findVersionFailure(row.getString(TableDefinition.COLUMN_COUNT + 1))
+          instanceof String reason) {
+        throw new SqlException(
+            SqlState.FDW_ERROR, "on a shard of %s, %s".formatted(distributed.name(), reason));
+      }
+    }
+    return rows;
   }
 
   private static Set<String> collectReplicas(List<Row> rows) {

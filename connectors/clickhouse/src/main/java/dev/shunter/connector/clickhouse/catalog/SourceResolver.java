@@ -44,6 +44,7 @@ final class SourceResolver {
   private final Map<String, Boolean> isAllowedByQuery = new HashMap<>();
   private final Map<TableName, List<String>> policiesByTable = new HashMap<>();
   private final Map<TableName, Boolean> hasUnlistedDependencyByName = new HashMap<>();
+  private final Set<String> dictionaryWarnings = new LinkedHashSet<>();
 
   SourceResolver(ClickHouseClient client, Declarations declarations, TableResolver tables) {
     this.client = client;
@@ -173,6 +174,25 @@ final class SourceResolver {
         query -> client.isAccepted(query, "ACCESS_DENIED"));
   }
 
+  private boolean canListReloads(Source.LoadedDictionary dictionary) {
+    boolean isListed =
+        isAllowedByQuery.computeIfAbsent(
+            "SELECT ''" + dictionary.formatFromClause(),
+            query -> !client.queryTextsIfGranted(query, 1).isEmpty());
+    if (!isListed) {
+      dictionaryWarnings.add(
+          "queries of the dictionary %s can get 40001 beside inserts; run in ClickHouse: %s"
+              .formatted(
+                  dictionary.name(),
+                  client
+                      .getUser()
+                      .formatGrant(
+                          "SELECT ON system.dictionaries, SHOW DICTIONARIES ON "
+                              + dictionary.name().formatSql())));
+    }
+    return isListed && isGranted("events");
+  }
+
   boolean canListRowPolicies() {
     return isGranted("row_policies");
   }
@@ -185,6 +205,7 @@ final class SourceResolver {
   /** Lists the missing grants, and the declarations that the sources so far could not use. */
   List<String> listWarnings() {
     List<String> warnings = new ArrayList<>(versionColumns.listWarnings());
+    warnings.addAll(dictionaryWarnings);
     if (!ClickHouseUser.SYSTEM_TABLES.stream().allMatch(this::isGranted)) {
       warnings.add(
           "queries of several tables or shards can be refused; run in ClickHouse: "
@@ -310,8 +331,7 @@ final class SourceResolver {
       TableDefinition relation = tables.findDefinition(name);
       boolean wasBelowDefiner = isBelowDefiner;
       isBelowDefiner |= relation != null && relation.hasDefiner();
-      boolean isConfigurable = name.database().equals(declarations.database());
-      boolean isExternal = isConfigurable && declarations.externalTables().contains(name.table());
+      boolean isExternal = declarations.isExternal(name);
       if (isExternal) {
         addSource(new Source.External(name), route);
       } else if (relation == null) {
@@ -320,6 +340,8 @@ final class SourceResolver {
         addSource(versioned, route);
         addReplicas(relation);
         addTargets(relation, route);
+      } else if (relation.engine().equals("Dictionary")) {
+        addDictionary(name, route, false);
       } else if (relation.isView()) {
         addSource(relation.createSource(Aspect.IDENTITY), route);
         boolean isFilterable = route != Route.INDIRECT && !relation.hasTableFilters();
@@ -352,6 +374,54 @@ final class SourceResolver {
             new Source.UnlistedPolicy(name, relation.engine(), isBypassed);
         addSource(hasUnlistedDependency(policy) ? new Source.Untracked(name) : policy, route);
       }
+      isBelowDefiner = wasBelowDefiner;
+    }
+
+    /**
+     * @param name of a dictionary, or of a table with that engine
+     * @param isCalled whether a function reads it, which can query its table once per block
+     */
+    private void addDictionary(TableName name, Route route, boolean isCalled) {
+      TableDefinition definition =
+          declarations.isExternal(name) ? null : tables.findDefinition(name);
+      if (definition != null
+          && definition.engineClause().startsWith("Dictionary(")
+          && !definition.listEngineArguments().isEmpty()
+          && visited.add(List.of(definition, isCalled))) {
+        String target = definition.listEngineArguments().getFirst();
+        addDictionary(
+            QueryReferences.parseDictionaryName(target, name.database()), route, isCalled);
+        return;
+      }
+      // All calls of a view count as one read.
+      TableName reader = isCalled ? root : name;
+      if (definition == null
+          || !(LocalDictionary.parseDefinition(definition) instanceof LocalDictionary dictionary)) {
+        addSource(new Source.External(reader), route);
+        return;
+      }
+      Source.LoadedDictionary loaded = new Source.LoadedDictionary(name);
+      if (dictionary.isLoaded() && canListReloads(loaded)) {
+        addSource(loaded, route);
+      } else if (dictionary.table() instanceof TableName table) {
+        // A query reads it once, and it then has no later state than an unchanged table.
+        addSource(new Source.External(reader), route);
+        addSource(definition.createSource(Aspect.COLUMNS), route);
+        addDictionaryTable(table, dictionary.isLoaded() || !isCalled);
+      } else {
+        addSource(new Source.Untracked(reader), route);
+      }
+    }
+
+    /** A dictionary does not share the storage snapshot of its statement. */
+    private void addDictionaryTable(TableName name, boolean isReadOnce) {
+      boolean wasBelowDefiner = isBelowDefiner;
+      isBelowDefiner = true;
+      boolean isAtomic =
+          isReadOnce
+              && tables.findDefinition(name) instanceof TableDefinition table
+              && table.isMergeTree();
+      addRelation(name, isAtomic ? Route.DICTIONARY : Route.INDIRECT);
       isBelowDefiner = wasBelowDefiner;
     }
 
@@ -429,6 +499,7 @@ final class SourceResolver {
       references.identifiers().stream()
           .filter(name -> tables.findDefinition(name) != null)
           .forEach(name -> addRelation(name, Route.INDIRECT));
+      references.dictionaries().forEach(name -> addDictionary(name, route, true));
       if (references.readsOtherSystem()) {
         addSource(new Source.External(root), route);
       }

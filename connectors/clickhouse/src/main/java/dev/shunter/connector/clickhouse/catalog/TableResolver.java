@@ -123,15 +123,36 @@ final class TableResolver {
 
   /** Only the configured server's clusters are known, so a nested table may have replicas. */
   boolean mayHaveReplicas(TableDefinition distributed) {
-    if (readShardTables(distributed).listTables().stream().anyMatch(TableDefinition::readsShards)) {
-      return true;
+    return readShardTables(distributed).listTables().stream().anyMatch(TableDefinition::readsShards)
+        || mayHaveReplicas(
+            distributed.getFunctionName(), distributed.listEngineArguments().getFirst());
+  }
+
+  /**
+   * @param functionName of a table function; empty for a Distributed table
+   * @param target its first argument: the addresses for {@code remote}, or else a cluster
+   */
+  boolean mayHaveReplicas(String functionName, String target) {
+    if (functionName.startsWith("remote")) {
+      return target.contains("|");
     }
-    if (distributed.getFunctionName().startsWith("remote")) {
-      return distributed.listEngineArguments().getFirst().contains("|");
-    }
-    String query =
-        "SELECT '' FROM system.clusters WHERE cluster = %s HAVING max(replica_num) = 1"
-            .formatted(quoteText(distributed.listEngineArguments().getFirst()));
+    String cluster =
+        target.contains("{")
+            ? "replaceOne(%1$s, concat('{', %2$s, '}'), getMacro(%2$s))"
+                .formatted(quoteText(target), quoteText(target.replaceAll("^[^{]*\\{|}.*", "")))
+            : quoteText(target);
+    return mayClustersHaveReplicas("WHERE cluster = " + cluster + " HAVING max(replica_num) = 1");
+  }
+
+  boolean mayAnyClusterHaveReplicas() {
+    return mayClustersHaveReplicas("HAVING max(replica_num) <= 1");
+  }
+
+  /**
+   * @param clauses select a row of {@code system.clusters} only if there is no second replica
+   */
+  private boolean mayClustersHaveReplicas(String clauses) {
+    String query = "SELECT '' FROM system.clusters " + clauses;
     return mayHaveReplicasByQuery.computeIfAbsent(
         query, _ -> client.queryTextsIfGranted(query, 1).isEmpty());
   }
@@ -420,11 +441,25 @@ final class TableResolver {
             : !listDistributedTables(relation).isEmpty());
   }
 
-  /** Tests whether the plan of {@code relation} reads another server, or is not known in time. */
+  /** Tests whether {@code relation} may read another server. */
   boolean mayReadOtherServers(TableDefinition relation) {
-    if (relation.readsShards() || CLUSTER_FUNCTION.matcher(relation.query()).find()) {
-      return true;
+    return relation.readsShards()
+        || CLUSTER_FUNCTION.matcher(relation.query()).find()
+        || hasRemoteStep(relation);
+  }
+
+  /** Tests whether {@code relation} itself reads a table of this server that is not known. */
+  boolean hasHiddenInput(TableDefinition relation) {
+    if (!relation.isView()) {
+      return relation.getFunctionName().equals("merge");
     }
+    QueryReferences references = parseQuery(relation.query());
+    return listInputs(relation).size() < references.fromTables().size()
+        || references.readsUnnamedLocalRelation();
+  }
+
+  /** Tests whether ClickHouse's plan of {@code relation} reads another server, or is late. */
+  boolean hasRemoteStep(TableDefinition relation) {
     String query = "EXPLAIN SELECT * FROM " + relation.name().formatSql();
     try {
       return runProbe(

@@ -61,6 +61,9 @@ public final class ScanTranslator {
 
   /** Returns how a statement hides, or fails on, the later inserts that {@code access} meets. */
   public static Restriction findRestriction(SourceAccess access, ServerSettings settings) {
+    if (access.route() == SourceAccess.Route.DICTIONARY) {
+      return Restriction.NONE;
+    }
     Source source = access.source();
     boolean hasParts =
         source instanceof Source.ListedParts || source instanceof Source.ScannedParts;
@@ -85,7 +88,7 @@ public final class ScanTranslator {
                   || (access.source() instanceof Source.ScannedParts parts
                       && parts.isOnShards()
                       && !parts.isFinalPossible()));
-      case INDIRECT -> false;
+      case INDIRECT, DICTIONARY -> false;
     };
   }
 

@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The connections to one ClickHouse server, and the settings that it needs. Thread-safe. */
 public final class ClickHouseClient implements AutoCloseable {
@@ -78,6 +79,10 @@ public final class ClickHouseClient implements AutoCloseable {
 
   public ClickHouseUser getUser() {
     return user;
+  }
+
+  public boolean allowsStaleReads() {
+    return allowsStaleReads;
   }
 
   public String getDatabase() {
@@ -140,12 +145,16 @@ public final class ClickHouseClient implements AutoCloseable {
   private void requireMinimumVersion() {
     String version =
         queryTexts("SELECT version()", 1, ServerSettings.BASE_PARAMETERS).getFirst().getString(0);
-    if (Arrays.compare(parseVersion(version), parseVersion(MINIMUM_VERSION)) < 0) {
-      throw new BackendUnavailableException(
-          backendName,
-          "ClickHouse " + MINIMUM_VERSION + " or later is required, not " + version,
-          null);
+    if (findVersionFailure(version) instanceof String reason) {
+      throw new BackendUnavailableException(backendName, reason, null);
     }
+  }
+
+  /** Returns why a server of {@code version} is refused, or null if it is supported. */
+  public static @Nullable String findVersionFailure(String version) {
+    return Arrays.compare(parseVersion(version), parseVersion(MINIMUM_VERSION)) < 0
+        ? "ClickHouse " + MINIMUM_VERSION + " or later is required, not " + version
+        : null;
   }
 
   private static int[] parseVersion(String version) {

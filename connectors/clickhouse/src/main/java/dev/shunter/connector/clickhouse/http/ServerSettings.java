@@ -169,7 +169,6 @@ public final class ServerSettings {
   record Setting(String value, boolean isChangeable, String minimum, String maximum) {}
 
   private final Map<String, Setting> profile;
-  private final Map<String, String> replicaSettings;
   private final String parameters;
   private final String overrideClause;
   private final List<String> restoredNames;
@@ -179,7 +178,7 @@ public final class ServerSettings {
   /** Throws if {@code profile} can give incomplete results. */
   ServerSettings(Map<String, Setting> profile, boolean allowsStaleReads) {
     this.profile = profile;
-    replicaSettings = allowsStaleReads ? Map.of() : NO_STALE_REPLICAS;
+    Map<String, String> replicaSettings = allowsStaleReads ? Map.of() : NO_STALE_REPLICAS;
     List<Map<String, String>> overrides =
         Stream.concat(OVERRIDES.stream(), Stream.of(replicaSettings)).toList();
     for (String name : listDeviations(MANDATORY)) {
@@ -279,11 +278,6 @@ public final class ServerSettings {
   /** Tests whether a scan without FINAL gets it if its table has an engine that needs it. */
   public boolean canForceFinal() {
     return canApply(Map.of("final", "1"));
-  }
-
-  /** Returns the settings that keep statements from stale replicas; none if those are allowed. */
-  public Map<String, String> getReplicaSettings() {
-    return replicaSettings;
   }
 
   /**

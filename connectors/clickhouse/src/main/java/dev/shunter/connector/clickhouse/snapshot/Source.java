@@ -231,6 +231,28 @@ public sealed interface Source {
   }
 
   /**
+   * A dictionary in memory, which only a reload changes. The time of a reload has whole seconds,
+   * and only a statement can cause two within one second. Such a statement raises a counter.
+   */
+  record LoadedDictionary(TableName name) implements Tracked {
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return """
+          '', toString((uuid, toUnixTimestamp(last_successful_update_time), element_count,
+              if(last_successful_update_time >= now(),
+                  (SELECT sum(value) FROM system.events WHERE event = 'OtherQueryTimeMicroseconds'), 0))),
+          '', toInt64(0)"""
+          + formatFromClause();
+    }
+
+    /** Formats the clauses that select the dictionary's row. */
+    public String formatFromClause() {
+      return " FROM system.dictionaries WHERE database = %s AND name = %s"
+          .formatted(quoteText(name.database()), quoteText(name.table()));
+    }
+  }
+
+  /**
    * The counters of the configured server, or of the shards of a Distributed table. The revision
    * has a line for each.
    *

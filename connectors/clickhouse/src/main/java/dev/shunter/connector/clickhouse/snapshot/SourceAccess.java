@@ -16,6 +16,9 @@ public record SourceAccess(Source source, Route route, boolean isBelowDefiner) {
     /** The only FROM clause of a view does, and the statement has the view's query in its place. */
     VIEW_QUERY,
     /** The source is read in a way that no condition reaches, such as by a row policy. */
-    INDIRECT
+    INDIRECT,
+
+    /** A dictionary reads the source, in one state that need not be the statement's. */
+    DICTIONARY
   }
 }

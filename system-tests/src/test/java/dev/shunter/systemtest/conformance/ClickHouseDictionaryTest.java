@@ -1,0 +1,133 @@
+package dev.shunter.systemtest.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.SpareConnections;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** LIM12: a dictionary over a table of the same server belongs to the query's snapshot. */
+final class ClickHouseDictionaryTest extends ClickHouseFixture {
+  private static final String TABLE_SOURCE = "DB '@' TABLE 'invoices'";
+
+  /** The invoice is inserted after its order, and the session has not seen that order. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "default | DIRECT | DB '@' TABLE 'invoices' | dictionary",
+        "default | DIRECT | TABLE invoices | lookup",
+        "default | DIRECT | QUERY 'SELECT k, v FROM @.invoices' | dictionary",
+        "default | DIRECT | HOST 'localhost' TABLE 'invoices' | called",
+        "default | DIRECT | TABLE 'invoices' | forwarded",
+        "default | HASHED | TABLE 'invoices' | dictionary",
+        "default | HASHED | QUERY 'SELECT k, v FROM @.invoices' | lookup",
+        "dictionary_reader | HASHED | TABLE 'invoices' | lookup"
+      })
+  void rejectsALaterStateOfTheDictionary(String user, String layout, String source, String relation)
+      throws Exception {
+    createDictionary(layout, source);
+    try (ConnectorHarness own = createHarness(Map.of("user", user));
+        BackendSession session = openSession(own, relation)) {
+      String query = "SELECT k FROM " + relation + " ORDER BY k";
+      assertThat(own.prepareQuery("SELECT k FROM orders").readRows(session)).containsExactly("1");
+      insertInvoice();
+      assertThatThrownBy(
+              () -> {
+                own.prepareQuery(query).readRows(session);
+                session.verifySnapshot();
+              })
+          .isInstanceOf(SnapshotChangedException.class);
+      assertThat(own.readRows(query)).containsExactly("1", "2");
+    }
+  }
+
+  /** Only a reload changes a dictionary in memory, and only its table changes a direct one. */
+  @ParameterizedTest
+  @CsvSource({
+    "default, HASHED, lookup, invoices",
+    "default, HASHED, dictionary, invoices",
+    "default, DIRECT, lookup, orders",
+    "default, DIRECT, dictionary, orders",
+    "dictionary_reader, HASHED, lookup, orders"
+  })
+  void acceptsInsertsThatDoNotChangeTheDictionary(
+      String user, String layout, String relation, String changedTable) throws Exception {
+    createDictionary(layout, TABLE_SOURCE);
+    try (ConnectorHarness own = createHarness(Map.of("user", user));
+        BackendSession session = openSession(own, relation)) {
+      assertThat(own.prepareQuery("SELECT k FROM orders").readRows(session)).containsExactly("1");
+      executeStatements(
+          "INSERT INTO @.orders VALUES (2, 2)", "INSERT INTO @." + changedTable + " VALUES (3, 3)");
+      assertThat(own.prepareQuery("SELECT k FROM " + relation).readRows(session))
+          .containsExactly("1");
+      session.verifySnapshot();
+    }
+  }
+
+  @Test
+  void readsADirectDictionaryAloneWhileItsTableChanges() throws Exception {
+    createDictionary("DIRECT", TABLE_SOURCE);
+    try (ConnectorHarness own = createHarness(Map.of());
+        BackendSession session = own.openSession(false, 1)) {
+      assertThat(own.prepareQuery("SELECT k FROM dictionary").readRows(session))
+          .containsExactly("1");
+      executeStatement("INSERT INTO @.invoices VALUES (2, 2)");
+      session.verifySnapshot();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"dictionary", "lookup"})
+  void readsADeclaredExternalDictionaryInItsOwnSnapshot(String relation) throws Exception {
+    createDictionary("DIRECT", TABLE_SOURCE);
+    try (ConnectorHarness own = createHarness(Map.of("external_tables", List.of("dictionary")));
+        BackendSession session = openSession(own, relation)) {
+      assertThat(own.prepareQuery("SELECT k FROM orders").readRows(session)).containsExactly("1");
+      insertInvoice();
+      assertThat(own.prepareQuery("SELECT k FROM " + relation).readRows(session))
+          .containsExactlyInAnyOrder("1", "2");
+      session.verifySnapshot();
+    }
+  }
+
+  /** As a planner does, announces the relation of a later statement. */
+  private static BackendSession openSession(ConnectorHarness own, String relation) {
+    return own.getConnector()
+        .openSession(
+            new SessionOptions(
+                true,
+                1,
+                System.nanoTime() + Duration.ofMinutes(2).toNanos(),
+                SpareConnections.NONE,
+                List.of(own.prepareQuery("SELECT k FROM " + relation).plan())));
+  }
+
+  private void insertInvoice() throws Exception {
+    executeStatements(
+        "INSERT INTO @.orders VALUES (2, 2)",
+        "INSERT INTO @.invoices VALUES (2, 2)",
+        "SYSTEM RELOAD DICTIONARY @.dictionary");
+  }
+
+  private void createDictionary(String layout, String source) throws Exception {
+    createDatabase(
+        "CREATE TABLE @.orders (k UInt64, v Int32) ORDER BY k AS SELECT 1, 1",
+        "CREATE TABLE @.invoices (k UInt64, v Int32) ORDER BY k AS SELECT 1, 1",
+        "CREATE DICTIONARY @.dictionary (k UInt64, v Int32) PRIMARY KEY k SOURCE(CLICKHOUSE(%s)) LAYOUT(%s())%s"
+            .formatted(source, layout, layout.equals("DIRECT") ? "" : " LIFETIME(0)"),
+        "CREATE VIEW @.lookup AS SELECT number AS k FROM numbers(5) WHERE dictGet('@.dictionary', 'v', number) > 0",
+        "CREATE VIEW @.called AS SELECT k FROM dictionary('@.dictionary')",
+        "CREATE TABLE @.forwarded (k UInt64, v Int32) ENGINE = Dictionary('@.dictionary')",
+        "SYSTEM RELOAD DICTIONARY @.dictionary");
+  }
+}

@@ -115,7 +115,7 @@ record LakeSplit(
         && (table.log() == null) == logObjects.isEmpty()) {
       List<DataFile> files =
           table.log() == null
-              ? objects.stream().map(object -> DataFile.parsePath(object, prefix)).toList()
+              ? tableFiles.resolveFiles(prefix, objects, scope)
               : tableFiles.selectEntries(scan.getTable(), logObjects, true, scope).files().stream()
                   .filter(file -> objects.contains(file.object()))
                   .toList();

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class ParquetFile {
   private static final int TRAILER_LENGTH = 8;
   private static final String MAGIC = "PAR1";
   private static final String ENCRYPTED_MAGIC = "PARE";
+  private static final Pattern OLD_DUCKDB = Pattern.compile("DuckDB( version v1\\.[0-4]\\..*)?");
 
   /** The ratio of parsed metadata's heap size to its size in the file. */
   private static final int METADATA_EXPANSION = 12;
@@ -158,6 +160,11 @@ public final class ParquetFile {
   /** Tests for DuckDB, which by default writes a column chunk as one page. */
   boolean hasLargePages() {
     return metadata.createdBy() != null && metadata.createdBy().startsWith("DuckDB");
+  }
+
+  /** Tests for DuckDB before 1.5, which writes the rows with a NULL key to {@code name=NULL/}. */
+  public boolean spellsNullPartition() {
+    return metadata.createdBy() != null && OLD_DUCKDB.matcher(metadata.createdBy()).matches();
   }
 
   public boolean hasRows() {

@@ -29,6 +29,9 @@ public record DataFile(
   private static final Pattern ESCAPED_BYTES = Pattern.compile("(%\\p{XDigit}{2})+");
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
 
+  /** Denotes NULL in a column of text only for some writers. */
+  static final String NULL_TEXT = "NULL";
+
   /** Reads the partition values from the part of a path that follows the table's prefix. */
   public static DataFile parsePath(StoredObject object, String tablePrefix) {
     Map<String, String> values = new LinkedHashMap<>();
@@ -43,9 +46,19 @@ public record DataFile(
     return new DataFile(object, values, null);
   }
 
+  /** Returns this file with NULL for each partition value that is {@link #NULL_TEXT}. */
+  DataFile replaceNullText() {
+    if (!partitionValues.containsValue(NULL_TEXT)) {
+      return this;
+    }
+    Map<String, String> values = new LinkedHashMap<>(partitionValues);
+    values.replaceAll((_, value) -> value.equals(NULL_TEXT) ? HIVE_NULL : value);
+    return new DataFile(object, values, logEntry);
+  }
+
   /** Tests whether a partition value denotes NULL in a column of {@code type}. */
   static boolean isNullValue(String text, Type type) {
-    return text.equals(HIVE_NULL) || (text.equals("NULL") && type.kind() != TypeKind.TEXT);
+    return text.equals(HIVE_NULL) || (text.equals(NULL_TEXT) && type.kind() != TypeKind.TEXT);
   }
 
   /**

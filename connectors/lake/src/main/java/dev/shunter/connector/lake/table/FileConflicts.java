@@ -2,7 +2,9 @@ package dev.shunter.connector.lake.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
@@ -41,18 +43,21 @@ final class FileConflicts {
   private final String directory;
   private final Map<DataFile, Summary> summaries;
   private final Supplier<List<StoredObject>> directoryFiles;
+  private final PartitionConflicts partitionConflicts;
 
   /**
    * Ignores files without rows, and those without a readable footer, which fail the queries that
    * read them.
    *
    * @param directoryFiles returns the files of the table and those of other stems
+   * @param contentTest tests whether two files of one size have equal content
    */
   FileConflicts(
       String tableName,
       String prefix,
       Map<DataFile, Summary> files,
-      Supplier<List<StoredObject>> directoryFiles) {
+      Supplier<List<StoredObject>> directoryFiles,
+      BiPredicate<DataFile, DataFile> contentTest) {
     this.tableName = tableName;
     this.prefix = prefix;
     this.directoryFiles = directoryFiles;
@@ -60,6 +65,7 @@ final class FileConflicts {
     summaries =
         new LinkedHashMap<>(
             Maps.filterValues(files, summary -> summary.failure() == null && summary.hasRows()));
+    partitionConflicts = new PartitionConflicts(directory, summaries, contentTest);
   }
 
   /** Requires a store in which only the links to one file have equal versions. */
@@ -106,7 +112,9 @@ final class FileConflicts {
     for (String path : directories) {
       Matcher copy = PARTITION_COPY.matcher(path);
       if (copy.lookingAt()
-          && directories.stream().anyMatch(other -> other.startsWith(copy.group(1) + "/"))) {
+          && directories.stream().anyMatch(other -> other.startsWith(copy.group(1) + "/"))
+          && !partitionConflicts.isSeparateValue(
+              new PartitionConflicts.Copy(copy.group(), copy.group(1) + "/"))) {
         throw createCopyConflict(copy.group(), copy.group(1) + "/", declareAllFiles());
       }
     }
@@ -127,20 +135,18 @@ final class FileConflicts {
    * Requires that the names of an undeclared table's files differ only in numbers, dates and ids
    * that state no version, and that their columns agree. Partitions are compared separately, since
    * they share no row.
-   *
-   * @param contentTest tests whether two files of one size have equal content
    */
-  void rejectDifferences(@Nullable String commonStem, BiPredicate<DataFile, DataFile> contentTest) {
+  void rejectDifferences(@Nullable String commonStem) {
     Pattern idPattern = commonStem == null ? null : FileStems.findIdPattern(commonStem);
     rejectSuffixes();
     rejectOtherPartitionNames();
     Collection<Collection<DataFile>> partitions =
-        Multimaps.index(summaries.keySet(), PartitionConflicts::normalizeValues).asMap().values();
+        Multimaps.index(summaries.keySet(), FileConflicts::getSpelling).asMap().values();
+    rejectOtherSpellings(partitions.stream().map(files -> files.iterator().next()).toList());
     Map<DataFile, NameParts> names = new HashMap<>();
     partitions.forEach(files -> names.putAll(parseNames(files, idPattern)));
     Function<DataFile, NameParts> nameOf = file -> requireNonNull(names.get(file));
     for (Collection<DataFile> files : partitions) {
-      rejectOtherSpellings(files);
       rejectOtherWords(files, nameOf);
       rejectOtherPeriods(
           files.stream().filter(file -> nameOf.apply(file).countNumbers() > 0).toList(), nameOf);
@@ -153,9 +159,14 @@ final class FileConflicts {
       rejectOverlappingRanges(files);
       rejectOtherColumns(files, nameOf);
     }
-    if (PartitionConflicts.findCopy(directory, summaries.keySet(), contentTest)
+    if (partitionConflicts.findCopy()
         instanceof PartitionConflicts.Copy(String path, String originalPath)) {
       throw createCopyConflict(path, originalPath, declareJoinedTable());
+    }
+    if (TableSchemas.describeRespelledColumn(summaries) instanceof String description) {
+      throw new UnservedTableException(
+          "%s; rewrite the files with one name, or to read two columns, declare %s"
+              .formatted(description, declareJoinedTable()));
     }
   }
 
@@ -199,18 +210,26 @@ final class FileConflicts {
     return files.stream().filter(file -> !laterShards.contains(file)).toList();
   }
 
-  private void rejectOtherSpellings(Collection<DataFile> files) {
-    Function<DataFile, Object> spellingOf = file -> List.copyOf(file.partitionValues().entrySet());
-    DataFile first = files.iterator().next();
-    for (DataFile file : files) {
-      if (!spellingOf.apply(file).equals(spellingOf.apply(first))) {
-        throw createConflict(
-            first,
-            file,
-            "may hold the same rows, since they are in two spellings of one partition",
-            other -> spellingOf.apply(other).equals(spellingOf.apply(file)));
+  /** Takes one file of each partition. */
+  private void rejectOtherSpellings(List<DataFile> examples) {
+    ListMultimap<Map<String, String>, DataFile> examplesByValues = ArrayListMultimap.create();
+    for (DataFile file : examples) {
+      List<DataFile> others = examplesByValues.get(PartitionConflicts.normalizeValues(file));
+      for (DataFile other : others) {
+        if (!partitionConflicts.areSeparateValues(other, file)) {
+          throw createConflict(
+              other,
+              file,
+              "may hold the same rows, since they are in two spellings of one partition",
+              candidate -> getSpelling(candidate).equals(getSpelling(file)));
+        }
       }
+      others.add(file);
     }
+  }
+
+  private static List<Map.Entry<String, String>> getSpelling(DataFile file) {
+    return List.copyOf(file.partitionValues().entrySet());
   }
 
   /**

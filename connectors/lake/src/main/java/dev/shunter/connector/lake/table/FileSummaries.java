@@ -49,6 +49,7 @@ public final class FileSummaries {
    *
    * @param independentNames the stored columns that may differ from the directory of their name
    * @param mayBeIcebergData whether the file has field ids, and no sign of a plain table's writer
+   * @param spellsNullPartition whether the directory {@code name=NULL} denotes NULL for any type
    * @param format the table format that the footer reveals
    * @param failure why the footer cannot be read
    */
@@ -58,6 +59,7 @@ public final class FileSummaries {
       boolean hasRows,
       boolean hasFieldIds,
       boolean mayBeIcebergData,
+      boolean spellsNullPartition,
       @Nullable TableFormat format,
       @Nullable SqlException failure) {
     boolean lacksColumn(String name) {
@@ -88,7 +90,10 @@ public final class FileSummaries {
     this.footers = footers;
   }
 
-  /** Returns the summary of each file, in order, and reads the unknown footers concurrently. */
+  /**
+   * Returns the summary of each file, in order, and reads the unknown footers concurrently. The
+   * keys have the partition values that their writers meant.
+   */
   Map<DataFile, Summary> summarizeFiles(List<DataFile> files, ReadScope scope) {
     Map<StoredObject, Summary> found =
         new ConcurrentHashMap<>(
@@ -102,7 +107,10 @@ public final class FileSummaries {
           index -> found.put(unknown.get(index).object(), loadSummary(unknown.get(index), child)));
     }
     Map<DataFile, Summary> result = new LinkedHashMap<>();
-    files.forEach(file -> result.put(file, requireNonNull(found.get(file.object()))));
+    for (DataFile file : files) {
+      Summary summary = requireNonNull(found.get(file.object()));
+      result.put(summary.spellsNullPartition() ? file.replaceNullText() : file, summary);
+    }
     return result;
   }
 
@@ -128,7 +136,7 @@ public final class FileSummaries {
       if (e.getState() == SqlState.OUT_OF_MEMORY) {
         throw e;
       }
-      summary = new Summary(List.of(), Set.of(), true, false, false, null, e);
+      summary = new Summary(List.of(), Set.of(), true, false, false, true, null, e);
     }
     // Rights can change without a new version.
     if (isStable
@@ -147,7 +155,10 @@ public final class FileSummaries {
             .filter(
                 column ->
                     file.partitionValues().containsKey(column.name())
-                        && !repeatsDirectory(file, footer, column))
+                        && !repeatsDirectory(
+                            footer.spellsNullPartition() ? file.replaceNullText() : file,
+                            footer,
+                            column))
             .map(TableColumn::name)
             .collect(Collectors.toUnmodifiableSet());
     TableFormat format = null;
@@ -162,6 +173,7 @@ public final class FileSummaries {
         footer.hasRows(),
         footer.hasFieldIds(),
         mayBeIcebergData(file, footer),
+        footer.spellsNullPartition(),
         format,
         null);
   }

@@ -1,23 +1,43 @@
 package dev.shunter.connector.lake.table;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import dev.shunter.connector.lake.table.FileSummaries.Summary;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.type.Type;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds {@code name=value} directories with different names that may hold the same rows. */
 public final class PartitionConflicts {
   /** Two directories, each with a trailing slash. */
-  record Copy(String path, String originalPath) {}
+  record Copy(String path, String originalPath) {
+    /** Matches the original's value, a slash, and the suffix that {@code path} adds to it. */
+    private boolean matches(Pattern pattern) {
+      return pattern
+          .matcher(
+              originalPath.substring(findValueStart(originalPath))
+                  + path.substring(originalPath.length() - 1, path.length() - 1))
+          .matches();
+    }
+  }
 
   private static final Pattern INTEGER = Pattern.compile("0*(\\d+)(\\.0+)?");
 
@@ -36,7 +56,29 @@ public final class PartitionConflicts {
   /** A number, followed by a slash and a suffix that has a word, a space or a parenthesis. */
   private static final Pattern NUMBER_WITH_SUFFIX = Pattern.compile("\\d+/.*(\\p{L}{2}|[ (]).*");
 
-  private PartitionConflicts() {}
+  private static final Pattern NUMBER_WITH_ANY_SUFFIX = Pattern.compile("\\d+/.+");
+
+  private final String directory;
+  private final Map<DataFile, Summary> summaries;
+  private final BiPredicate<DataFile, DataFile> contentTest;
+
+  /** By the path of each partition at any depth, its files by their relative paths. */
+  private final Supplier<Map<String, Map<String, DataFile>>> partitionIndex =
+      Suppliers.memoize(this::indexPartitions);
+
+  /**
+   * Takes the files of the table in {@code directory}.
+   *
+   * @param contentTest tests whether two files of one size have equal content
+   */
+  PartitionConflicts(
+      String directory,
+      Map<DataFile, Summary> summaries,
+      BiPredicate<DataFile, DataFile> contentTest) {
+    this.directory = directory;
+    this.summaries = summaries;
+    this.contentTest = contentTest;
+  }
 
   /** Tests whether two of {@code directories} spell the values of one partition differently. */
   public static boolean hasTwoSpellings(List<DataFile> directories) {
@@ -71,14 +113,101 @@ public final class PartitionConflicts {
    * Returns a partition whose name is that of another with a suffix or in another case, or null.
    * Any text can be a value, so unless the other is a number or a date, both must also have an
    * equal file.
-   *
-   * @param directory that of the table
-   * @param contentTest tests whether two files of one size have equal content
    */
-  static @Nullable Copy findCopy(
-      String directory, Collection<DataFile> files, BiPredicate<DataFile, DataFile> contentTest) {
+  @Nullable Copy findCopy() {
+    List<String> paths = partitionIndex.get().keySet().stream().sorted().toList();
+    ListMultimap<String, String> pathsByLowerCase =
+        Multimaps.index(paths, path -> path.toLowerCase(Locale.ROOT));
+    for (String path : paths) {
+      List<Copy> candidates = new ArrayList<>();
+      for (String other : pathsByLowerCase.get(path.toLowerCase(Locale.ROOT))) {
+        if (other.compareTo(path) > 0) {
+          candidates.add(new Copy(path, other));
+        }
+      }
+      for (Matcher suffix =
+              SUFFIX_START.matcher(path).region(findValueStart(path), path.length() - 1);
+          suffix.find(); ) {
+        Copy copy = new Copy(path, path.substring(0, suffix.start()) + "/");
+        if (partitionIndex.get().containsKey(copy.originalPath())) {
+          if ((copy.matches(DATE_WITH_SUFFIX) || copy.matches(NUMBER_WITH_SUFFIX))
+              && !isSeparateValue(copy)) {
+            return copy;
+          }
+          candidates.add(copy);
+        }
+      }
+      for (Copy copy : candidates) {
+        if (hasEqualFile(copy.path(), copy.originalPath())) {
+          return copy;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Tests whether the files show that a number with a suffix is a value, as 8.beta beside 8 is. */
+  boolean isSeparateValue(Copy copy) {
+    return copy.matches(NUMBER_WITH_ANY_SUFFIX)
+        && !copy.matches(DATE_WITH_SUFFIX)
+        && areSeparateValues(copy.path(), copy.originalPath());
+  }
+
+  /** Tests whether the files show that two spellings of a partition are values, as 01 and 1 are. */
+  boolean areSeparateValues(DataFile file, DataFile other) {
+    String path = file.object().path();
+    String otherPath = other.object().path();
+    int start = Strings.commonPrefix(path, otherPath).lastIndexOf('/') + 1;
+    return areSeparateValues(
+        path.substring(0, path.indexOf('/', start) + 1),
+        otherPath.substring(0, otherPath.indexOf('/', start) + 1));
+  }
+
+  /** One write, whose files share an id, puts each row into one partition. */
+  private boolean areSeparateValues(String path, String otherPath) {
+    return partitionIndex.get().containsKey(path)
+        && partitionIndex.get().containsKey(otherPath)
+        && parseColumnName(path).equals(parseColumnName(otherPath))
+        && ((storesText(path) && storesText(otherPath))
+            || (!Collections.disjoint(collectIds(path), collectIds(otherPath))
+                && !hasEqualFile(path, otherPath)));
+  }
+
+  /** Tests whether each file of a partition stores the directory's value as text. */
+  private boolean storesText(String path) {
+    TableColumn column = new TableColumn(parseColumnName(path), Type.TEXT, true);
+    return getFiles(path).values().stream()
+        .map(file -> requireNonNull(summaries.get(file)))
+        .allMatch(
+            summary ->
+                summary.columns().contains(column)
+                    && !summary.independentNames().contains(column.name()));
+  }
+
+  private Set<String> collectIds(String path) {
+    return getFiles(path).values().stream()
+        .flatMap(file -> FileStems.UUID_TEXT.matcher(file.object().getFileName()).results())
+        .map(MatchResult::group)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean hasEqualFile(String path, String otherPath) {
+    Map<String, DataFile> otherFiles = getFiles(otherPath);
+    return getFiles(path).entrySet().stream()
+        .anyMatch(
+            entry ->
+                otherFiles.get(entry.getKey()) instanceof DataFile other
+                    && other.object().size() == entry.getValue().object().size()
+                    && contentTest.test(entry.getValue(), other));
+  }
+
+  private Map<String, DataFile> getFiles(String path) {
+    return requireNonNull(partitionIndex.get().get(path));
+  }
+
+  private Map<String, Map<String, DataFile>> indexPartitions() {
     Map<String, Map<String, DataFile>> filesByPartition = new HashMap<>();
-    for (DataFile file : files) {
+    for (DataFile file : summaries.keySet()) {
       String path = file.object().path();
       int end = directory.length();
       for (String name : DataPaths.splitDirectories(path.substring(end))) {
@@ -90,50 +219,18 @@ public final class PartitionConflicts {
         }
       }
     }
-    List<String> paths = filesByPartition.keySet().stream().sorted().toList();
-    ListMultimap<String, String> pathsByLowerCase =
-        Multimaps.index(paths, path -> path.toLowerCase(Locale.ROOT));
-    for (String path : paths) {
-      int valueStart = path.indexOf('=', path.lastIndexOf('/', path.length() - 2)) + 1;
-      List<String> originalPaths =
-          new ArrayList<>(pathsByLowerCase.get(path.toLowerCase(Locale.ROOT)));
-      originalPaths.removeIf(other -> other.compareTo(path) <= 0);
-      for (Matcher suffix = SUFFIX_START.matcher(path).region(valueStart, path.length() - 1);
-          suffix.find(); ) {
-        String originalPath = path.substring(0, suffix.start()) + "/";
-        if (filesByPartition.containsKey(originalPath)) {
-          String text =
-              originalPath.substring(valueStart)
-                  + path.substring(suffix.start(), path.length() - 1);
-          if (DATE_WITH_SUFFIX.matcher(text).matches()
-              || NUMBER_WITH_SUFFIX.matcher(text).matches()) {
-            return new Copy(path, originalPath);
-          }
-          originalPaths.add(originalPath);
-        }
-      }
-      for (String originalPath : originalPaths) {
-        if (hasEqualFile(
-            filesByPartition.getOrDefault(path, Map.of()),
-            filesByPartition.getOrDefault(originalPath, Map.of()),
-            contentTest)) {
-          return new Copy(path, originalPath);
-        }
-      }
-    }
-    return null;
+    return filesByPartition;
   }
 
-  /** Takes the files of two partitions, by their relative paths. */
-  private static boolean hasEqualFile(
-      Map<String, DataFile> files,
-      Map<String, DataFile> otherFiles,
-      BiPredicate<DataFile, DataFile> contentTest) {
-    return files.entrySet().stream()
-        .anyMatch(
-            entry ->
-                otherFiles.get(entry.getKey()) instanceof DataFile other
-                    && other.object().size() == entry.getValue().object().size()
-                    && contentTest.test(entry.getValue(), other));
+  private static String parseColumnName(String path) {
+    return DataFile.decodeEscapes(path.substring(findNameStart(path), findValueStart(path) - 1));
+  }
+
+  private static int findNameStart(String path) {
+    return path.lastIndexOf('/', path.length() - 2) + 1;
+  }
+
+  private static int findValueStart(String path) {
+    return path.indexOf('=', findNameStart(path)) + 1;
   }
 }

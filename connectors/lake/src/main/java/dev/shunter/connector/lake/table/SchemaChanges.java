@@ -175,6 +175,17 @@ final class SchemaChanges {
     }
   }
 
+  /** Throws HV000 if one of {@code newNames} may hold the values of a column of {@code table}. */
+  static void rejectRespelledColumns(Table table, Set<String> newNames) {
+    for (String name : newNames) {
+      if (table.columns().stream().anyMatch(column -> column.name().equalsIgnoreCase(name))) {
+        throw new UnservedTableException(
+            "its schema has changed: the new column \"%s\" differs from another only in case; repeat the query"
+                .formatted(name));
+      }
+    }
+  }
+
   /**
    * Throws HV000 unless {@code currentColumns} include every column of {@code table} with its type.
    */

@@ -550,7 +550,7 @@ public final class TableDiscovery {
     Map<DataFile, Summary> restoredFiles = schemaChanges.restoreSummaries(prefix, covered, files);
     schemaChanges.recordDiscovery(prefix, restoredFiles);
     tables.add(schemas.createTable(name, prefix, stem, restoredFiles));
-    warnings.addAll(schemas.describeAbsentColumns(name, restoredFiles));
+    warnings.addAll(schemas.listWarnings(name, restoredFiles));
   }
 
   /** The table of a stem takes the name of its directory when the other stems are removed. */

@@ -127,6 +127,15 @@ public final class TableFiles {
     }
   }
 
+  /** Returns the files of the plain table at {@code prefix} that another planner has listed. */
+  public List<DataFile> resolveFiles(String prefix, Set<StoredObject> objects, ReadScope scope) {
+    List<DataFile> files =
+        objects.stream().map(object -> DataFile.parsePath(object, prefix)).toList();
+    return files.stream().anyMatch(file -> file.partitionValues().containsValue(DataFile.NULL_TEXT))
+        ? List.copyOf(summaries.summarizeFiles(files, scope).keySet())
+        : files;
+  }
+
   private static SqlException createFailure(Table table, UnservedTableException cause) {
     return new SqlException(
         SqlState.FDW_ERROR, "cannot read table " + table + ": " + cause.getMessage(), cause);
@@ -209,6 +218,10 @@ public final class TableFiles {
           newNames.addAll(file.partitionValues().keySet());
         });
     table.columns().forEach(column -> newNames.remove(column.name()));
+    if (!layout.isDeclared(prefix)
+        && handle.columnOrigin() != TableHandle.ColumnOrigin.DECLARATION) {
+      SchemaChanges.rejectRespelledColumns(table, newNames);
+    }
     boolean hasNewColumn = !newNames.isEmpty();
     if (handle.columnOrigin() == TableHandle.ColumnOrigin.DECLARATION) {
       hasNewColumn = false;
@@ -228,7 +241,7 @@ public final class TableFiles {
             // A directory without usable values is never pruned, and may turn out to be empty.
             .map(
                 directory ->
-                    fitsPartitionTypes(directory, table)
+                    fitsPartitionTypes(directory, table) && !hasAmbiguousNull(directory, table)
                         ? directory
                         : new DataFile(directory.object(), Map.of(), null))
             .toList();
@@ -330,7 +343,13 @@ public final class TableFiles {
     if (!DataPaths.isDirectory(DataPaths.removeStem(prefix))) {
       return;
     }
-    FileConflicts conflicts = new FileConflicts(tableName, prefix, files, directoryFiles);
+    FileConflicts conflicts =
+        new FileConflicts(
+            tableName,
+            prefix,
+            files,
+            directoryFiles,
+            (file, other) -> summaries.hasEqualFooters(file, other, scope));
     if (store.hasLinks()) {
       conflicts.rejectLinks();
     }
@@ -338,14 +357,23 @@ public final class TableFiles {
       conflicts.rejectCopies();
     }
     if (!layout.isDeclared(prefix)) {
-      conflicts.rejectDifferences(
-          commonStem, (file, other) -> summaries.hasEqualFooters(file, other, scope));
+      conflicts.rejectDifferences(commonStem);
     }
   }
 
   /** Lists the files in the directory of {@code prefix} that no inner declaration selects. */
   private List<StoredObject> listFiles(String prefix) {
     return layout.selectFiles(prefix, store.listObjects(DataPaths.removeStem(prefix), true));
+  }
+
+  /** Tests for a value of which only the footers show whether it is NULL or a text. */
+  private static boolean hasAmbiguousNull(DataFile directory, Table table) {
+    return directory.partitionValues().containsValue(DataFile.NULL_TEXT)
+        && table.columns().stream()
+            .anyMatch(
+                column ->
+                    DataFile.NULL_TEXT.equals(directory.partitionValues().get(column.name()))
+                        && !DataFile.isNullValue(DataFile.NULL_TEXT, column.type()));
   }
 
   private static boolean fitsPartitionTypes(DataFile file, Table table) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -96,8 +97,50 @@ public final class TableSchemas {
             null));
   }
 
-  /** Returns a warning for each declared column of a table that none of its {@code files} has. */
-  List<String> describeAbsentColumns(String tableName, Map<DataFile, Summary> files) {
+  /** Returns the warnings about the columns of a table that consists of {@code files}. */
+  List<String> listWarnings(String tableName, Map<DataFile, Summary> files) {
+    if (declaredColumns.getOrDefault(tableName, List.of()).isEmpty()
+        && describeRespelledColumn(files) instanceof String description) {
+      return List.of("table %s has two columns, since %s".formatted(tableName, description));
+    }
+    return describeAbsentColumns(tableName, files);
+  }
+
+  /**
+   * Describes two columns whose names differ only in case and that no file has both of, or returns
+   * null. Spark, Hive and DuckDB read them as one.
+   */
+  static @Nullable String describeRespelledColumn(Map<DataFile, Summary> files) {
+    Map<Summary, DataFile> examples = new LinkedHashMap<>();
+    Maps.filterValues(files, Summary::hasRows)
+        .forEach((file, summary) -> examples.putIfAbsent(summary, file));
+    Map<String, Map.Entry<String, DataFile>> firstSpellings =
+        new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (Map.Entry<Summary, DataFile> example : examples.entrySet()) {
+      for (TableColumn column : example.getKey().columns()) {
+        Map.Entry<String, DataFile> first =
+            firstSpellings.computeIfAbsent(
+                column.name(), name -> Map.entry(name, example.getValue()));
+        if (!first.getKey().equals(column.name())
+            && examples.keySet().stream()
+                .allMatch(
+                    summary ->
+                        summary.lacksColumn(first.getKey())
+                            || summary.lacksColumn(column.name())
+                            || summary.failure() != null)) {
+          return "\"%s\" has the column \"%s\" and \"%s\" has \"%s\", which may be one column"
+              .formatted(
+                  first.getValue().object().path(),
+                  first.getKey(),
+                  example.getValue().object().path(),
+                  column.name());
+        }
+      }
+    }
+    return null;
+  }
+
+  private List<String> describeAbsentColumns(String tableName, Map<DataFile, Summary> files) {
     List<TableColumn> columns = declaredColumns.getOrDefault(tableName, List.of());
     if (columns.isEmpty()
         || files.values().stream().anyMatch(summary -> summary.failure() != null)) {

@@ -1,0 +1,146 @@
+package dev.shunter.connector.lake;
+
+import static dev.shunter.connector.lake.LakeFixture.createScan;
+import static dev.shunter.connector.lake.LakeFixture.findReasons;
+import static dev.shunter.connector.lake.LakeFixture.readRows;
+import static dev.shunter.connector.lake.LakeFixture.writeQuery;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.expression.Expression.IsNull;
+import dev.shunter.core.plan.PlanNode.Filter;
+import dev.shunter.core.plan.PlanNode.Scan;
+import dev.shunter.core.plan.Plans;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The partitions and columns that Spark, DuckDB, pandas and Polars write for unusual data. */
+final class WriterOutputTest {
+  private static final String JOB_FILE_NAME = "5d41402abc4b2a76b9719d911017c592-0.parquet";
+
+  @TempDir Path directory;
+  private Connector connector;
+
+  @BeforeEach
+  void openConnector() {
+    connector = LakeFixture.openDirectory(directory);
+  }
+
+  @AfterEach
+  void closeConnector() {
+    connector.close();
+  }
+
+  /** FILE740. With 20 other partitions, the filter narrows the listing. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void readsTheNullPartitionOfAnOlderDuckDb(int partitionCount) throws Exception {
+    writeQuery(
+        directory.resolve("t"),
+        "SELECT 1 AS v, 1 AS w, 'c' || range AS c FROM range(" + partitionCount + ")",
+        "PARTITION_BY c");
+    writeNullPartition("1.4");
+    Scan scan = Plans.createScan(createScan(connector, "t").table(), List.of(0, 2));
+    assertThat(
+            readRows(
+                connector, new Filter(scan, new IsNull(LakeFixture.referenceColumn(scan, "c")))))
+        .containsExactly("2|NULL");
+    assertThat(readTextMatches(scan)).isEmpty();
+    assertThat(LakeFixture.readSplits(connector, Plans.createScan(scan.table(), List.of(2))))
+        .containsNull();
+  }
+
+  /** FILE740. */
+  @Test
+  void readsTheTextNullOfOtherWriters() throws Exception {
+    writeNullPartition("1.5");
+    assertThat(readTextMatches(createScan(connector, "t"))).hasSize(1);
+  }
+
+  /** FILE741. With 20 partitions, the filter narrows the listing. */
+  @Test
+  void refusesAColumnInTwoCases() throws Exception {
+    writeQuery(
+        directory.resolve("t"),
+        "SELECT 1 AS id, 1 AS amount, range AS p FROM range(20)",
+        "PARTITION_BY p");
+    Scan scan = Plans.createScan(createScan(connector, "t").table(), List.of(1, 2));
+    writeQuery(directory.resolve("t/p=20/" + JOB_FILE_NAME), "SELECT 2 AS id, 2 AS Amount");
+    Filter filter = new Filter(scan, LakeFixture.matchKeys(scan, "p", List.of(20L)));
+    assertThatThrownBy(() -> readRows(connector, filter)).hasMessageContaining("\"Amount\"");
+    assertThat(findReasons(connector).get("t"))
+        .contains("\"amount\"", "\"Amount\"", JOB_FILE_NAME, "declare tables:");
+    try (Connector declared =
+        LakeFixture.openDirectory(
+            directory,
+            Map.of(
+                "t",
+                new TableDeclaration("t", List.of(), List.of(), List.of(), null, List.of())))) {
+      assertThat(readRows(declared, createScan(declared, "t"))).contains("2|NULL|2|20");
+      assertThat(declared.discoverRelations(RelationFilter.ALL).warnings())
+          .singleElement()
+          .asString()
+          .contains("\"amount\"", "\"Amount\"");
+    }
+  }
+
+  /** FILE742. pandas and Spark name all files of one write after one id. */
+  @ParameterizedTest
+  @CsvSource({"01, 1", "1.0, 1", "8.beta, 8", "100-XL, 100"})
+  void servesSimilarValuesOfOneWrite(String value, String otherValue) throws Exception {
+    Path file = directory.resolve("t/k=" + value + "/" + JOB_FILE_NAME);
+    Path otherFile = directory.resolve("t/k=" + otherValue + "/" + JOB_FILE_NAME);
+    writeQuery(file, "SELECT 1 AS v");
+    writeQuery(otherFile, "SELECT 2 AS v");
+    assertThat(
+            readRows(connector, Plans.createScan(createScan(connector, "t").table(), List.of(0))))
+        .containsExactlyInAnyOrder("1", "2");
+
+    writeQuery(file, "SELECT 2 AS v");
+    assertThat(connector.discoverTables()).as("beside a copy").isEmpty();
+    Files.delete(file);
+    writeQuery(file.resolveSibling(UUID.randomUUID() + "-0.parquet"), "SELECT 1 AS v");
+    assertThat(connector.discoverTables()).as("beside another write").isEmpty();
+  }
+
+  /** FILE742. Polars stores the partition column. */
+  @ParameterizedTest
+  @CsvSource({"01, 1", "8.beta, 8", "100-XL, 100"})
+  void servesSimilarValuesThatTheFilesStore(String value, String otherValue) throws Exception {
+    writeQuery(
+        directory.resolve("t"),
+        "SELECT 1 AS v, unnest(['%s', '%s']) AS k".formatted(value, otherValue),
+        "PARTITION_BY k",
+        "WRITE_PARTITION_COLUMNS");
+    assertThat(readRows(connector, createScan(connector, "t")))
+        .containsExactlyInAnyOrder("1|" + value, "1|" + otherValue);
+  }
+
+  private List<String> readTextMatches(Scan scan) {
+    return readRows(connector, new Filter(scan, LakeFixture.matchKeys(scan, "c", List.of("NULL"))));
+  }
+
+  /** Writes a file whose footer names {@code version} of DuckDB, which has three characters. */
+  private void writeNullPartition(String version) throws Exception {
+    Path file = directory.resolve("t/c=NULL/data_0.parquet");
+    writeQuery(file, "SELECT 2 AS v, 2 AS w");
+    Files.writeString(
+        file,
+        Files.readString(file, ISO_8859_1).replaceFirst("(?<=DuckDB version v)\\d\\.\\d", version),
+        ISO_8859_1);
+  }
+}

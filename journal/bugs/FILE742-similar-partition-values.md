@@ -1,0 +1,14 @@
+# FILE742: one write with the partition values `01` and `1`, or `8` and `8.beta`, was refused
+
+**Found by** independent testing with real writers. The fixes of [FILE560](FILE560-second-partitioning.md) and [FILE303](FILE303-temporary-directory.md) caused it.
+
+**Cause.** Only the directories' names were compared, and a second export or a backup has the same ones.
+
+**Fix.** Two such partitions are separate values if all their files store the directory's value as text, as those of Polars do. They also are if files in both share a UUID and none are equal:
+Spark and pandas use one id per write, and one write puts each row into one partition. A date with a suffix is never a value.
+
+**Cost.** A backup `k=8.bak/` passes for a value if each file of `k=8/` has since been edited under its generated name.
+
+**Still refused, with a declaration.** DuckDB's `data_0` and pyarrow's `part-0` without the stored column: one write leaves the same files as two exports of a month in two spellings.
+
+**Test.** `WriterOutputTest.servesSimilarValuesOfOneWrite` and `servesSimilarValuesThatTheFilesStore`. [FILE811](FILE811-output-of-hive-and-pandas.md) has the finding about Hive.

@@ -2,8 +2,9 @@ package dev.shunter.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.shunter.catalog.RecordingCatalog.Lookup;
 import dev.shunter.core.catalog.Catalog;
+import dev.shunter.core.catalog.RecordingCatalog;
+import dev.shunter.core.catalog.RecordingCatalog.Lookup;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;

@@ -31,6 +31,10 @@ public record AnalysisContext(
     return new AnalysisContext(catalog, searchPath, timeZone, newTypes, hasHiddenRows);
   }
 
+  public AnalysisContext withCatalog(Catalog newCatalog) {
+    return new AnalysisContext(newCatalog, searchPath, timeZone, parameterTypes, hasHiddenRows);
+  }
+
   public boolean needsViewBarriers(QueryTemplate template) {
     return hasHiddenRows.test(template);
   }

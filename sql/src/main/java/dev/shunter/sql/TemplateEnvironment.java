@@ -12,6 +12,12 @@ public record TemplateEnvironment(
     boolean isUtc,
     List<Type> parameterTypes,
     boolean hasViewBarriers) {
+  /** Returns a key that the environments of all catalog versions share. */
+  public TemplateEnvironment withoutCatalogVersion() {
+    return new TemplateEnvironment(
+        0, searchPath, hasFixedOffset, isUtc, parameterTypes, hasViewBarriers);
+  }
+
   public static TemplateEnvironment extractFrom(AnalysisContext context, boolean hasViewBarriers) {
     return new TemplateEnvironment(
         context.catalog().getVersion(),

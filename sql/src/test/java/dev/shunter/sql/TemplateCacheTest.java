@@ -7,7 +7,6 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.type.Type;
-import dev.shunter.testing.KnownBug;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -80,7 +79,6 @@ class TemplateCacheTest {
 
   /** The planner keys its plans by the template's identity. */
   @Test
-  @KnownBug(id = "REV4", symptom = "the template after CREATE VIEW.*same object")
   void keepsATemplateAfterAnUnrelatedChangeOfTheCatalog() {
     QueryTemplate template = database.getTemplate("select id from orders");
     database.defineView("unrelated", "select 1");

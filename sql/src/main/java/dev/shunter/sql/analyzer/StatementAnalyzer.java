@@ -228,6 +228,7 @@ public final class StatementAnalyzer {
                   fingerprint,
                   environment,
                   laziness,
+                  context.catalog(),
                   () ->
                       PlanningBudget.runPlanning(
                           () ->

@@ -2,6 +2,9 @@ package dev.shunter.sql.analyzer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.core.catalog.Catalog;
+import dev.shunter.core.catalog.RecordingCatalog;
+import dev.shunter.core.catalog.RecordingCatalog.Lookup;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.expression.Expression;
@@ -32,8 +35,19 @@ import java.util.UUID;
 
 /** Binds and normalizes a parsed query to a template. */
 final class TemplateCompiler {
-  /** A template, with what it assumes about the literals of its text. */
-  record Compiled(QueryTemplate template, LiteralDependencies dependencies) {}
+  /** A template, with what it assumes about the literals of its text and about the catalog. */
+  record Compiled(QueryTemplate template, LiteralDependencies dependencies, List<Lookup> lookups) {
+    /**
+     * Tests whether {@code catalog} would give the same template. An equal table of another
+     * discovery does not count, since its connector may have changed, and with it the cached plans.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isValidIn(Catalog catalog) {
+      return lookups.stream().allMatch(lookup -> lookup.holdsIn(catalog))
+          && template.getTables().stream()
+              .allMatch(table -> catalog.findTable(table.schema(), table.name()) == table);
+    }
+  }
 
   private TemplateCompiler() {}
 
@@ -46,7 +60,9 @@ final class TemplateCompiler {
       Laziness laziness) {
     ParameterTable parameters = new ParameterTable(fingerprint, context.parameterTypes());
     PlanFactory factory = new PlanFactory(functions, parameters, laziness);
-    BindingContext binding = new BindingContext(context, factory, environment.hasViewBarriers());
+    RecordingCatalog catalog = new RecordingCatalog(context.catalog());
+    BindingContext binding =
+        new BindingContext(context.withCatalog(catalog), factory, environment.hasViewBarriers());
     BoundQuery bound = new QueryBinder(binding).bindQuery(query);
     PlanNode boundPlan =
         CollationResolver.resolveCollations(
@@ -100,6 +116,7 @@ final class TemplateCompiler {
             ^ (ViewBarriers.containsBarrier(plan) ? Long.MIN_VALUE : 0);
     return new Compiled(
         new QueryTemplate(description, normalized.forms(), hash, program.getParameterCount()),
-        dependencies);
+        dependencies,
+        catalog.listLookups());
   }
 }

@@ -1,8 +1,5 @@
-package dev.shunter.catalog;
+package dev.shunter.core.catalog;
 
-import dev.shunter.core.catalog.Catalog;
-import dev.shunter.core.catalog.Table;
-import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeDefinition.RelationRow;
@@ -14,10 +11,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Records the look-ups of one analysis, which has the same result in any catalog that agrees. */
-final class RecordingCatalog implements Catalog {
+public final class RecordingCatalog implements Catalog {
   /** A look-up with its result, or with the message of its error. */
-  record Lookup(Function<Catalog, ? extends @Nullable Object> reader, @Nullable Object outcome) {
-    boolean holdsIn(Catalog catalog) {
+  public record Lookup(
+      Function<Catalog, ? extends @Nullable Object> reader, @Nullable Object outcome) {
+    public boolean holdsIn(Catalog catalog) {
       return Objects.equals(outcome, readOutcome(catalog, reader));
     }
   }
@@ -25,11 +23,11 @@ final class RecordingCatalog implements Catalog {
   private final Catalog catalog;
   private final Map<List<?>, Lookup> lookups = new LinkedHashMap<>();
 
-  RecordingCatalog(Catalog catalog) {
+  public RecordingCatalog(Catalog catalog) {
     this.catalog = catalog;
   }
 
-  List<Lookup> listLookups() {
+  public List<Lookup> listLookups() {
     return List.copyOf(lookups.values());
   }
 

@@ -14,6 +14,7 @@ import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.testing.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -544,6 +545,24 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
 
     server.runCommand(update.formatted("1"));
     assertThat(harness.discoverTables().readRows(query)).containsExactly("3.5");
+  }
+
+  /** Takes a planner's steps. The unread document has a fraction only between the two searches. */
+  @Test
+  @KnownBug(id = "LIM12", symptom = "the column has widened")
+  void findsAFractionThatOnlyTheQuerysStateHas() {
+    server.insertDocuments("items", "{_id: 1, n: 1}", "{_id: 2, n: 7}");
+    Table table = harness.discoverTables().getTable("items");
+    ColumnSearch search = getSchema().getColumnSearch();
+    String update = "{update: 'items', updates: [{q: {_id: 1}, u: {n: %s}}]}";
+
+    search.searchFractions(table, Set.of(1), Duration.ofMinutes(1));
+    server.runCommand(update.formatted("0.5"));
+    harness.readRows("SELECT n / 2 FROM items WHERE _id = 2");
+    server.runCommand(update.formatted("1"));
+    search.searchFractions(table, Set.of(1), Duration.ofMinutes(1));
+
+    assertThat(getSchema().isOutdated(table)).as("the column has widened").isTrue();
   }
 
   /** USER20. */

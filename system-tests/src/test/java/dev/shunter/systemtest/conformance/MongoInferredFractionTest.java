@@ -1,12 +1,14 @@
 package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,19 @@ final class MongoInferredFractionTest extends MongoInferredFixture {
     getCollection(name).updateOne(Filters.eq(1500), Updates.set("price", 10.5));
 
     assertThat(readValue(policy, template.formatted(BACKEND + "." + name))).isEqualTo("1500");
+  }
+
+  /** Only the plan that reads the whole collection meets the string. */
+  @Test
+  @KnownBug(id = "LIM12", symptom = "the errors of both plans")
+  void reportsAMismatchInAnExcludedRowUnderEveryPlanOrNone() throws Exception {
+    String name = createPrices(3000);
+    getCollection(name).updateOne(Filters.eq(1500), Updates.set("n", "n/a"));
+    String query = "SELECT n FROM store.%s WHERE _id = 7".formatted(name);
+
+    assertThat(catchThrowable(() -> readValue("pull", query)) == null)
+        .as("the errors of both plans")
+        .isEqualTo(catchThrowable(() -> readValue("push", query)) == null);
   }
 
   /** DOC82. No query reads the document with the fraction. */

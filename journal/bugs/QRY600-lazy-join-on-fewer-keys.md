@@ -9,6 +9,6 @@
 **Fix.** A join marks the errors of its keys. The ordinary lazy plan keeps all keys. Only if a key fails there too, or that plan equals the first, does a run at `Laziness.JOIN_KEYS` drop them.
 
 **Cost.** A query whose key fails can run three times, and the last run can be quadratic.
-COPY582 remains if the key fails inside a backend, if the reader lacks a grant on a view's table, or if the lazy run is the one for nondeterministic collations.
+COPY582 remains if the reader lacks a grant on a view's table or if the lazy run is the one for nondeterministic collations.
 
 **Test.** `PlanRetryTest.keepsTheJoinKeysAfterAnErrorElsewhere`.

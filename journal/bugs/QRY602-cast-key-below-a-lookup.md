@@ -1,4 +1,4 @@
-# QRY602: a join on a cast is a cross product if a lookup uses both tables (open)
+# QRY602: a join on a cast is a cross product if a lookup uses both tables
 
 **Found by.** Independent testing of the fixes of queries. 95c7bc85 has it too.
 
@@ -6,6 +6,9 @@
 
 **Cause.** An equality that can fail becomes a join key only if nothing else connects its relations. `FilterPushdown.connectRelations` counts the lookup's equalities as a connection.
 
-**Fix.** None tried. With the cast as a key, it sees rows that the lookup would remove, so queries that succeed today could fail. The lazy run must first be able to undo that.
+**Fix.** `FallibleJoinKeys` adds a plan form in which such an equality is a key, and the planner chooses by cost. The key sees rows that the other joins would remove.
+After its failure the lazy plan runs, which lacks that form. The form comes last, because a further normalization lifts the key again; the first attempt missed that.
 
-**Test.** `PlanRetryTest.joinsOnACastBelowALookupThatUsesBothTables`, an expected failure.
+**Cost.** One more form to plan. After an error the query runs again in the quadratic form. A query with side effects or a view's barrier has only that form.
+
+**Tests.** `PlanRetryTest.joinsOnACastBesideUnselectiveEqualities` and `castsNoKeyThatALookupRemoves`.

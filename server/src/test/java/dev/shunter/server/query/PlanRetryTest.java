@@ -41,7 +41,10 @@ class PlanRetryTest {
             600_000L,
             "invoices",
             599_998L));
-    String configuration = TestNode.BASE_CONFIGURATION + "  store: {type: sequence}\n";
+    String configuration =
+        TestNode.BASE_CONFIGURATION.replace(
+                "views:\n", "views:\n  reports.items: SELECT id FROM store.items WHERE id > 0\n")
+            + "  store: {type: sequence}\n";
     node = new TestNode(directory, configuration, new MemoryBackend(), backend);
   }
 
@@ -83,6 +86,19 @@ class PlanRetryTest {
     assertAnswerUnderAllPlans(query.formatted(AMOUNTS), expected);
   }
 
+  @Test
+  @KnownBug(id = "COPY582", symptom = "cannot convert infinity")
+  void computesNoSecondJoinKeyForAReaderOfAView() throws SQLException {
+    try (Connection connection = node.connect("ana")) {
+      assertThat(
+              runSql(
+                  connection,
+                  "SELECT count(*) FROM %s JOIN generate_series(1, 900) a (id) ON a.id = i.id AND a.id = amount::integer"
+                      .formatted(AMOUNTS.replace("store.", "reports."))))
+          .containsExactly("900");
+    }
+  }
+
   /** QRY603: the guard is NULL for the pair whose divisor is 0. */
   @ParameterizedTest
   @CsvSource(
@@ -117,18 +133,55 @@ class PlanRetryTest {
     }
   }
 
-  /** The plan compares 3.6e11 pairs. The fix needs a longer timeout for slow machines. */
+  /** QRY602. Without the cast as a key, the plan compares up to 3.6e11 pairs. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "LEFT JOIN (SELECT id, -id AS code FROM store.depots) d ON d.id = o.id AND (d.code < 0) = (i.id > 0); 45",
+        "JOIN store.depots d ON (d.id = 1) = (o.id > 0) AND (d.id < 2) = (i.id > 0); 599998",
+        "AND (i.id > 0) = (o.id > 0) JOIN store.depots d ON d.id = 1; 599998"
+      })
+  void joinsOnACastBesideUnselectiveEqualities(String otherJoin, String expected)
+      throws SQLException {
+    try (Connection connection = node.connect("admin")) {
+      runSql(connection, "SET statement_timeout = '1min'");
+      assertThat(
+              runSql(
+                  connection,
+                  "SELECT count(d.id) FROM store.orders o JOIN store.invoices i ON i.id::text::integer = o.id "
+                      + otherJoin))
+          .containsExactly(expected);
+    }
+  }
+
+  /** A query with a side effect cannot run again, so it has no plan whose key can fail early. */
   @Test
   @KnownBug(id = "QRY602", symptom = "statement timeout")
-  void joinsOnACastBelowALookupThatUsesBothTables() throws SQLException {
+  void joinsOnACastInAQueryWithASideEffect() throws SQLException {
     try (Connection connection = node.connect("admin")) {
       runSql(connection, "SET statement_timeout = '5s'");
       assertThat(
               runSql(
                   connection,
-                  "SELECT count(d.id) FROM store.orders o JOIN store.invoices i ON i.id::text::integer = o.id LEFT JOIN (SELECT id, -id AS code FROM store.depots) d ON d.id = o.id AND (d.code < 0) = (i.id > 0)"))
-          .containsExactly("45");
+                  "SELECT set_config('app.count', count(*)::text, false) FROM store.orders o JOIN store.invoices i ON i.id::text::integer = o.id AND (i.id > 0) = (o.id > 0)"))
+          .containsExactly("599998");
     }
+  }
+
+  /** QRY602. Only the items beyond the accepted ones fail, in the key or in another condition. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "(i.id + 0 / (i.id - 950)) = o.id; 900",
+        "i.id::text::integer = o.id AND 1 / (i.id - 950) <= 0; 900"
+      })
+  void castsNoKeyThatALookupRemoves(String condition, String expected) throws SQLException {
+    assertAnswerUnderAllPlans(
+        "SELECT count(*) FROM store.items i, store.items o, store.accepted a WHERE a.id = i.id AND (a.id > 0) = (o.id > 0) AND "
+            + condition,
+        expected);
   }
 
   @Test

@@ -24,7 +24,6 @@ import dev.shunter.core.type.Type;
 import dev.shunter.sql.parameter.Constants;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +39,8 @@ public final class LazyEvaluation {
     DEFER,
     /** The identity. It counts as able to fail, so that it stays above the joins of its block. */
     HOLD,
+    /** The identity. No backend has it, so a join on its result runs in Shunter. */
+    LOCAL,
     /** True for a row count of at most 1, and otherwise an error. */
     REQUIRE_ONE_ROW;
 
@@ -60,7 +61,7 @@ public final class LazyEvaluation {
 
     @Override
     public FailureMode getFailureMode() {
-      return FailureMode.DOMAIN;
+      return this == LOCAL ? FailureMode.NEVER : FailureMode.DOMAIN;
     }
 
     @Override
@@ -98,16 +99,22 @@ public final class LazyEvaluation {
         : expression;
   }
 
+  /** Keeps {@code equality} from being a join key. */
+  public static Expression holdEquality(Expression equality) {
+    return new Call(LazyFunction.HOLD, List.of(equality), Type.BOOLEAN);
+  }
+
   /**
-   * Keeps those equalities of {@code condition} that {@code isHeld} selects from being join keys.
+   * Keeps the operands of {@code equality} that can fail out of the backends, whose errors do not
+   * tell whether a join key has raised them.
    */
-  public static Expression holdEqualities(Expression condition, Predicate<Expression> isHeld) {
-    if (condition instanceof Expression.And) {
-      return Expressions.mapChildren(condition, operand -> holdEqualities(operand, isHeld));
-    }
-    return Predicates.isJoinEquality(condition) && isHeld.test(condition)
-        ? new Call(LazyFunction.HOLD, List.of(condition), Type.BOOLEAN)
-        : condition;
+  public static Expression evaluateLocally(Expression equality) {
+    return Expressions.mapChildren(
+        equality,
+        operand ->
+            ExpressionProperties.getFailureMode(operand) == FailureMode.NEVER
+                ? operand
+                : new Call(LazyFunction.LOCAL, List.of(operand), operand.type()));
   }
 
   /** Keeps a join key that can fail from seeing rows that the joins below it reject. */

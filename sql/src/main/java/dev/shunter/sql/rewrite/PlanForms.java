@@ -29,6 +29,9 @@ public record PlanForms(SortedMap<Integer, PlanNode> plans) {
   /** Each input of a UNION ALL is partially aggregated. */
   public static final int AGGREGATED_BRANCHES = 8;
 
+  /** An equality that can fail is a join key, although others connect its relations. */
+  public static final int FALLIBLE_JOIN_KEYS = 16;
+
   public static PlanForms createFrom(PlanNode plan) {
     return new PlanForms(new TreeMap<>(Map.of(DEFAULT, plan)));
   }

@@ -54,8 +54,11 @@ public final class PlanNormalizer {
    */
   public static NormalForms normalizePlan(
       PlanNode bound, PlanFactory factory, boolean hasFixedOffset, boolean isUtc) {
-    PlanNode plan = ConstantHoister.hoistConstants(bound, factory);
-    if (factory.getLaziness() == Laziness.JOIN_KEYS) {
+    PlanNode plan =
+        ConstantHoister.hoistConstants(
+            NestedConstants.exposeConstants(bound, factory.getParameters()), factory);
+    if (factory.getLaziness() != Laziness.NONE
+        && Laziness.JOIN_KEYS.includes(factory.getLaziness())) {
       plan = TotalJoinKeys.holdOtherKeys(plan, factory.getLaziness());
     }
     if (factory.getLaziness().includes(Laziness.OVERFLOWS)) {
@@ -124,7 +127,9 @@ public final class PlanNormalizer {
                 plan -> CommonFilters.addDisjunctions(HavingFilters.deriveFilters(plan))))
         .mapPlans(
             withNormalization(
-                plan -> TimeRanges.deriveRanges(plan, factory.getParameters(), hasFixedOffset)));
+                plan -> TimeRanges.deriveRanges(plan, factory.getParameters(), hasFixedOffset)))
+        // A further normalization would lift these keys again.
+        .withRewrite(PlanForms.FALLIBLE_JOIN_KEYS, FallibleJoinKeys::createKeys);
   }
 
   /** Extends a rewrite of normalized plans so that its result is normalized too. */

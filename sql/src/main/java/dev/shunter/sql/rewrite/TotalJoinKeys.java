@@ -23,7 +23,8 @@ final class TotalJoinKeys {
 
   /**
    * A join computes its keys for all rows of its inputs. So an equality that can fail stays a key
-   * only if the join would otherwise be a cross product.
+   * only if the join would otherwise be a cross product. Below {@link Laziness#JOIN_KEYS}, the
+   * others stay keys too, but of a join in Shunter, which reports their failure.
    */
   static PlanNode holdOtherKeys(PlanNode plan, Laziness laziness) {
     TotalJoinKeys keys = new TotalJoinKeys();
@@ -34,12 +35,22 @@ final class TotalJoinKeys {
   private PlanNode holdKeys(PlanNode plan, Laziness laziness) {
     PlanNode node = Plans.mapChildren(plan, child -> holdKeys(child, laziness));
     return node instanceof PlanNode.Join || node instanceof PlanNode.Filter
-        ? PlanExpressions.mapOwn(
-            node,
-            condition ->
-                LazyEvaluation.holdEqualities(
-                    condition, equality -> laziness.needsGuard(equality) && isConnected(equality)))
+        ? PlanExpressions.mapOwn(node, condition -> holdEqualities(condition, laziness))
         : node;
+  }
+
+  private Expression holdEqualities(Expression condition, Laziness laziness) {
+    if (condition instanceof Expression.And) {
+      return Expressions.mapChildren(condition, operand -> holdEqualities(operand, laziness));
+    }
+    if (!Predicates.isJoinEquality(condition)
+        || !laziness.needsGuard(condition)
+        || !isConnected(condition)) {
+      return condition;
+    }
+    return laziness == Laziness.JOIN_KEYS
+        ? LazyEvaluation.holdEquality(condition)
+        : LazyEvaluation.evaluateLocally(condition);
   }
 
   private boolean isConnected(Expression equality) {

@@ -2,6 +2,7 @@ package dev.shunter.systemtest.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.support.LocalFiles;
@@ -13,6 +14,9 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The statements that fail in only one of Shunter and PostgreSQL. */
 class ErrorDifferencesTest {
@@ -79,6 +83,52 @@ class ErrorDifferencesTest {
     assertOutcomes("SELECT bool_or(1 / quantity = 1 AND 1 = 2) FROM sales.orders", "f", "f");
     assertOutcomes(
         "SELECT bool_or(1 / quantity = 1 AND 2 = 2) FROM sales.orders", "22012", "22012");
+  }
+
+  /** QRY141. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "1 / quantity = 1 AND (region > 0 AND 1 = 2); f",
+        "1 / quantity = 1 OR (region < 0 OR 1 = 1); t",
+        "1 / quantity = 1 AND NOT (region < 0 OR true); f",
+        "1 / quantity = 1 AND ((region > 0 AND false) OR (order_id > 0 AND 1 = 2)); f",
+        "(1 / quantity = 1 OR region > 1) AND (region > 0 AND (order_id > 0 AND 1 = 2)); f",
+        "(region > 0 AND 1 = 2) AND 1 / 0 = 1; f",
+        "1 / quantity = 1 AND ((region > 0 AND false) OR order_id > 0); 22012",
+        "1 / quantity = 1 AND (region > 0 AND 2 = 2); 22012",
+        "1 / quantity = 1 AND (region > 0 AND NULL); 22012",
+        "1 / quantity = 1 AND (region > 0 AND now() < '2000-01-01'); 22012",
+        "region > 0 AND 1 / 0 = 1 AND (region > 0 AND false); 22012",
+        "region > 0 AND (region > 0 AND (true OR 1 / 0 = 1)) AND 4 / region > 0; t"
+      })
+  void evaluatesNoOperandIfANestedConstantDecides(String condition, String outcome)
+      throws SQLException {
+    assertOutcomes("SELECT bool_or(%s) FROM sales.orders".formatted(condition), outcome, outcome);
+  }
+
+  /** COPY582. One backend can run the join, and only users without a partner overflow. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM sales.users u JOIN sales.scans s ON %s",
+        "SELECT count(s.scan_id) FROM sales.users u LEFT JOIN sales.scans s ON %s",
+        "SELECT count(*) FROM sales.users u WHERE EXISTS (SELECT FROM sales.scans s WHERE %s)"
+      })
+  void failsOnNoSecondJoinKeyInABackend(String text) throws SQLException {
+    String condition = "s.scan_id = u.user_id";
+    try (ReferenceComparison comparison = new ReferenceComparison(reference, sandbox)) {
+      var expected =
+          comparison.runOnReference(Query.createAdHoc("one_key", text.formatted(condition)));
+      Query query =
+          Query.createAdHoc(
+              "two_keys",
+              text.formatted(condition + " AND s.scan_id * 2000000 = u.user_id * 2000000"));
+      assertThat(expected.answer()).isNotNull();
+      assertThat(comparison.findDifferences(query, expected, ReferenceComparison.ALL_POLICIES))
+          .isEmpty();
+    }
   }
 
   /** QRY142. */

@@ -87,7 +87,7 @@ class PlanRetryTest {
   }
 
   @Test
-  @KnownBug(id = "COPY582", symptom = "cannot convert infinity")
+  @KnownBug(id = "COPY582", symptom = "feature not supported")
   void computesNoSecondJoinKeyForAReaderOfAView() throws SQLException {
     try (Connection connection = node.connect("ana")) {
       assertThat(

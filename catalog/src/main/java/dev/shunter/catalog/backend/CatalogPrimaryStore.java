@@ -9,10 +9,16 @@ import dev.shunter.core.error.SqlException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
-/** Keeps the recorded primaries of one backend in the replicated catalog. */
-public record CatalogPrimaryStore(CatalogStore catalog, String backendName)
+/**
+ * Keeps the recorded primaries of one backend in the replicated catalog.
+ *
+ * @param hasRecovered whether this planner has been ready; before that, a commit would fail
+ */
+public record CatalogPrimaryStore(
+    CatalogStore catalog, String backendName, BooleanSupplier hasRecovered)
     implements PrimaryStore {
   private static final CatalogSection<Entry> SECTION =
       new CatalogSection<>("primaries", Entry.class, 1 << 20);
@@ -33,7 +39,7 @@ public record CatalogPrimaryStore(CatalogStore catalog, String backendName)
 
   @Override
   public boolean isWritable() {
-    return catalog.isWritable(SECTION);
+    return hasRecovered.getAsBoolean() && catalog.isWritable(SECTION);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.shunter.catalog.backend;
 
 import java.util.SortedSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -11,4 +12,15 @@ import java.util.function.Function;
  * @param releasedFacts returns what releases up to 38670cd3 stored in the model about a backend
  */
 public record ClusterState(
-    BooleanSupplier readiness, Function<String, SortedSet<String>> releasedFacts) {}
+    BooleanSupplier readiness, Function<String, SortedSet<String>> releasedFacts) {
+  /** Returns a test that stays true once it has seen this planner ready. */
+  BooleanSupplier createRecoveryTest() {
+    AtomicBoolean wasReady = new AtomicBoolean();
+    return () -> {
+      if (!wasReady.get() && readiness.getAsBoolean()) {
+        wasReady.set(true);
+      }
+      return wasReady.get();
+    };
+  }
+}

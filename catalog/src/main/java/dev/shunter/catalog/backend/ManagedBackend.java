@@ -52,7 +52,8 @@ final class ManagedBackend implements AutoCloseable {
     }
     if (backend.getConnector() instanceof PrimaryTrackingConnector connector) {
       connector.setPrimaryStore(
-          stores.wrapPrimaryStore(new CatalogPrimaryStore(catalogStore, name)));
+          stores.wrapPrimaryStore(
+              new CatalogPrimaryStore(catalogStore, name, cluster.createRecoveryTest())));
     }
     backend.enableMerging();
     backend.getQueue().recordRecovery();

@@ -41,7 +41,7 @@ class StagedStoresTest {
 
   @Test
   void storesAPrimaryOnlyAfterTheCommit() {
-    PrimaryStore store = new CatalogPrimaryStore(catalog, "sales");
+    PrimaryStore store = new CatalogPrimaryStore(catalog, "sales", () -> true);
     PrimaryStore staged = stores.wrapPrimaryStore(store);
     List<Primary> primaries = List.of(new Primary("staging:5432", 1, 1, 1));
 

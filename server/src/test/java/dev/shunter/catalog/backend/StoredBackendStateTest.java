@@ -11,6 +11,7 @@ import dev.shunter.server.store.InMemoryDefinitionStore;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** What backends keep in the replicated catalog. */
@@ -36,6 +37,21 @@ class StoredBackendStateTest {
              "versions": [{"identity": "uuid", "typesByPath": {"b": "text", "a": "bigint"}}]}
             """);
     assertThat(new CatalogTableStore(store, "sho").getTables()).isEmpty();
+  }
+
+  /** HIST401. A connector keeps its record in memory while the store is not writable. */
+  @Test
+  void recordsNoPrimaryBeforeThePlannerHasRecovered() {
+    AtomicBoolean isReady = new AtomicBoolean();
+    var cluster = new ClusterState(isReady::get, _ -> new TreeSet<>());
+    var primaries = new CatalogPrimaryStore(store, "sales", cluster.createRecoveryTest());
+    assertThat(primaries.isWritable()).isFalse();
+
+    isReady.set(true);
+    assertThat(primaries.isWritable()).isTrue();
+
+    isReady.set(false);
+    assertThat(primaries.isWritable()).as("after a loss of the majority").isTrue();
   }
 
   @Test

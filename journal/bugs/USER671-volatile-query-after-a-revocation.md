@@ -10,7 +10,7 @@
 **Fix.** A volatile query and `EXPLAIN` check them too, also before they report an error. They get 42501 for a lost grant.
 A reader without grants on the tables gets 40001 if a view or a table of the query has changed, since the query must not run twice.
 
-**Limit.** A query without volatile functions is repeated once after a change of its view, and the second run has no such check. This comes from reading the code.
+The second run of a repeated query at first had no such check. Now [every run has it](OPS761-effects-after-a-revocation.md); `refusesARepeatedQueryThatLosesItsGrantInTheSecondRun` tests that.
 
 **Cost.** One comparison of revisions, unless the catalog has changed during the query. Not measured.
 

@@ -2,7 +2,6 @@ package dev.shunter.engine;
 
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.cluster.CommitResult;
-import dev.shunter.cluster.NoQuorumException;
 import dev.shunter.cluster.StatementTicket;
 import dev.shunter.cluster.VersionedModel;
 import dev.shunter.core.error.SqlException;
@@ -24,7 +23,9 @@ import dev.shunter.planner.Decision;
 import dev.shunter.planner.Decision.Reason;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.scheduler.queue.QueryAdmission;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,15 @@ import org.jspecify.annotations.Nullable;
 final class QueryLifecycle {
   /** A result with the decision and the measurements behind it. */
   record Answer(QueryResult result, Decision decision, RunTrace trace) {}
+
+  /** These errors have a time limit and quote no value, so they wait for no majority. */
+  private static final Set<SqlState> IMMEDIATE_STATES =
+      EnumSet.of(
+          SqlState.QUERY_CANCELED,
+          SqlState.ADMIN_SHUTDOWN,
+          SqlState.CANNOT_CONNECT_NOW,
+          SqlState.INSUFFICIENT_RESOURCES,
+          SqlState.FDW_UNABLE_TO_ESTABLISH_CONNECTION);
 
   private final EngineServices services;
   private final RequestSource requests;
@@ -96,6 +106,7 @@ final class QueryLifecycle {
     discardedRuns = finishedRuns.addRuns(outcome.trace().getDiscardedRuns());
     finishedRuns = discardedRuns.addRun(outcome.trace().getLastRun());
     if (outcome.failure() instanceof SqlException error) {
+      verifyAccessAfter(error);
       logQuery(request, decision, outcome, null, 0, error.getState());
     }
     return commitResult(request, decision, outcome);
@@ -109,7 +120,7 @@ final class QueryLifecycle {
         outcome.trace().createObservation(decision.reason() == Reason.FORCED, outcome.samples());
     byte[] record =
         ObservationCodec.encodeObservation(observation, services.cluster().getWriteFormat());
-    CommitResult<Model> commit = awaitQuorum(rows, () -> ticket.commit(record));
+    CommitResult<Model> commit = confirmRun(rows, () -> ticket.commit(record));
     PhysicalPlan plan = outcome.sequence().getStep().plan();
     boolean wasValid = isValidPlan(decision, plan);
     model = commit.model();
@@ -158,20 +169,41 @@ final class QueryLifecycle {
             request.policy(),
             createLimits(request));
     requests.getProgress().startAttempt(attempt);
-    BatchSource rows = attempt.run();
-    long version = awaitQuorum(rows, ticket::finish).version();
+    BatchSource rows;
+    try {
+      rows = attempt.run();
+    } catch (SqlException error) {
+      verifyAccessAfter(error);
+      throw error;
+    }
+    long version = confirmRun(rows, ticket::finish).version();
     return new Answer(new QueryResult(rows, version, null), decision, attempt.getTrace());
   }
 
-  /** Closes {@code rows} if {@code operation} finds no majority. */
-  private <T> T awaitQuorum(BatchSource rows, Supplier<T> operation) {
+  /**
+   * Runs {@code barrier}, which activates every revocation that preceded the run's reads, and then
+   * checks the user's access. Nothing of a run may be sent or logged before. Closes {@code rows}
+   * after a failure.
+   */
+  private <T> T confirmRun(BatchSource rows, Supplier<T> barrier) {
     requests.getProgress().setPhase(QueryProgress.Phase.REPLICATING);
     try {
-      return operation.get();
-    } catch (NoQuorumException failure) {
+      T result = barrier.get();
+      requests.verifyAccess();
+      return result;
+    } catch (RuntimeException failure) {
       rows.close();
       throw failure;
     }
+  }
+
+  /** As {@link #confirmRun}, for a run that has failed with {@code error}. */
+  private void verifyAccessAfter(SqlException error) {
+    if (!IMMEDIATE_STATES.contains(error.getState())) {
+      requests.getProgress().setPhase(QueryProgress.Phase.REPLICATING);
+      ticket.finish();
+    }
+    requests.verifyAccess();
   }
 
   private void logQuery(

@@ -14,6 +14,12 @@ public interface RequestSource {
   /** Returns how long the query may wait for its first statement to start; zero for no limit. */
   Duration getQueueTimeout();
 
+  /**
+   * Throws if the user may no longer learn anything about the run that has just ended. The error
+   * replaces that run's outcome, and is passed to {@link #prepareRetry}.
+   */
+  void verifyAccess();
+
   /** Changes the next request so that it may avoid {@code error}, or throws the client's error. */
   void prepareRetry(SqlException error);
 }

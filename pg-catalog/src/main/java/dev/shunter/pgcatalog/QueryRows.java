@@ -41,8 +41,9 @@ final class QueryRows {
         .filter(
             query ->
                 user.isAdministrator()
-                    || query.isPlanVisible()
-                    || (!query.isExploration() && query.errorCode() == null))
+                    // An experiment reads its rows after the last check of its query's grants.
+                    || (!query.isExploration()
+                        && (query.isPlanVisible() || query.errorCode() == null)))
         .map(query -> createRow(user, query, query.isPlanVisible()));
   }
 

@@ -44,6 +44,10 @@ final class QueryHandle {
   private List<String> searchPath;
   private List<String> verifiedSearchPath = List.of();
   private PreparedQuery query;
+
+  /** The revision of views and accounts under which {@code query} last proved valid and granted. */
+  private long analyzedViewRevision;
+
   private @Nullable List<ResultColumn> publishedColumns;
 
   /** The description that precedes the error of an execution must not wait for a backend again. */
@@ -109,17 +113,14 @@ final class QueryHandle {
     long startNanos = System.nanoTime();
     long viewRevision = session.getViewRevision();
     updateQuery();
-    // Views, grants and primaries can change during the run. A volatile query must not run twice.
-    boolean isRepeatable = !PlanProperties.isVolatile(query.getTemplate().getPlan());
+    // Views and primaries can change during the run.
+    boolean isRepeatable = isRepeatable();
     registerBackendReads();
     Predicate<String> hasNewPrimary =
         CatalogPrimaryStore.createChangeTest(session.getServices().catalogStore());
     QueryResult result;
     try {
-      result =
-          isRepeatable
-              ? runQuery(parameters, cancellation)
-              : runWithAccessCheck(viewRevision, () -> runQuery(parameters, cancellation));
+      result = runQuery(parameters, cancellation);
       if (isRepeatable
           && session.getViewRevision() != viewRevision
           && discardIfOutdated(result, hasNewPrimary)) {
@@ -190,39 +191,25 @@ final class QueryHandle {
     return query.getTemplate().getFingerprint() != fingerprint;
   }
 
-  /**
-   * Runs a query that is not repeated. It can wait for any time before it reads a table, and must
-   * not return, or quote in an error, the rows that were written after its user lost the right to
-   * read them.
-   */
-  private QueryResult runWithAccessCheck(long viewRevision, Supplier<QueryResult> run) {
-    QueryResult result;
-    try {
-      result = run.get();
-    } catch (SqlException error) {
-      requireSameAccess(viewRevision);
-      throw error;
-    }
-    try {
-      requireSameAccess(viewRevision);
-      return result;
-    } catch (SqlException error) {
-      result.rows().close();
-      throw error;
-    }
+  /** A volatile query must not run twice. */
+  boolean isRepeatable() {
+    return !PlanProperties.isVolatile(query.getTemplate().getPlan());
   }
 
-  private void requireSameAccess(long viewRevision) {
-    if (session.getViewRevision() == viewRevision) {
-      return;
+  /**
+   * Checks the grants after a run, which can wait for any time before it reads a table. Returns
+   * true if the user reads a table only through a view, and the query has changed meanwhile.
+   */
+  boolean verifyAccess() {
+    if (session.getViewRevision() == analyzedViewRevision) {
+      return false;
+    }
+    session.user.requireAccount();
+    if (readsUngrantedTable()) {
+      return refreshChangesQuery();
     }
     requireGrants(query.getTemplate());
-    if (readsUngrantedTable() && refreshChangesQuery()) {
-      throw new SqlException(
-              SqlState.SERIALIZATION_FAILURE,
-              "a view or its table was changed during a query that cannot be repeated")
-          .withHint("Run the query again.");
-    }
+    return false;
   }
 
   private QueryResult runQuery(List<@Nullable Object> parameters, CancellationToken cancellation) {
@@ -310,32 +297,38 @@ final class QueryHandle {
       boolean isJson,
       CancellationToken cancellation) {
     session.analysis.updateViews();
-    long viewRevision = session.getViewRevision();
     updateQuery();
-    if (readsUngrantedTable()) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "EXPLAIN of a view needs grants on the view's tables");
-    }
+    requireTableGrants();
     if (isAnalyze) {
       registerBackendReads();
     }
     QueryResult result =
-        runWithAccessCheck(
-            viewRevision,
+        session.runWithSideEffects(
+            cancellation,
             () ->
-                session.runWithSideEffects(
-                    cancellation,
-                    () ->
-                        session.runCounted(
-                            this,
-                            engine ->
-                                engine.explain(
-                                    new QueryRetries(
-                                        session, this, parameters, Map.of(), cancellation),
-                                    isAnalyze,
-                                    isJson))));
+                session.runCounted(
+                    this,
+                    engine ->
+                        engine.explain(
+                            new QueryRetries(session, this, parameters, Map.of(), cancellation),
+                            isAnalyze,
+                            isJson)));
+    // A grant on a view keeps the query valid after those on its tables are revoked.
+    try {
+      requireTableGrants();
+    } catch (SqlException error) {
+      result.rows().close();
+      throw error;
+    }
     session.recordResult(result);
     return new StatementResult.Rows("EXPLAIN", getExplainColumns(isJson), result.rows());
+  }
+
+  private void requireTableGrants() {
+    if (readsUngrantedTable()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "EXPLAIN of a view needs grants on the view's tables");
+    }
   }
 
   String getText() {
@@ -366,6 +359,7 @@ final class QueryHandle {
   }
 
   void refreshQuery() {
+    long viewRevision = session.getViewRevision();
     PreparedQuery current;
     try {
       current =
@@ -401,6 +395,7 @@ final class QueryHandle {
       searchPath = session.getSearchPath();
     }
     query = current;
+    analyzedViewRevision = viewRevision;
   }
 
   /** Evaluates the arguments of EXECUTE, which may be labels that the catalog still lacks. */

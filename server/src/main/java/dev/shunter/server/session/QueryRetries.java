@@ -53,6 +53,7 @@ final class QueryRetries implements RequestSource {
   private final CancellationToken cancellation;
   private final QueryProgress progress;
   private final long deadlineNanos;
+  private final boolean isRepeatable;
   private Map<String, PinnedSnapshot> pinnedSnapshots;
   private @Nullable PreparedQuery variant;
   private Laziness laziness = Laziness.NONE;
@@ -60,6 +61,8 @@ final class QueryRetries implements RequestSource {
   private long requestNanos;
   private int rebindCount;
   private boolean isBound;
+  private @Nullable SqlException accessError;
+  private boolean isViewChanged;
 
   QueryRetries(
       ClientSession session,
@@ -72,6 +75,7 @@ final class QueryRetries implements RequestSource {
     this.handle = handle;
     this.parameters = parameters;
     this.cancellation = cancellation;
+    isRepeatable = handle.isRepeatable();
     progress = session.getRecorder().progress;
     catalogVersion = session.views.getCatalog().getVersion();
     Duration timeout = session.getStatementTimeout();
@@ -128,11 +132,39 @@ final class QueryRetries implements RequestSource {
   }
 
   @Override
+  public void verifyAccess() {
+    session.unpinCatalog();
+    isViewChanged = false;
+    try {
+      // The counters of a run with grants on all tables would show a view's hidden rows.
+      isViewChanged =
+          handle.verifyAccess() || (progress.isPlanVisible() && handle.readsUngrantedTable());
+      if (isViewChanged) {
+        throw new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "a view or its table was changed during a query that cannot be repeated")
+            .withHint("Run the query again.");
+      }
+    } catch (SqlException error) {
+      accessError = error;
+      throw error;
+    }
+  }
+
+  @Override
   public void prepareRetry(SqlException error) {
     session.unpinCatalog();
     // The retry may use tables that were discovered after these snapshots.
     pinnedSnapshots = Map.of();
-    if (!session.getSideEffects().tryUndoRuns()) {
+    boolean isUndone = session.getSideEffects().tryUndoRuns();
+    if (error.equals(accessError)) {
+      if (!isUndone || !isViewChanged || !isRepeatable || rebindCount++ >= MAXIMUM_REBIND_COUNT) {
+        throw error;
+      }
+      restartWithCurrentQuery();
+      return;
+    }
+    if (!isUndone) {
       throw handle.redactError(error);
     }
     if (error instanceof SnapshotChangedException change && !change.isRetryable()) {
@@ -149,16 +181,20 @@ final class QueryRetries implements RequestSource {
     if ((mayBeNewLabel || SCHEMA_CHANGE_STATES.contains(error.getState()))
         && rebindCount++ < MAXIMUM_REBIND_COUNT
         && handle.hasSchemaChanged(catalogVersion)) {
-      catalogVersion = session.views.getCatalog().getVersion();
-      handle.refreshQuery();
-      variant = null;
-      laziness = Laziness.NONE;
+      restartWithCurrentQuery();
     } else if (findVariant(error) instanceof PreparedQuery found) {
       variant = found;
     } else {
       // An error in the binding of constants and parameters precedes the first row.
       throw isBound ? handle.redactError(error) : error;
     }
+  }
+
+  private void restartWithCurrentQuery() {
+    catalogVersion = session.views.getCatalog().getVersion();
+    handle.refreshQuery();
+    variant = null;
+    laziness = Laziness.NONE;
   }
 
   /** The health checks exclude pauses of this process, so an outage that they report is real. */

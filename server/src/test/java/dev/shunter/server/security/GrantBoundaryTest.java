@@ -92,6 +92,52 @@ class GrantBoundaryTest {
         .isEqualTo(expectedState);
   }
 
+  /** OPS761. */
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "id, random()", "note::integer"})
+  void reportsNoCountersOfARunThatLosesItsGrant(String outputs) throws Exception {
+    applyGrants("sales.orders");
+    String query = "SELECT " + outputs + " FROM sales.orders";
+    assertThat(catchStateAcross(query, () -> applyGrants("reports"))).isEqualTo("42501");
+    assertThat(
+            runSql(
+                analyst,
+                "SELECT row_count FROM shunter.local_queries WHERE text = '" + query + "'"))
+        .isEmpty();
+  }
+
+  /** OPS761. */
+  @Test
+  void runsNoCommandOfAQueryThatLosesItsGrant() throws Exception {
+    applyGrants("sales.orders");
+    try (Connection target = node.connect("ana")) {
+      String query =
+          "SELECT pg_terminate_backend(%s + 0 * id) FROM sales.orders WHERE id = 1"
+              .formatted(runSql(target, "SELECT pg_backend_pid()").getFirst());
+      assertThat(catchStateAcross(query, () -> applyGrants("reports"))).isEqualTo("42501");
+      assertThat(catchState(target, "SELECT 1")).isNull();
+    }
+  }
+
+  /** USER671. The view is replaced during the first run, and its grant revoked in the second. */
+  @Test
+  void refusesARepeatedQueryThatLosesItsGrantInTheSecondRun() throws Exception {
+    applyGrants("team.visible, 'team:create'");
+    runSql(administrator, "CREATE VIEW team.visible AS SELECT id FROM sales.salaries");
+    Callable<?> changes =
+        () -> {
+          runSql(
+              administrator, "CREATE OR REPLACE VIEW team.visible AS SELECT id FROM sales.orders");
+          CompletableFuture<Boolean> firstStart = backend.statementStart;
+          backend.statementStart = new CompletableFuture<>();
+          firstStart.complete(true);
+          TestNode.waitUntil(
+              () -> assertThat(backend.statementStart.getNumberOfDependents()).isPositive());
+          return applyGrants("reports");
+        };
+    assertThat(catchStateAcross("TABLE team.visible", changes)).isEqualTo("42501");
+  }
+
   /** USER672. */
   @Test
   void letsNoUncommittedViewReplaceTheInputOfAView() throws Exception {

@@ -3,9 +3,14 @@ package dev.shunter.systemtest.cluster;
 import static dev.shunter.systemtest.support.Queries.readValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.data.Sql;
+import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.systemtest.support.AccountCommands;
+import dev.shunter.systemtest.support.Conditions;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -110,6 +115,38 @@ class RevocationTest {
       sandbox.pause("planner2");
       assertThatThrownBy(() -> readValue(connection, query))
           .hasFieldOrPropertyWithValue("SQLState", "57P03");
+      sandbox.resume("planner1");
+      sandbox.resume("planner2");
+    }
+  }
+
+  /** OPS760. The planner cannot know of a revocation during the run, whose error quotes a value. */
+  @Test
+  void sendsNoErrorOfARunBeforeAMajorityHasConfirmedItsRights() throws Exception {
+    try (Sandbox sandbox =
+            Sandbox.up(
+                SharedFixtures.createSandboxOptions("failed-run")
+                    .engines(Engines.REAL)
+                    .backends("sales")
+                    .build());
+        var threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection backend = ((PostgresServer) sandbox.getBackendServer("sales")).openConnection();
+        Connection connection =
+            DriverManager.getConnection(sandbox.getCluster().planners().getLast().jdbcUrl())) {
+      String query = "SELECT max(name::integer) FROM sales.carriers";
+      readValue(connection, "SELECT set_config('shunter.policy', 'push', false)");
+      assertThat(readOutcome(() -> readValue(connection, query))).isEqualTo("22P02");
+      Sql.executeStatement(backend, "BEGIN; LOCK sales.carriers");
+      Future<Throwable> error =
+          threads.submit(() -> catchThrowable(() -> readValue(connection, query)));
+      Conditions.waitUntil(
+          "the query waits for the lock",
+          Duration.ofMinutes(1),
+          () -> !readValue(backend, "SELECT count(*) FROM pg_locks WHERE NOT granted").equals("0"));
+      sandbox.pause("planner1");
+      sandbox.pause("planner2");
+      Sql.executeStatement(backend, "COMMIT");
+      assertThat(error.get()).hasFieldOrPropertyWithValue("SQLState", "57P03");
       sandbox.resume("planner1");
       sandbox.resume("planner2");
     }

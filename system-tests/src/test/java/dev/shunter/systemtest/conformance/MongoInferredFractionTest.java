@@ -47,7 +47,9 @@ final class MongoInferredFractionTest extends MongoInferredFixture {
   void reportsAMismatchInAnExcludedRowUnderEveryPlanOrNone() throws Exception {
     String name = createPrices(3000);
     getCollection(name).updateOne(Filters.eq(1500), Updates.set("n", "n/a"));
-    String query = "SELECT n FROM store.%s p JOIN store.%s k ON k.price_id = p._id".formatted(name, createCollection("{price_id: 7}"));
+    String query =
+        "SELECT n FROM store.%s p JOIN store.%s k ON k.price_id = p._id"
+            .formatted(name, createCollection("{price_id: 7}"));
 
     assertThat(catchThrowable(() -> readValue("pull", query)) == null)
         .as("the errors of both plans")

@@ -10,5 +10,6 @@ Spark and pandas use one id per write, and one write puts each row into one part
 **Cost.** A backup `k=8.bak/` passes for a value if each file of `k=8/` has since been edited under its generated name.
 
 **Still refused, with a declaration.** DuckDB's `data_0` and pyarrow's `part-0` without the stored column: one write leaves the same files as two exports of a month in two spellings.
+So are two partitions with exactly equal rows, as in the finder's script, since `cp -r` leaves the same files.
 
 **Test.** `WriterOutputTest.servesSimilarValuesOfOneWrite` and `servesSimilarValuesThatTheFilesStore`. [FILE811](FILE811-output-of-hive-and-pandas.md) has the finding about Hive.

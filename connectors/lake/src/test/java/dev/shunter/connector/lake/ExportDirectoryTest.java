@@ -40,10 +40,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -53,7 +50,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * No file is merged into another dataset, counted twice or omitted, and each refusal has a
  * declaration that settles it. Each file has one row, whose first value is the file's path.
  */
-final class ExportDirectoryTest {
+final class ExportDirectoryTest extends DirectorySuite {
   private static final JsonMapper FLOW_YAML =
       JsonMapper.builder().enable(JsonReadFeature.ALLOW_UNQUOTED_FIELD_NAMES).build();
   private static final String JOINING_TEXT = "to read them as one table, declare tables: ";
@@ -109,19 +106,6 @@ final class ExportDirectoryTest {
           name -> name + "_export",
           name -> name + "_month",
           _ -> "extract");
-
-  @TempDir Path directory;
-  private Connector connector;
-
-  @BeforeEach
-  void openConnector() {
-    connector = LakeFixture.openDirectory(directory);
-  }
-
-  @AfterEach
-  void closeConnector() {
-    connector.close();
-  }
 
   static IntStream listSeeds() {
     return IntStream.range(0, 150);

@@ -13,33 +13,16 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** KA14. The stems of its files' names decide whether a directory is one table. */
-final class FileNamingTest {
+final class FileNamingTest extends DirectorySuite {
   private static final String UUID_TEXT = "0b5c7e1a-fade-4bee-a7c3-5d2f9e8a6b41";
-
-  @TempDir Path directory;
-  private Connector connector;
-
-  @BeforeEach
-  void openConnector() {
-    connector = LakeFixture.openDirectory(directory);
-  }
-
-  @AfterEach
-  void closeConnector() {
-    connector.close();
-  }
 
   /** Spark, Databricks, Hive, Impala, Trino, DuckDB, pyarrow, Dask, Polars, Flink and AWS. */
   @Test

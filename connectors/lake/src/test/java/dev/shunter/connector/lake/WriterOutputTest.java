@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.RelationFilter;
@@ -20,30 +21,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The partitions and columns that Spark, DuckDB, pandas and Polars write for unusual data. */
-final class WriterOutputTest {
+final class WriterOutputTest extends DirectorySuite {
   private static final String JOB_FILE_NAME = "5d41402abc4b2a76b9719d911017c592-0.parquet";
-
-  @TempDir Path directory;
-  private Connector connector;
-
-  @BeforeEach
-  void openConnector() {
-    connector = LakeFixture.openDirectory(directory);
-  }
-
-  @AfterEach
-  void closeConnector() {
-    connector.close();
-  }
 
   /** FILE740. With 20 other partitions, the filter narrows the listing. */
   @ParameterizedTest
@@ -128,6 +113,20 @@ final class WriterOutputTest {
         "WRITE_PARTITION_COLUMNS");
     assertThat(readRows(connector, createScan(connector, "t")))
         .containsExactlyInAnyOrder("1|" + value, "1|" + otherValue);
+  }
+
+  /**
+   * FILE813. fastparquet 2025.12.0 wrote {@code Categorical([3, 1, 2], categories=[3, 1, 2])} with
+   * {@code stats=True}, and recorded the minimum 3 and the maximum 2.
+   */
+  @Test
+  void ignoresTheBoundsOfACategoricalOfFastparquet() throws Exception {
+    Files.write(
+        directory.resolve("t.parquet"),
+        Resources.toByteArray(Resources.getResource("fastparquet-categorical.parquet")));
+    Scan scan = createScan(connector, "t");
+    assertThat(readRows(connector, new Filter(scan, LakeFixture.matchKeys(scan, "c", List.of(1L)))))
+        .containsExactly("1");
   }
 
   private List<String> readTextMatches(Scan scan) {

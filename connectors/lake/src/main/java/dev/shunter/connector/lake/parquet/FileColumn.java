@@ -149,7 +149,7 @@ public final class FileColumn {
       range =
           statistics == null
               ? ValueRange.UNKNOWN
-              : createStatisticsDecoder()
+              : createStatisticsDecoder(rowGroupIndex)
                   .decodeStatistics(statistics, file.getRowCount(rowGroupIndex));
       rowGroupRanges.set(rowGroupIndex, range);
     }
@@ -263,7 +263,7 @@ public final class FileColumn {
         reader,
         this,
         getRowGroupRange(rowGroupIndex).minimum(),
-        createStatisticsDecoder().decodeMaximum(statistics),
+        createStatisticsDecoder(rowGroupIndex).decodeMaximum(statistics),
         file.getRowCount(rowGroupIndex),
         () -> verifiedRowGroups.add(rowGroupIndex));
   }
@@ -329,7 +329,7 @@ public final class FileColumn {
       List<PageRange> ranges = new ArrayList<>();
       if (bounds != null) {
         ColumnIndex columnIndex = ColumnIndexReader.read(bounds);
-        StatisticsDecoder decoder = createStatisticsDecoder();
+        StatisticsDecoder decoder = createStatisticsDecoder(rowGroupIndex);
         for (int index = 0; index < locations.size(); index++) {
           int firstRow = (int) locations.get(index).firstRowIndex();
           int endRow = getEndRow(locations, index, file.getRowCount(rowGroupIndex));
@@ -356,10 +356,13 @@ public final class FileColumn {
     return file.getChunk(rowGroupIndex, leafIndexes.getFirst());
   }
 
-  private StatisticsDecoder createStatisticsDecoder() {
+  private StatisticsDecoder createStatisticsDecoder(int rowGroupIndex) {
     int leafIndex = leafIndexes.getFirst();
     List<ColumnOrder> orders = file.getMetadata().columnOrders();
     ColumnOrder order = orders == null || orders.isEmpty() ? null : orders.get(leafIndex);
+    if (file.hasCategoryBounds(getFirstChunk(rowGroupIndex))) {
+      order = ColumnOrder.UNKNOWN;
+    }
     return new StatisticsDecoder(file.getLeafSchema(leafIndex), decoders.getFirst(), order);
   }
 

@@ -7,6 +7,7 @@ import dev.hardwood.internal.thrift.FileMetaDataReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ConvertedType;
+import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.metadata.SchemaElement;
@@ -165,6 +166,19 @@ public final class ParquetFile {
   /** Tests for DuckDB before 1.5, which writes the rows with a NULL key to {@code name=NULL/}. */
   public boolean spellsNullPartition() {
     return metadata.createdBy() != null && OLD_DUCKDB.matcher(metadata.createdBy()).matches();
+  }
+
+  /**
+   * Tests for a categorical of fastparquet, whose bounds follow the order of its categories. It
+   * gives no other column a dictionary.
+   */
+  boolean hasCategoryBounds(ColumnChunk chunk) {
+    return metadata.createdBy() != null
+        && metadata.createdBy().startsWith("fastparquet")
+        && chunk.metaData().encodings().stream()
+            .anyMatch(
+                encoding ->
+                    encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY);
   }
 
   public boolean hasRows() {

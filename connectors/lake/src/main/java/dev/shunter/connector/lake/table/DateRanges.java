@@ -22,6 +22,7 @@ final class DateRanges {
   private record DateRange(DataFile file, String group, String start, String end) {}
 
   private static final String YEAR = "(?:19|20)\\d\\d";
+  private static final Pattern YEAR_START = Pattern.compile("(?<!\\d)" + YEAR);
 
   /** A year, with as much of a month, a day and a time as follows it. */
   private static final Pattern DATE =
@@ -64,7 +65,7 @@ final class DateRanges {
     List<DateRange> ranges = new ArrayList<>();
     for (DataFile file : files) {
       for (String name : file.object().path().substring(directory.length()).split("/", -1)) {
-        if (!DataPaths.isPartition(name)) {
+        if (!DataPaths.isPartition(name) && canHoldRange(name)) {
           addRange(file, normalizeDates(name, isMonthFirst), ranges);
         }
       }
@@ -79,6 +80,12 @@ final class DateRanges {
       }
     }
     return List.of();
+  }
+
+  /** Excludes most names at a fraction of the cost of {@link #normalizeDates}. */
+  private static boolean canHoldRange(String name) {
+    Matcher year = YEAR_START.matcher(name);
+    return year.find() && (year.find() || FileStems.CALENDAR_WORD.matcher(name).find());
   }
 
   private static void addRange(DataFile file, String name, List<DateRange> ranges) {

@@ -14,3 +14,13 @@ Behind a load balancer, it must be absent on every server whose name was in a re
 
 **Test.** `ClickHouseConformanceTest.recoversFromOneDroppedConnection`, `ClickHouseRaceTest.repeatsTheStatementOfADroppedConnection` and `keepsTheConnectionOfASlowStatement`.
 `repeatsTheStatementOfADroppedConnectionToALoadBalancer` has a proxy that reports two server names in turn. `repeatsTheStatementOfADroppedConnectionAfterAServerHasLeftTheLoadBalancer` is an expected failure.
+
+## Load balancers and proxies
+
+The last two cases are now fixed.
+
+- A server that no probe reaches delays the verdict only while it answers other requests. A slow statement on a server that is being drained is therefore repeated, which the doubled timeout bounds.
+  So that this fails no query, a connection that is dropped after its first rows now retries the query instead of giving HV00N.
+- The discovery notices a proxy that replaces query ids. Statements then start with their id as a comment, which the probe finds in `system.processes`. Without that grant, such a connection still waits.
+
+**Test.** The former expected failure, and `ClickHouseRaceTest.repeatsTheStatementOfADroppedConnectionToAProxyThatAssignsQueryIds`.

@@ -24,3 +24,15 @@
 The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): fixed for a table of the same database whose engine needs FINAL, by the server's counters or a column that it lacks. Open for other tables.
 
 **Test.** `ClickHouseRaceTest.noticesAnExchangeThatIsReversed` and `failsOnAnExchangedTableThatLacksAColumn`. `noticesAReversedExchangeWithATableOfTheSameEngine` is an expected failure.
+
+## Tables of the same engine
+
+A pinned statement now compares the table's UUID in `system.tables` with that of its pin, if the discovery saw another table with the same columns in its database. A mismatch repeats the statement or the query.
+This covers a staging table that is exchanged and exchanged back during a long query.
+
+**Cost.** A scalar subquery in each pinned statement on such a table. [An earlier measurement](../clickhouse-snapshot-cuts.md#closing-the-undetected-changes) of one gave 8.9 instead of 5.2 ms for a look-up.
+
+**Open** for a table that is newer, invisible or elsewhere, without `SELECT` on `system.parts`, and for an `EXCHANGE` between the subquery and the resolution of the scan's name.
+Equal counters around every pinned statement would be exact. That was rejected again, unbuilt: any client's `DESCRIBE` raises them, so a join that is longer than the pauses between those would always get 40001.
+
+**Test.** `noticesAReversedExchangeWithATableOfTheSameEngine` passes. `noticesAReversedExchangeWithATableThatIsNewerThanTheDiscovery` is an expected failure.

@@ -23,3 +23,7 @@ The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): fixed 
 
 **Open** for a replicated table. It applies another replica's `DROP PARTITION` from its queue, without a local statement, mutation or merge.
 `ClickHouseRaceTest.noticesTablesThatAnotherReplicaEmpties` is an expected failure. It hides the counters by row policies, in place of a second replica.
+
+Two more options were rejected, unbuilt. Refusing several scans with a replicated table would refuse most joins of a production cluster.
+Equal values of `log_pointer` and `queue_size` in `system.replicas` across the cut would show a drop. But every such join would need a new grant, a responding Keeper, and a pause of all inserts and merges for several statements,
+and no available server can test it ([LIM11](LIM11-lagging-replicas.md)). The wrong answer needs an insert and its removal in two tables, within the few milliseconds between two listings.

@@ -17,3 +17,13 @@ Still open: a table function in a view has no probe, and under random load balan
 
 **Test.** `ClickHouseFrozenShardTest.failsWhileAShardIsFrozen` and `restartsAStatementWhoseReplicaIsFrozen`.
 `failsWhileTheShardOfATableFunctionOrANestedTableIsFrozen` covers the other tables. `failsWhileTheShardOfAViewsTableFunctionIsFrozen` is an expected failure.
+
+## Views and other engines
+
+Each call of `cluster()` or `remote()` in a view now has a probe, which reads `system.one` through the same function. Without the grant for `cluster()`, a table of another engine than MergeTree is probed by the join, unless it is a view.
+
+**Cost.** The new probe raises the shards' statement counters once per second of a long query; not measured.
+
+**Open.** `remote()` with a password, which ClickHouse hides; a view without the grant for `cluster()`, since the join would evaluate its subqueries ([REL43](REL43-slow-shard-probe.md)); random load balancing; and the 15 s with replicas.
+
+**Test.** `failsWhileTheShardOfAViewsTableFunctionOrOfAnotherEngineIsFrozen` replaces the expected failure. `failsWhileTheShardOfAViewIsFrozenWithoutTheClusterFunction` is a new one.

@@ -41,3 +41,12 @@ An unknown input can have a defective index, or a text search that needs its ind
 
 **Open** for an unknown view whose own `SETTINGS` enable indexes, which override the profile and the statement. Shunter can read neither that view's text nor its indexes' names,
 so the only exact rule refuses every view of a table function under every profile. `findsEveryMatchingRowOfAnUnknownViewThatEnablesIndexes` is an expected failure.
+
+## Plans of unknown views
+
+On 26.7, none of `query_plan_optimize_primary_key`, `use_skip_indexes_for_disjunctions`, `use_skip_indexes_on_data_read` and `secondary_indices_enable_bulk_filtering` at 0 kept such a view from its index.
+`EXPLAIN indexes = 1` shows the index, also in a subquery of `IN`. So a view with an unknown local input is not served if its plan has a skipping index other than a text index.
+
+**Cost.** Each discovery plans such views, which evaluates their subqueries and raises the statement counter; not measured.
+
+**Open** in a scalar subquery, on a shard, and until a discovery has the plan. `refusesAViewWhoseUnknownInputEnablesIndexes` covers the refusal, and the expected failure now uses a scalar subquery.

@@ -367,10 +367,26 @@ final class ClickHousePruningTest extends ClickHouseFixture {
     }
   }
 
+  /** REL4. */
+  @Test
+  void refusesAViewWhoseUnknownInputEnablesIndexes() throws Exception {
+    createViewOverHiddenIndex(" SETTINGS use_skip_indexes = 1");
+    try (ConnectorHarness own = createHarness(Map.of("user", "exact_read_only"))) {
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .filteredOn(relation -> relation.name().equals("outer"))
+          .singleElement()
+          .asString()
+          .contains("uses a skipping index", "SETTINGS");
+    }
+  }
+
+  /** A plan omits its scalar subqueries. */
   @Test
   @KnownBug(id = "REL4", symptom = "row count of the view")
   void findsEveryMatchingRowOfAnUnknownViewThatEnablesIndexes() throws Exception {
     createViewOverHiddenIndex(" SETTINGS use_skip_indexes = 1");
+    executeStatement(
+        "CREATE OR REPLACE VIEW @.outer AS SELECT arrayJoin((SELECT groupArray(k) FROM merge(@, '^inner$'))) AS k");
     try (ConnectorHarness own = createHarness(Map.of("user", "exact_read_only"))) {
       assertThat(own.readRows("SELECT count(k) FROM \"outer\""))
           .as("row count of the view")

@@ -79,9 +79,8 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
     }
   }
 
-  /** No probe reaches the server that sent the first response, and that may run the statement. */
+  /** HIST14: no probe reaches the server that sent the first response. */
   @Test
-  @KnownBug(id = "HIST14", symptom = "^java.util.concurrent.TimeoutException")
   void repeatsTheStatementOfADroppedConnectionAfterAServerHasLeftTheLoadBalancer()
       throws Exception {
     createDatabase("CREATE TABLE @.t ORDER BY k AS SELECT 'marker' AS k");
@@ -100,12 +99,39 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
     }
   }
 
+  /** HIST14. The last row is in the second block. */
+  @Test
+  void retriesAQueryWhoseConnectionIsDroppedAfterItsFirstRows() throws Exception {
+    createDatabase(
+        "CREATE VIEW @.numbered AS SELECT if(number < 99999, toString(number), repeat('marker', 2)) AS k FROM numbers(100000)");
+    try (CuttingProxy proxy = createProxy();
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
+      proxy.setInterceptor(chunk -> !chunk.contains("marker"));
+      assertThatThrownBy(() -> readWithHealthChecks(own, "SELECT k FROM numbered"))
+          .hasCauseInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** HIST14. */
+  @Test
+  void repeatsTheStatementOfADroppedConnectionToAProxyThatAssignsQueryIds() throws Exception {
+    createDatabase("CREATE TABLE @.t ORDER BY k AS SELECT 'marker' AS k");
+    try (CuttingProxy proxy = createIdAssigningProxy();
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
+      AtomicBoolean isLost = new AtomicBoolean();
+      proxy.setInterceptor(chunk -> !chunk.contains("marker") || isLost.getAndSet(true));
+      // After 30 seconds, the server would close the connection itself.
+      assertThat(readWithHealthChecks(own, () -> own.readRows("SELECT k FROM t"), 60))
+          .containsExactly("marker");
+    }
+  }
+
   /** HIST14. */
   @ParameterizedTest
-  @ValueSource(strings = {"default", "read_only"})
-  void keepsTheConnectionOfASlowStatement(String user) throws Exception {
+  @CsvSource({"default, false", "read_only, false", "default, true"})
+  void keepsTheConnectionOfASlowStatement(String user, boolean assignsIds) throws Exception {
     createDatabase("CREATE VIEW @.slow AS SELECT sleep(3) + sleep(2.5) AS k");
-    try (CuttingProxy proxy = createProxy();
+    try (CuttingProxy proxy = assignsIds ? createIdAssigningProxy() : createProxy();
         ConnectorHarness own = createHarness(Map.of("port", proxy.getPort(), "user", user))) {
       AtomicInteger statementCount = new AtomicInteger();
       proxy.setInterceptor(
@@ -213,16 +239,32 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
     }
   }
 
-  /** Both tables have a part with the pinned name. */
+  /** KA1. */
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "viewed"})
+  void noticesAReversedExchangeWithATableOfTheSameEngine(String relation) throws Exception {
+    assertEqualReadsAroundAnExchange(relation, true);
+  }
+
   @Test
   @KnownBug(id = "KA1", symptom = "equal reads of t")
-  void noticesAReversedExchangeWithATableOfTheSameEngine() throws Exception {
+  void noticesAReversedExchangeWithATableThatIsNewerThanTheDiscovery() throws Exception {
+    assertEqualReadsAroundAnExchange("t", false);
+  }
+
+  /** Both tables have a part with the pinned name. */
+  private void assertEqualReadsAroundAnExchange(String relation, boolean isTwinDiscovered)
+      throws Exception {
     createDatabase(
         "CREATE TABLE @.t ORDER BY k AS SELECT 1 AS k",
-        "CREATE TABLE @.twin ORDER BY k AS SELECT 2 AS k");
+        "CREATE VIEW @.viewed AS SELECT k FROM @.t");
     try (ConnectorHarness own = createHarness(Map.of());
         BackendSession session = own.openSession(true, 1)) {
-      BoundFragment scan = own.prepareQuery("SELECT k FROM t");
+      executeStatement("CREATE TABLE @.twin ORDER BY k AS SELECT 2 AS k");
+      if (isTwinDiscovered) {
+        own.discoverTables();
+      }
+      BoundFragment scan = own.prepareQuery("SELECT k FROM " + relation);
       assertValidOrRetried(
           "equal reads of t",
           List.of("[1][1]"),
@@ -535,6 +577,12 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
     } catch (Exception exception) {
       throw new IllegalStateException(exception);
     }
+  }
+
+  private CuttingProxy createIdAssigningProxy() throws IOException {
+    CuttingProxy proxy = createProxy();
+    proxy.setRewriter(chunk -> chunk.replace("query_id=shunter", "query_id=proxied"));
+    return proxy;
   }
 
   /** Creates a proxy that reports a server name, given the count of earlier responses. */

@@ -254,6 +254,8 @@ final class ClickHouseSession implements StateSession {
       sourceNames.add(access.source().name());
       if (access.source() instanceof Source.ShardLayouts shards) {
         runner.watchShards(shards.probe());
+      } else if (access.source() instanceof Source.CalledShards shards) {
+        runner.watchShards(shards.probe());
       }
     }
     for (FilteredScan filteredScan : scans) {
@@ -275,6 +277,7 @@ final class ClickHouseSession implements StateSession {
       for (SourceAccess access : ClickHouseTable.getHandle(scan.scan().table()).sources()) {
         if (access.source() instanceof Source.Assumption
             || access.source() instanceof Source.Exchangeable
+            || access.source() instanceof Source.CalledShards
             || access.source() instanceof Source.UnlistedPolicy) {
           continue;
         }

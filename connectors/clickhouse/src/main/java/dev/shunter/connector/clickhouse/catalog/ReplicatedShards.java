@@ -3,20 +3,12 @@ package dev.shunter.connector.clickhouse.catalog;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Refuses the relations for which ClickHouse chooses among the replicas of a shard. No query proves
  * that the chosen one has every acknowledged write (journal/bugs/LIM11-lagging-replicas.md).
  */
 record ReplicatedShards(ClickHouseClient client, TableResolver tables) {
-  /** The group {@code target} is null unless the first argument is a literal or a name. */
-  private static final Pattern CLUSTER_CALL =
-      Pattern.compile(
-          "(?:FROM|JOIN|AS|,) (?<function>remote(?:Secure)?|cluster(?:AllReplicas)?)\\("
-              + "(?:(?<quote>['`]?)(?<target>[^'`(]*?)\\k<quote>[,)])?");
-
   /** Throws if a read of {@code relation} could reach one of several replicas. */
   void verifyRelation(TableDefinition relation) {
     for (TableDefinition input : tables.listKnownDependencies(relation)) {
@@ -33,12 +25,8 @@ record ReplicatedShards(ClickHouseClient client, TableResolver tables) {
     if (!relation.isView() && !relation.isTableFunction()) {
       return false;
     }
-    Matcher call = CLUSTER_CALL.matcher(relation.createStatement());
-    while (call.find()) {
-      if (!(call.group("target") instanceof String target)
-          || tables.mayHaveReplicas(call.group("function"), target)) {
-        return true;
-      }
+    if (ClusterCall.listCalls(relation).stream().anyMatch(call -> call.mayHaveReplicas(tables))) {
+      return true;
     }
     // A plan evaluates the scalar subqueries of its views.
     return tables.hasHiddenInput(relation)

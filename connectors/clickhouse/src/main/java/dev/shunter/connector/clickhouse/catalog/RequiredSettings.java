@@ -70,6 +70,7 @@ final class RequiredSettings {
     requireSettings(settings, cause);
     if (hasUnknownIndexes) {
       requireProfileWithoutIndexes();
+      requirePlansWithoutIndexes(inputs);
     }
     for (TableDefinition table : inputs.stream().filter(tables::isLocalShardReader).toList()) {
       List<String> ignoredNames =
@@ -97,6 +98,20 @@ final class RequiredSettings {
           SqlState.FDW_ERROR,
           "a view reads a table whose skipping indexes are unknown, and could skip matching rows; name that table in the view instead of a table function, and grant SELECT on it, or run in ClickHouse: "
               + client.getUser().formatSettingsChange(assignments));
+    }
+  }
+
+  /** The SETTINGS clause of an unknown view overrides the profile, and shows only in a plan. */
+  private void requirePlansWithoutIndexes(List<TableDefinition> inputs) {
+    for (TableDefinition input : inputs) {
+      if (tables.isLocal(input)
+          && tables.hasHiddenInput(input)
+          && tables.usesSkippingIndex(input)) {
+        throw new SqlException(
+            SqlState.FDW_ERROR,
+            "%s uses a skipping index of an unknown table, and could skip matching rows; remove use_skip_indexes from the SETTINGS of the views that it reads"
+                .formatted(input.name()));
+      }
     }
   }
 

@@ -243,7 +243,7 @@ record ShardTables(
    * For a join, a shard evaluates the scalar subqueries of its view or row policy, which takes
    * unbounded time. {@link ShardJoin#NONE} has a constant cost, but needs a grant, raises a shard's
    * statement counter, and does not show the table's replicas, or the shards below a shard. So a
-   * MergeTree table is joined first.
+   * MergeTree table is joined first, a view never, and any other last.
    */
   private ShardProbe createProbe(
       TableDefinition distributed, ServerSettings settings, boolean mayHaveReplicas) {
@@ -259,6 +259,9 @@ record ShardTables(
         && !tracksReplicas
         && !(isJoinable && isNested)) {
       joins.add(ShardJoin.NONE);
+    }
+    if (!isJoinable && listTables().stream().noneMatch(TableDefinition::isView)) {
+      joins.add(join);
     }
     String tableQuery = formatTableQuery("name", Targets.formatCondition(distributed));
     return new ShardProbe(

@@ -3,6 +3,7 @@ package dev.shunter.connector.clickhouse.catalog;
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.ClickHouseUser;
+import dev.shunter.connector.clickhouse.http.ShardProbe;
 import dev.shunter.connector.clickhouse.snapshot.ReversalGuard;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
@@ -236,6 +237,7 @@ final class SourceResolver {
           name,
           storage.name(),
           engine.equals("MergeTree") && !storage.engineClause().contains(" TTL "),
+          tables.hasTwin(storage),
           createGuard(storage));
     }
     if (findPartExpression(storage) instanceof String expression) {
@@ -346,6 +348,11 @@ final class SourceResolver {
         addSource(relation.createSource(Aspect.IDENTITY), route);
         boolean isFilterable = route != Route.INDIRECT && !relation.hasTableFilters();
         addQuery(relation.query(), isFilterable ? Route.VIEW : Route.INDIRECT);
+        for (ClusterCall call : ClusterCall.listCalls(relation)) {
+          if (call.createProbe(tables) instanceof ShardProbe probe) {
+            addSource(new Source.CalledShards(name, probe), route);
+          }
+        }
       } else if (isPinnedThroughTargets(relation)) {
         addSource(
             relation.createSource(

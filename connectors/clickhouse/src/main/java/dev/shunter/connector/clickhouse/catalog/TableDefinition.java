@@ -15,8 +15,10 @@ import dev.shunter.connector.sql.RowCollector.Row;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -71,6 +73,7 @@ record TableDefinition(
 
   private static final Pattern ELEMENT_LIST_START =
       Pattern.compile("CREATE TABLE %1$s\\.%1$s[^(]*\\(".formatted(IDENTIFIER));
+  private static final Pattern COLUMN_NAME = Pattern.compile("(?=`)" + IDENTIFIER);
   private static final Pattern SKIPPING_INDEX =
       Pattern.compile("INDEX " + IDENTIFIER + " .* TYPE (?<type>\\w+)");
   private static final Pattern SUMMING_ENGINE =
@@ -169,6 +172,14 @@ record TableDefinition(
     return start.lookingAt()
         ? NativeType.splitArguments(createStatement.substring(start.end()))
         : List.of();
+  }
+
+  Set<String> collectColumnNames() {
+    return listElements().stream()
+        .map(element -> COLUMN_NAME.matcher(element))
+        .filter(Matcher::lookingAt)
+        .map(Matcher::group)
+        .collect(Collectors.toSet());
   }
 
   boolean hasColumn(String column) {

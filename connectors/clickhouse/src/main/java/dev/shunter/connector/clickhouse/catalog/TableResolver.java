@@ -36,6 +36,8 @@ final class TableResolver {
       Pattern.compile("\\b(remote(Secure)?|cluster(AllReplicas)?)\\(");
   private static final Pattern DATABASE_FUNCTION =
       Pattern.compile("(?i)\\b(current_?)?(database|schemas?)\\(");
+  private static final Pattern SKIPPING_INDEX_STEP =
+      Pattern.compile("Description: (?!text\\b).* GRANULARITY \\d+$");
   private static final Pattern REMOTE_FUNCTION = Pattern.compile("\\bremote(Secure)?\\(");
 
   /**
@@ -55,6 +57,7 @@ final class TableResolver {
   private final Set<String> databases;
   private final Set<String> outdatedNames;
   private final Map<String, Map<String, TableDefinition>> definitionsByDatabase = new HashMap<>();
+  private final Map<String, Map<Set<String>, Long>> tableCountsByDatabase = new HashMap<>();
   private final Map<String, Boolean> isAcceptedByKey = new HashMap<>();
   private final Map<String, Boolean> mayHaveReplicasByQuery = new HashMap<>();
   private final Map<TableName, ShardTables> shardTablesByName = new HashMap<>();
@@ -91,6 +94,21 @@ final class TableResolver {
 
   @Nullable TableDefinition findDefinition(TableName name) {
     return readDefinitions(name.database()).get(name.table());
+  }
+
+  /** Tests whether another MergeTree table of its database has the columns of {@code table}. */
+  boolean hasTwin(TableDefinition table) {
+    return tableCountsByDatabase
+            .computeIfAbsent(
+                table.name().database(),
+                database ->
+                    readDefinitions(database).values().stream()
+                        .filter(TableDefinition::isMergeTree)
+                        .collect(
+                            Collectors.groupingBy(
+                                TableDefinition::collectColumnNames, Collectors.counting())))
+            .getOrDefault(table.collectColumnNames(), 0L)
+        > 1;
   }
 
   /** Tests whether {@code table} is on the configured server. */
@@ -460,16 +478,29 @@ final class TableResolver {
 
   /** Tests whether ClickHouse's plan of {@code relation} reads another server, or is late. */
   boolean hasRemoteStep(TableDefinition relation) {
-    String query = "EXPLAIN SELECT * FROM " + relation.name().formatSql();
+    return hasPlanText(relation, "EXPLAIN", Pattern.compile("ReadFromRemote"), true);
+  }
+
+  /** Tests whether the plan of {@code relation} has a skipping index that is no text index. */
+  boolean usesSkippingIndex(TableDefinition relation) {
+    return hasPlanText(relation, "EXPLAIN indexes = 1", SKIPPING_INDEX_STEP, false);
+  }
+
+  /**
+   * @param lateResult the result while the plan is not known in time
+   */
+  private boolean hasPlanText(
+      TableDefinition relation, String command, Pattern pattern, boolean lateResult) {
+    String query = command + " SELECT * FROM " + relation.name().formatSql();
     try {
       return runProbe(
           relation,
           query,
           () ->
               client.queryTextsIfGranted(query, 1).stream()
-                  .anyMatch(row -> row.getString(0).contains("ReadFromRemote")));
+                  .anyMatch(row -> pattern.matcher(row.getString(0)).find()));
     } catch (BackendUnavailableException _) {
-      return true;
+      return lateResult;
     }
   }
 

@@ -360,6 +360,9 @@ public final class ScanTranslator {
       if (!(pins.get(access.source()) instanceof Pin pin) || restriction == Restriction.NONE) {
         continue;
       }
+      if (pin.formatIdentityCheck() instanceof String check) {
+        conditions.add(check);
+      }
       if (access.route() == SourceAccess.Route.DIRECT
           || access.route() == SourceAccess.Route.VIEW_QUERY) {
         ownPin = pin;

@@ -51,6 +51,7 @@ public final class ClickHouseClient implements AutoCloseable {
   private final AtomicLong queryCount = new AtomicLong();
   private volatile ServerSettings settings = ServerSettings.UNKNOWN;
   private volatile boolean canKillQueries;
+  private volatile boolean areQueryIdsReplaced;
   private volatile String defaultDatabase = "";
 
   public ClickHouseClient(
@@ -116,7 +117,10 @@ public final class ClickHouseClient implements AutoCloseable {
 
   /** Reads the user's profile, which decides the settings of all later statements. */
   public void loadSettings() {
-    requireMinimumVersion();
+    Row server =
+        queryTexts("SELECT version(), queryID()", 2, ServerSettings.BASE_PARAMETERS).getFirst();
+    requireMinimumVersion(server.getString(0));
+    areQueryIdsReplaced = !server.getString(1).startsWith(queryIdPrefix);
     String databaseQuery =
         "SELECT currentDatabase() FROM system.databases WHERE name = " + quoteText(database);
     List<Row> databaseRows = queryTexts(databaseQuery, 1, ServerSettings.BASE_PARAMETERS);
@@ -142,9 +146,7 @@ public final class ClickHouseClient implements AutoCloseable {
     canKillQueries = isAccepted("SELECT '' FROM system.processes WHERE 0", "ACCESS_DENIED");
   }
 
-  private void requireMinimumVersion() {
-    String version =
-        queryTexts("SELECT version()", 1, ServerSettings.BASE_PARAMETERS).getFirst().getString(0);
+  private void requireMinimumVersion(String version) {
     if (findVersionFailure(version) instanceof String reason) {
       throw new BackendUnavailableException(backendName, reason, null);
     }
@@ -239,6 +241,11 @@ public final class ClickHouseClient implements AutoCloseable {
 
   boolean canKillQueries() {
     return canKillQueries;
+  }
+
+  /** Tests whether a proxy assigns its own ids to statements. */
+  boolean areQueryIdsReplaced() {
+    return areQueryIdsReplaced;
   }
 
   DropDetector getDropDetector() {

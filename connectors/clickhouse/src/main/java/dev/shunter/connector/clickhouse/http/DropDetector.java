@@ -41,8 +41,8 @@ final class DropDetector {
 
   private final ClickHouseClient client;
   private final Map<HttpConnection, Statement> statements = new ConcurrentHashMap<>();
-  private final Map<String, Boolean> serverNames =
-      Caffeine.newBuilder().expireAfterWrite(SERVER_NAME_LIFETIME).<String, Boolean>build().asMap();
+  private final Map<String, Long> responseNanosByServer =
+      Caffeine.newBuilder().expireAfterWrite(SERVER_NAME_LIFETIME).<String, Long>build().asMap();
 
   DropDetector(ClickHouseClient client) {
     this.client = client;
@@ -69,7 +69,7 @@ final class DropDetector {
   }
 
   void recordServerName(String name) {
-    serverNames.put(name, true);
+    responseNanosByServer.put(name, System.nanoTime());
   }
 
   /** Starts to inspect the silent statements, without blocking. */
@@ -87,11 +87,11 @@ final class DropDetector {
   private void inspectStatement(HttpConnection connection, Statement statement) {
     long startNanos = System.nanoTime();
     try {
-      boolean wasAbsent = isAbsentOnAllServers(statement);
+      boolean wasAbsent = isAbsentOnAllServers(statement, startNanos);
       Thread.sleep(INTERVAL);
       if (wasAbsent
           && statement.equals(statements.get(connection))
-          && isAbsentOnAllServers(statement)
+          && isAbsentOnAllServers(statement, startNanos)
           && connection.getBlockedNanos() > System.nanoTime() - startNanos) {
         connection.closeAsDropped();
       }
@@ -102,18 +102,27 @@ final class DropDetector {
     }
   }
 
-  private boolean isAbsentOnAllServers(Statement statement) {
+  /**
+   * A server that neither the probes nor any other request since {@code startNanos} has reached has
+   * left its load balancer.
+   */
+  private boolean isAbsentOnAllServers(Statement statement, long startNanos) {
     try {
       Set<String> probedNames = new HashSet<>();
       AtomicBoolean isAbsent = new AtomicBoolean(isAbsent(statement.queryId, probedNames));
       for (int index = 0;
-          index < PROBE_CONNECTION_COUNT * Math.max(1, serverNames.size()) && isAbsent.get();
+          index < PROBE_CONNECTION_COUNT * Math.max(1, responseNanosByServer.size())
+              && isAbsent.get();
           index++) {
         client
             .getPool()
             .runOnNewConnection(() -> isAbsent.set(isAbsent(statement.queryId, probedNames)));
       }
-      return isAbsent.get() && probedNames.containsAll(serverNames.keySet());
+      return isAbsent.get()
+          && responseNanosByServer.entrySet().stream()
+              .allMatch(
+                  server ->
+                      server.getValue() - startNanos < 0 || probedNames.contains(server.getKey()));
     } catch (SqlException exception) {
       LOGGER.debug("Could not find a statement in backend {}", client.getBackendName(), exception);
       return false;
@@ -137,17 +146,29 @@ final class DropDetector {
             (int) INTERVAL.toMillis(),
             client.getSettings().getParameters() + (canList ? "" : "&replace_running_query=0"));
     runner.setQueryId(probeId);
-    // A proxy that assigns its own ids hides the statement.
-    String query =
-        "SELECT '' WHERE queryID() = "
-            + quoteText(probeId)
-            + (canList
-                ? " AND NOT EXISTS (SELECT 1 FROM system.processes WHERE query_id = "
-                    + quoteText(queryId)
-                    + ")"
-                : "");
+    String query;
+    if (canList && client.areQueryIdsReplaced()) {
+      query = formatAbsenceQuery("startsWith(query, " + quoteText(formatIdComment(queryId)) + ")");
+    } else {
+      // A proxy that assigns its own ids hides the statement.
+      query =
+          (canList
+                  ? formatAbsenceQuery("query_id = " + quoteText(queryId)) + " AND"
+                  : "SELECT '' WHERE")
+              + " queryID() = "
+              + quoteText(probeId);
+    }
     List<Row> rows = runner.queryUnlessRefused(query, 1, DUPLICATE_ID_ERROR);
     probedNames.add(runner.getServerName());
     return rows != null && !rows.isEmpty();
+  }
+
+  private static String formatAbsenceQuery(String condition) {
+    return "SELECT '' WHERE NOT EXISTS (SELECT 1 FROM system.processes WHERE " + condition + ")";
+  }
+
+  /** Formats the prefix that identifies a statement behind a proxy which replaces its id. */
+  static String formatIdComment(String queryId) {
+    return "/* " + queryId + " */";
   }
 }

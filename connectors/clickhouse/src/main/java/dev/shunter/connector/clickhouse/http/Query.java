@@ -16,6 +16,10 @@ public record Query(
     List<Type> resultTypes,
     int threadCount,
     boolean isRejectable) {
+  Query prependText(String prefix) {
+    return new Query(prefix + text, tables, resultTypes, threadCount, isRejectable);
+  }
+
   Query appendClause(String clause) {
     return new Query(text + clause, tables, resultTypes, threadCount, isRejectable);
   }

@@ -10,6 +10,7 @@ import dev.shunter.connector.sql.RowCollector;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
@@ -257,8 +258,12 @@ public final class QueryRunner {
       if (timeoutMillis == 0) {
         client.getDropDetector().addStatement(connection, queryId, query, dropCount.get());
       }
+      Query sentQuery =
+          client.areQueryIdsReplaced()
+              ? query.prependText(DropDetector.formatIdComment(queryId))
+              : query;
       InputStream body =
-          connection.sendQuery(query, formatParameters(query, queryId), timeoutMillis);
+          connection.sendQuery(sentQuery, formatParameters(query, queryId), timeoutMillis);
       isRetryable = false;
       NativeInput input = new NativeInput(body);
       NativeReader reader = new NativeReader(input, query.resultTypes(), client.getBackendName());
@@ -279,9 +284,12 @@ public final class QueryRunner {
           connection.isDropped()
               || (exception instanceof ServerErrorException error
                   && error.hasName(DropDetector.DUPLICATE_ID_ERROR));
-      if (isDropped && timeoutMillis == 0 && !hasRows && !isCancelled) {
+      if (isDropped && timeoutMillis == 0 && !isCancelled) {
         dropCount.incrementAndGet();
         abortQuery(connection, queryId);
+        if (hasRows) {
+          throw new SnapshotChangedException(client.getBackendName());
+        }
         return false;
       }
       if (isRetryable

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state of a source that a statement must read. */
 public record Pin(Source.Tracked source, ChangeToken token, Check check) {
@@ -70,6 +71,25 @@ public record Pin(Source.Tracked source, ChangeToken token, Check check) {
             quoteTexts(replicas.stream().map(replica -> replica.split("/", -1)[1])),
             quoteTexts(replicas.stream()),
             Source.ScannedParts.REPLICA,
+            PartReplacedException.MESSAGE);
+  }
+
+  /**
+   * Formats a condition that fails if the source's name means another table while ClickHouse
+   * analyzes the statement; null if the source needs none.
+   */
+  public @Nullable String formatIdentityCheck() {
+    // Only the directory of a table in an Atomic database is named after its UUID.
+    if (!(source instanceof Source.ListedParts parts)
+        || !parts.hasTwin()
+        || !token.revision().matches("\\p{XDigit}{8}(-\\p{XDigit}+){4}")) {
+      return null;
+    }
+    return "toUInt8(if((SELECT countIf(uuid = %s) FROM system.tables WHERE database = %s AND name = %s) = 1, '1', '%s'))"
+        .formatted(
+            quoteText(token.revision()),
+            quoteText(parts.storage().database()),
+            quoteText(parts.storage().table()),
             PartReplacedException.MESSAGE);
   }
 

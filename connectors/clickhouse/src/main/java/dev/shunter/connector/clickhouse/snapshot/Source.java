@@ -54,6 +54,11 @@ public sealed interface Source {
     }
   }
 
+  /**
+   * The shards that a table function in the view {@code name} reads. Only their silence matters.
+   */
+  record CalledShards(TableName name, ShardProbe probe) implements Source {}
+
   /** A source with a {@link ChangeToken}. */
   sealed interface Tracked extends Source {
     /** Returns a value that is equal for the sources whose tokens one SELECT can read. */
@@ -92,8 +97,11 @@ public sealed interface Source {
    * @param storage differs from {@code name} for a materialized view
    * @param isPlain whether one counter numbers the blocks of all partitions, and merges keep every
    *     row
+   * @param hasTwin whether another table of the database has the same columns, so that an EXCHANGE
+   *     with it would fail no statement
    */
-  record ListedParts(TableName name, TableName storage, boolean isPlain, ReversalGuard guard)
+  record ListedParts(
+      TableName name, TableName storage, boolean isPlain, boolean hasTwin, ReversalGuard guard)
       implements Listed, Parts {
     private static final String COLUMNS = "table, path, " + Part.LISTED_NAME + ", toInt64(rows)";
 

@@ -20,7 +20,8 @@ A key of 77 digits is still dropped, and the widths of products leave no room fo
 The text above describes the first fix. With the highest integer of a width, a test then showed wrong products such as `d * d * 9` in all but the widest type, and lost keys of 77 digits.
 
 **Fix.** In a statement, a decimal whose precision is 9, 18, 38 or 76 counts as having one more digit, and every other precision is a true bound. The product of two values of one such precision fits twice their width.
-A key of 77 digits rejects the statement. **Cost.** Some results use the next width, and a product of four 18-digit factors runs in Shunter; not measured.
+A key of 77 digits rejects the statement. **Cost.** Some results use the next width, and a product of four 18-digit factors runs in Shunter.
+On one thread of a loaded machine, `sum(a * (1 - b))` over 20 million rows took 471 instead of 414 ms (medians of three).
 
 A cast to the column's own type, such as `amount::numeric(5,2)`, returns an excessive value unchanged under every plan. That stays: PostgreSQL removes such a cast during analysis too,
 which is why `SELECT amount ... GROUP BY amount::numeric(5,2)` is valid there.

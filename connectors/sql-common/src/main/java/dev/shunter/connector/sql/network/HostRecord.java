@@ -34,7 +34,11 @@ final class HostRecord {
     }
     synchronized (this) {
       List<Primary> recorded = current.getPrimaries();
-      // This planner's own change is later than the record.
+      if (!recorded.isEmpty() && appliedRecord == null) {
+        // The planner chose that address without the record.
+        uncommittedAddress.set(null);
+      }
+      // Any other change of this planner is later than the record.
       if (!recorded.isEmpty() && !recorded.equals(appliedRecord) && !hasUncommittedAddress()) {
         listener.applyAddress(recorded.getFirst().host(), appliedRecord == null);
       }
@@ -54,11 +58,12 @@ final class HostRecord {
     return uncommittedAddress.get() != null;
   }
 
-  /** Commits the proposed address, unless the store is not writable yet. */
+  /** Commits the proposed address, once the store is writable and its record was applied. */
   void commitAddress() {
     synchronized (commitLock) {
       while (store instanceof PrimaryStore current
           && current.isWritable()
+          && appliedRecord != null
           && uncommittedAddress.get() instanceof String address) {
         List<Primary> recorded = current.getPrimaries();
         List<Primary> updated = List.of(new Primary(address, 0, 0, 0));

@@ -10,6 +10,7 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
+import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -83,17 +84,10 @@ final class FailoverConnectorTest {
   @Timeout(60)
   void followsTheRecordedHostUntilItIsReset() {
     AtomicReference<Object> record = new AtomicReference<>(List.of());
-    PrimaryStore store =
-        createProxy(
-            PrimaryStore.class,
-            (_, method, arguments) ->
-                switch (method.getName()) {
-                  case "getPrimaries" -> record.get();
-                  case "replacePrimaries" -> record.compareAndSet(arguments[0], arguments[1]);
-                  default -> true;
-                });
+    PrimaryStore store = createStore(record);
     PrimaryTrackingConnector failing = createTrackingConnector(store);
     PrimaryTrackingConnector running = createTrackingConnector(store);
+    assertThat(getCurrentHost(failing)).isEqualTo(FIRST_HOST);
     assertThat(getCurrentHost(running)).isEqualTo(FIRST_HOST);
 
     firstHostCheck =
@@ -112,6 +106,36 @@ final class FailoverConnectorTest {
     isFirstHostDiscoverable = true;
     assertThat(started.resetPrimary()).isEqualTo(FIRST_HOST);
     assertThat(getCurrentHost(running)).isEqualTo(FIRST_HOST);
+  }
+
+  /** LIM19. The planner fails over before it has loaded the catalog. */
+  @Test
+  void prefersTheRecordedHostToAFailoverThatPrecedesTheCatalog() {
+    AtomicReference<Object> record = new AtomicReference<>();
+    PrimaryTrackingConnector connector = createTrackingConnector(createStore(record));
+    firstHostCheck =
+        () -> {
+          throw new BackendUnavailableException("shop", "timed out", null);
+        };
+    connector.checkNewConnection();
+    assertThat(getCurrentHost(connector)).isEqualTo("localhost:2");
+
+    firstHostCheck = () -> {};
+    isFirstHostDiscoverable = true;
+    record.set(List.of(new Primary(FIRST_HOST, 0, 0, 0)));
+    assertThat(getCurrentHost(connector)).isEqualTo(FIRST_HOST);
+  }
+
+  /** Creates a store that is not writable while {@code record} is null. */
+  private static PrimaryStore createStore(AtomicReference<Object> record) {
+    return createProxy(
+        PrimaryStore.class,
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "getPrimaries" -> record.get() == null ? List.of() : record.get();
+              case "replacePrimaries" -> record.compareAndSet(arguments[0], arguments[1]);
+              default -> record.get() != null;
+            });
   }
 
   private PrimaryTrackingConnector createTrackingConnector(PrimaryStore store) {

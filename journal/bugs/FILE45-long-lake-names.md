@@ -8,4 +8,6 @@
 wrong answers and leaks: [FILE50, FILE51 and FILE52](FILE50-truncated-lake-names.md). It was undone before any release.
 Resolving an identifier to the one longer name that starts with it was not built: a query would then read another column once that replaces the first.
 
-**Test.** `LongStoredNameTest.selectsAColumnByItsLongName`, which is expected to fail.
+**Narrowed.** A query of a long table name was told that it "does not exist". Its truncation is now reported as not served, with the declaration, also by `check-config`.
+
+**Test.** `LayoutTest.givesTheReasonForATableNameOfOver63Bytes`, and `LongStoredNameTest.selectsAColumnByItsLongName`, which is expected to fail.

@@ -384,6 +384,14 @@ final class LayoutTest {
                     .containsExactly(name + "x", name + "y"));
   }
 
+  /** FILE45. A query of the long name looks for its first 63 bytes. */
+  @Test
+  void givesTheReasonForATableNameOfOver63Bytes() throws Exception {
+    writeFiles("a".repeat(70) + ".parquet");
+    assertThat(findReasons(connector).get("a".repeat(63)))
+        .contains("63 bytes", "{path: \"" + "a".repeat(70) + ".parquet\"}");
+  }
+
   /** FILE55. */
   @ParameterizedTest
   @ValueSource(strings = {"shop_orders/0.parquet", "shop_orders.parquet"})

@@ -20,6 +20,7 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.text.Texts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -109,9 +110,21 @@ public final class TableDiscovery {
       }
     }
     reportTemporaryDirectories();
+    tables.forEach(this::reportLongName);
     fallbackReasons.keySet().removeAll(prefixesByName.keySet());
     fallbackReasons.forEach(this::addUnserved);
     return new Discovery(tables, List.copyOf(unservedRelations), Set.of(), warnings);
+  }
+
+  private void reportLongName(Table table) {
+    String name = Texts.truncateName(table.name());
+    String prefix = ((TableHandle) requireNonNull(table.handle())).prefix();
+    if (!name.equals(table.name()) && !catalogLogs.containsKey(prefix)) {
+      fallbackReasons.put(
+          name,
+          "the name of \"%s\" exceeds the 63 bytes of an identifier; declare %s"
+              .formatted(prefix, declareTable(name, prefix)));
+    }
   }
 
   private void reportTemporaryDirectories() {

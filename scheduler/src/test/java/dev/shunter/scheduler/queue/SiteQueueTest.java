@@ -36,12 +36,19 @@ class SiteQueueTest {
   }
 
   private void runBesideLookups(double ratePerSecond, double workMillis) {
+    runBesideLookups(1, ratePerSecond, workMillis);
+  }
+
+  /** {@code ratePerSecond} is the sum over {@code templateCount} templates. */
+  private void runBesideLookups(int templateCount, double ratePerSecond, double workMillis) {
     runLookups(2, 0.3);
     site.runSeconds(
         20,
         () -> {
           addLookups(0.3);
-          site.addArrivals("pool", OTHER_FLOW, ratePerSecond, workMillis);
+          for (int index = 0; index < templateCount; index++) {
+            site.addArrivals("pool", OTHER_FLOW + index, ratePerSecond / templateCount, workMillis);
+          }
         });
   }
 
@@ -369,15 +376,65 @@ class SiteQueueTest {
   void slowTemplateLeavesItsPoolToTheOthers(int connectionCount, int rate, int workMillis) {
     site.openPool(connectionCount);
     runBesideLookups(rate, workMillis);
+    assertThatOnlySlowQueriesAreAffected();
+  }
+
+  /** HIST60: no template has half of the pool. */
+  @ParameterizedTest
+  @CsvSource({"3, 32, 20, 2000", "4, 213, 30, 2000", "20, 213, 30, 2000", "5, 213, 100, 1000000"})
+  void severalSlowTemplatesLeaveTheirPoolToTheOthers(
+      int templateCount, int connectionCount, int rate, int workMillis) {
+    site.openPool(connectionCount);
+    runBesideLookups(templateCount, rate, workMillis);
+    assertThatOnlySlowQueriesAreAffected();
+  }
+
+  /** Ten clients with their own connections send the same messages, and must be served. */
+  @Test
+  @KnownBug(id = "HIST60", symptom = "p99 of the look-ups")
+  void slowTemplateLeavesASmallPoolToTheOthers() {
+    site.openPool(10);
+    runBesideLookups(10, 2000);
+    assertThatOnlySlowQueriesAreAffected();
+  }
+
+  /** The long statements of a cold site look the same, and must be served. */
+  @Test
+  @KnownBug(id = "HIST60", symptom = "p99 of the look-ups")
+  void slowTemplateLeavesItsPoolToTheOthersDuringARecovery() {
+    site.queue.recordRecovery();
+    site.openPool(213);
+    runBesideLookups(30, 2000);
+    assertThatOnlySlowQueriesAreAffected();
+  }
+
+  /** The running statements of all templates become long, and their queries fill the pool. */
+  @ParameterizedTest
+  @CsvSource({"64, 0.03", "213, 0.06", "213, 0.08", "213, 0.12", "213, 0.3", "640, 0.3"})
+  void repeatedPausesCauseNoRefusal(int connectionCount, double load) {
+    site.openPool(connectionCount);
+    for (int pauseSeconds : new int[] {1, 2, 3, 3}) {
+      site.speed = 1;
+      runLookups(10, load);
+      site.speed = 0;
+      runLookups(pauseSeconds, load);
+    }
+    site.speed = 1;
+    runLookups(10, load);
+    assertThat(site.queries.stream().filter(query -> query.isRefused).count()).isZero();
+  }
+
+  private void assertThatOnlySlowQueriesAreAffected() {
     assertThat(site.queries).noneMatch(query -> isLookup(query) && query.isRefused);
-    assertThat(site.queries).anyMatch(query -> query.isRefused);
     assertThat(
             site.getP99Millis(
                 query ->
                     isLookup(query)
                         && query.arrivalMillis > 12_000
                         && query.arrivalMillis < 21_000))
+        .as("p99 of the look-ups")
         .isLessThan(10 * LOOKUP_MILLIS);
+    assertThat(site.queries).anyMatch(query -> query.isRefused);
   }
 
   /** No query of a closed loop waits for a connection, so its slow template harms no other. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.SessionOptions;
@@ -123,6 +124,33 @@ final class PostgresConnectionTest {
       } finally {
         sessions.forEach(BackendSession::close);
       }
+    }
+  }
+
+  /** STR643: 12 sessions of 3 statements each share the role's 2 connections. */
+  @Test
+  void waitsForAnOpenConnectionIfTheServerRefusesAFurtherOne() throws Exception {
+    server.executeStatement(
+        """
+        CREATE ROLE narrow LOGIN;
+        CREATE VIEW delayed AS SELECT 1 AS id FROM pg_sleep(0.05);
+        GRANT SELECT ON delayed TO narrow
+        """);
+    try (ConnectorHarness harness =
+        server.createHarness(Map.of("user", "narrow")).discoverTables()) {
+      BoundFragment read = harness.prepareQuery("SELECT id FROM delayed");
+      server.executeStatement("ALTER ROLE narrow CONNECTION LIMIT 2");
+      assertThat(harness.readRows("SELECT id FROM delayed")).containsExactly("1");
+      ParallelTasks.runTasks(
+          12,
+          12,
+          () -> {},
+          _ -> {
+            try (BackendSession session = harness.openSession(true, 3)) {
+              ParallelTasks.runTasks(
+                  3, 3, () -> {}, _ -> assertThat(read.readRows(session)).containsExactly("1"));
+            }
+          });
     }
   }
 

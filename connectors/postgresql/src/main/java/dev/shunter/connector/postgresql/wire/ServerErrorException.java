@@ -23,6 +23,11 @@ public final class ServerErrorException extends IOException {
     isStatementError = severity.equals("ERROR") && !routine.isEmpty();
   }
 
+  static boolean isConnectionLimit(IOException exception) {
+    return exception instanceof ServerErrorException error
+        && error.code.equals(TOO_MANY_CONNECTIONS);
+  }
+
   /** Returns the SQLSTATE. */
   public String getCode() {
     return code;

@@ -224,8 +224,7 @@ public final class WireBackend implements AutoCloseable {
       return false;
     } catch (IOException exception) {
       // A server without free connections still serves those that are open.
-      if (!(exception instanceof ServerErrorException error
-          && error.getCode().equals(ServerErrorException.TOO_MANY_CONNECTIONS))) {
+      if (!ServerErrorException.isConnectionLimit(exception)) {
         throw createUnavailable(exception);
       }
     }

@@ -109,6 +109,9 @@ public final class WireSession implements BackendSession {
   /** The error of all further statements, after the snapshot was lost. */
   private @Nullable SqlException failure;
 
+  /** Below {@link #getConnectionCount} once the server has refused a connection. */
+  private int memberLimit;
+
   /** Null unless all members are idle. */
   private @Nullable Future<?> idleCheck;
 
@@ -125,6 +128,7 @@ public final class WireSession implements BackendSession {
     this.transactionCheck = transactionCheck;
     this.options = options;
     engine = backend.getEngine();
+    memberLimit = options.connectionCount();
     isTransactional = options.isMultiStatement();
   }
 
@@ -150,6 +154,7 @@ public final class WireSession implements BackendSession {
     boolean isSynchronized = false;
     try {
       boolean isRepetitionAllowed = !runOptions.isSlow();
+      boolean hasAwaitedConnection = false;
       while (true) {
         boolean isReused = member.connection.isOpened();
         boolean wasInTransaction = member.isInTransaction;
@@ -166,6 +171,16 @@ public final class WireSession implements BackendSession {
           member.connection.close();
           if (member.connection.isDropped()) {
             cancelConnection(member.connection);
+          }
+          if (!isReused && ServerErrorException.isConnectionLimit(exception)) {
+            if (removeFurtherMember(member)) {
+              member = acquireMember(runOptions.needsFirstConnection());
+              continue;
+            }
+            if (!hasAwaitedConnection && awaitConnection(member)) {
+              hasAwaitedConnection = true;
+              continue;
+            }
           }
           boolean isRetryable =
               member.connection.isPreemption(exception)
@@ -382,7 +397,7 @@ public final class WireSession implements BackendSession {
       }
       if (members.isEmpty()
           || (!needsFirst
-              && members.size() < options.connectionCount()
+              && members.size() < memberLimit
               && (!isTransactional || snapshotId != null))) {
         int remainingMillis = getRemainingMillis();
         members.add(
@@ -457,6 +472,39 @@ public final class WireSession implements BackendSession {
     }
     idleMembers.clear();
     return List.copyOf(members);
+  }
+
+  /** Lets the statements take turns on the other members, and returns false if there is none. */
+  private synchronized boolean removeFurtherMember(Member member) {
+    if (members.size() < 2) {
+      return false;
+    }
+    members.remove(member);
+    memberLimit = members.size();
+    notifyAll();
+    return true;
+  }
+
+  /** Swaps in the connection of another session, for which it waits as long as for a login. */
+  private boolean awaitConnection(Member member) {
+    int timeoutMillis = Math.min(getRemainingMillis(), Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS);
+    WireConnection connection =
+        backend
+            .getPool()
+            .awaitConnection(
+                System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
+                () -> isCancelled);
+    if (connection == null) {
+      return false;
+    }
+    synchronized (this) {
+      if (!isCancelled) {
+        member.connection = connection;
+        return true;
+      }
+    }
+    backend.getPool().releaseConnection(connection);
+    return false;
   }
 
   /** Swaps in a new connection, unless the session is over or its snapshot died with the old. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -22,10 +23,26 @@ final class TimeoutMonitor implements AutoCloseable {
   /** A check that has thrown, which its thread logs, is repeated after this delay. */
   private static final long FAILURE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final int FALLBACK_THREAD_COUNT = 4;
+
+  /** The longest delay of a tick is remembered for one to two of these intervals. */
+  private static final long DELAY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Set<Registration> registrations = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService ticker =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("plan-timeouts").daemon().factory());
+
+  /** Platform threads, since a virtual one waits for a carrier behind all queries. */
+  private final ExecutorService fallbackChecker =
+      Executors.newFixedThreadPool(
+          FALLBACK_THREAD_COUNT,
+          Thread.ofPlatform().name("fallback-timeouts-", 0).daemon().factory());
+
+  private volatile long tickDelayNanos;
+  private long intervalDelayNanos;
+  private long intervalStartNanos = System.nanoTime();
+  private long lastTickNanos = System.nanoTime();
 
   /** One query, which is monitored until this is closed. */
   final class Registration implements AutoCloseable {
@@ -33,10 +50,12 @@ final class TimeoutMonitor implements AutoCloseable {
     private final Attempt attempt;
     private volatile long checkNanos;
     private volatile boolean isChecking;
+    private volatile boolean isFallbackRunning;
 
     private Registration(PlanSequence sequence, Attempt attempt) {
       this.sequence = sequence;
       this.attempt = attempt;
+      isFallbackRunning = sequence.isFallbackRunning();
       checkNanos = System.nanoTime() + sequence.getCheckDelayNanos(measureProgress());
     }
 
@@ -49,7 +68,9 @@ final class TimeoutMonitor implements AutoCloseable {
       long delayNanos = FAILURE_DELAY_NANOS;
       try {
         PlanSequence.Progress progress = measureProgress();
+        sequence.setTimerDelay(tickDelayNanos);
         sequence.checkTimeout(progress);
+        isFallbackRunning = sequence.isFallbackRunning();
         // A stop has no effect between two runs of an attempt, so it is repeated at every tick.
         boolean isStopping = sequence.stopIfReplaced(attempt::abandonRun);
         delayNanos = isStopping ? 0 : sequence.getCheckDelayNanos(progress);
@@ -101,16 +122,34 @@ final class TimeoutMonitor implements AutoCloseable {
   @Override
   public void close() {
     ticker.shutdownNow();
+    fallbackChecker.shutdownNow();
   }
 
   private void startDueChecks() {
     long nowNanos = System.nanoTime();
+    recordTick(nowNanos);
     for (Registration registration : registrations) {
       if (!registration.isChecking && nowNanos - registration.checkNanos >= 0) {
         registration.isChecking = true;
-        Thread.startVirtualThread(registration::checkTimeout);
+        // Only a fallback must end on time, and only the check of a primary run searches plans.
+        if (registration.isFallbackRunning) {
+          fallbackChecker.execute(registration::checkTimeout);
+        } else {
+          Thread.startVirtualThread(registration::checkTimeout);
+        }
       }
     }
+  }
+
+  private void recordTick(long nowNanos) {
+    if (nowNanos - intervalStartNanos > DELAY_INTERVAL_NANOS) {
+      intervalStartNanos = nowNanos;
+      tickDelayNanos = intervalDelayNanos;
+      intervalDelayNanos = 0;
+    }
+    intervalDelayNanos = Math.max(intervalDelayNanos, nowNanos - lastTickNanos - TICK_NANOS);
+    tickDelayNanos = Math.max(tickDelayNanos, intervalDelayNanos);
+    lastTickNanos = nowNanos;
   }
 
   /**

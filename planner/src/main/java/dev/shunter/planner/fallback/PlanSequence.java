@@ -139,6 +139,16 @@ public final class PlanSequence {
     return hasNextStep();
   }
 
+  /** Tests whether a fallback runs, or is the next step. */
+  public synchronized boolean isFallbackRunning() {
+    return schedule.isFallbackRunning();
+  }
+
+  /** See {@link FallbackSchedule#setTimerDelay}. */
+  public synchronized void setTimerDelay(long delayNanos) {
+    schedule.setTimerDelay(delayNanos);
+  }
+
   /** Tests whether the incumbent is the only plan that has run. */
   public synchronized boolean hasRunOnlyIncumbent() {
     return discardedResult == null && !step.isFallback;

@@ -42,6 +42,7 @@ public final class FallbackSchedule {
   private long timeoutNanos;
   private double latencyRatio;
   private long lowerBoundNanos;
+  private long timerDelayNanos;
   private boolean isFallbackRunning;
 
   /** {@code latencyRatio} is the first plan's measured latency over the best-known plan's. */
@@ -75,6 +76,16 @@ public final class FallbackSchedule {
   public void shortenTimeout(long newTimeoutNanos) {
     checkState(lowerBoundNanos == 0, "a run of the query has already timed out");
     timeoutNanos = Math.min(timeoutNanos, newTimeoutNanos);
+  }
+
+  /**
+   * Sets the longest recent delay of the caller's timer. A fallback that starts later is due twice
+   * this long before its bound, and does not start if that leaves it too little time.
+   */
+  public void setTimerDelay(long delayNanos) {
+    if (!isFallbackRunning) {
+      timerDelayNanos = delayNanos;
+    }
   }
 
   public boolean isFallbackRunning() {
@@ -161,7 +172,9 @@ public final class FallbackSchedule {
 
   private long computeAllowance(long boundNanos, long nowNanos) {
     // A lack of CPU, which raises the bound, also delays the timer.
-    long marginNanos = TIMER_MARGIN_NANOS + Math.max(0, boundNanos - MINIMUM_TIMEOUT_NANOS) / 4;
+    long marginNanos =
+        TIMER_MARGIN_NANOS
+            + Math.max(2 * timerDelayNanos, (boundNanos - MINIMUM_TIMEOUT_NANOS) / 4);
     return 2 * boundNanos - marginNanos - (nowNanos - startNanos);
   }
 }

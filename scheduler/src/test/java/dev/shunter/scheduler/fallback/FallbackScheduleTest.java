@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FallbackScheduleTest {
   private static final long MILLISECOND_NANOS = 1_000_000;
@@ -65,6 +67,22 @@ class FallbackScheduleTest {
     assertThat(schedule.getTimeoutNanos()).isEqualTo(400 * MILLISECOND_NANOS);
     assertThat(schedule.tryStartFallback(400 * MILLISECOND_NANOS, 200e6, 400 * MILLISECOND_NANOS))
         .isTrue();
+  }
+
+  /** KC4: on a machine without free CPU, the timer is later than the fixed margin. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "80, true", "150, false"})
+  void lateTimerDiscardsAtMostTwiceTheLowerBound(long delayMillis, boolean startsFallback) {
+    long timeoutNanos = 250 * MILLISECOND_NANOS;
+    var schedule = new FallbackSchedule(timeoutNanos, 1, 0);
+    schedule.setTimerDelay(delayMillis * MILLISECOND_NANOS);
+    assertThat(schedule.tryStartFallback(timeoutNanos, 10e6, timeoutNanos))
+        .isEqualTo(startsFallback);
+    if (startsFallback) {
+      long dueNanos = timeoutNanos + schedule.getRemainingNanos(0, timeoutNanos);
+      schedule.startRetry(dueNanos + 2 * delayMillis * MILLISECOND_NANOS);
+    }
+    assertThat(schedule.getDiscardedNanos()).isLessThanOrEqualTo(2 * schedule.getLowerBoundNanos());
   }
 
   @Test

@@ -111,6 +111,44 @@ class FallbackTest {
     assertThat(getLastReason()).isEqualTo("predicted");
   }
 
+  /** KC4: the check of an overdue fallback waited for a carrier thread behind other queries. */
+  @Test
+  void overdueFallbackIsStoppedWhileAllCarrierThreadsAreBusy() throws Exception {
+    startNode(16, 32);
+    var isSaturated = new AtomicBoolean();
+    var isReleased = new AtomicBoolean();
+    backend.shouldStall =
+        fragment -> {
+          if (!containsNode(fragment, PlanNode.Aggregate.class) && !isSaturated.getAndSet(true)) {
+            backend.cancellationCount.set(0);
+            occupyCarrierThreads(isReleased);
+          }
+          return true;
+        };
+    try (ExecutorService client = Executors.newSingleThreadExecutor()) {
+      Future<List<String>> result = client.submit(() -> runQuery(AGGREGATE));
+      try {
+        waitUntil(() -> assertThat(isSaturated).isTrue());
+        waitUntil(() -> assertThat(backend.cancellationCount).hasPositiveValue());
+      } finally {
+        isReleased.set(true);
+        backend.resumeStatementsUnless(_ -> false);
+      }
+      assertThat(result.get()).isEqualTo(EXPECTED);
+    }
+  }
+
+  private static void occupyCarrierThreads(AtomicBoolean isReleased) {
+    for (int index = 0; index < 4 * Runtime.getRuntime().availableProcessors(); index++) {
+      Thread.startVirtualThread(
+          () -> {
+            while (!isReleased.get()) {
+              Thread.onSpinWait();
+            }
+          });
+    }
+  }
+
   @Test
   void queryWithAVolatileFunctionGetsNoFallback() throws Exception {
     startNode(16, 32);

@@ -50,6 +50,7 @@ final class StallingBackend implements ConnectorFactory<MemoryBackend.Keys>, Con
   }
 
   final AtomicInteger stallCount = new AtomicInteger();
+  final AtomicInteger cancellationCount = new AtomicInteger();
   volatile Predicate<PlanNode> shouldStall = _ -> false;
   volatile Runnable translationListener = () -> {};
   volatile Runnable healthListener = () -> {};
@@ -179,6 +180,7 @@ final class StallingBackend implements ConnectorFactory<MemoryBackend.Keys>, Con
 
     @Override
     public void cancel() {
+      cancellationCount.incrementAndGet();
       cancellation.cancel(new SqlException(SqlState.QUERY_CANCELED, "the session was cancelled"));
       synchronized (StallingBackend.this) {
         StallingBackend.this.notifyAll();

@@ -2,6 +2,7 @@ package dev.shunter.scheduler.fallback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.testing.KnownBug;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,20 @@ class FallbackScheduleTest {
       schedule.startRetry(dueNanos + 2 * delayMillis * MILLISECOND_NANOS);
     }
     assertThat(schedule.getDiscardedNanos()).isLessThanOrEqualTo(2 * schedule.getLowerBoundNanos());
+  }
+
+  /** The first pause of a process that was responsive until then. */
+  @Test
+  @KnownBug(id = "KC4", symptom = "the discarded time")
+  void unforeseenPauseDiscardsAtMostTwiceTheLowerBound() {
+    long timeoutNanos = 250 * MILLISECOND_NANOS;
+    var schedule = new FallbackSchedule(timeoutNanos, 1, 0);
+    assertThat(schedule.tryStartFallback(timeoutNanos, 10e6, timeoutNanos)).isTrue();
+    long dueNanos = timeoutNanos + schedule.getRemainingNanos(0, timeoutNanos);
+    schedule.startRetry(dueNanos + 100 * MILLISECOND_NANOS);
+    assertThat(schedule.getDiscardedNanos())
+        .as("the discarded time")
+        .isLessThanOrEqualTo(2 * schedule.getLowerBoundNanos());
   }
 
   @Test

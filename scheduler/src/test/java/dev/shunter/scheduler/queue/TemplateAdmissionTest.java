@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.scheduler.queue.TemplateAdmission.Connection;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -94,6 +95,15 @@ class TemplateAdmissionTest {
       dashboard.finishQuery();
     }
     assertThat(tryStartReport(firstConnection)).isFalse();
+  }
+
+  /** A pool of 21 connections with a backlog in its client sends the same messages. */
+  @Test
+  @KnownBug(id = "STR641", symptom = "the last client is admitted")
+  void admitsTheLastOfManyClientsThatRunOneReportAtOnce() {
+    startQueries(REPORT, 20);
+    advanceMillis(2000);
+    assertThat(tryStartReport(firstConnection)).as("the last client is admitted").isTrue();
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.shunter.cluster.MemberStatus.State;
 import dev.shunter.cluster.protocol.ReplicaStatus;
 import dev.shunter.cluster.state.Command.SetMembers;
 import dev.shunter.cluster.state.View;
+import dev.shunter.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,17 @@ class MajorityGapTest {
 
   @Test
   void confirmsNoLossWhileASecondMemberIsAdded() {
+    assertUnconfirmedGapOfAnAddition(0);
+  }
+
+  /** The second member counts for the majority before it has recovered. */
+  @Test
+  @KnownBug(id = "STR640", symptom = "the loss is confirmed")
+  void confirmsNoLossWhileASecondMemberRecoversSlowly() {
+    assertUnconfirmedGapOfAnAddition(5000);
+  }
+
+  private static void assertUnconfirmedGapOfAnAddition(int stallMillis) {
     var single = new Simulation(1, PlantedBug.NONE, 1);
     SimulatedNode founder = single.nodes.values().iterator().next();
     single.startNode(founder);
@@ -40,9 +52,14 @@ class MajorityGapTest {
     View view = founder.replica.getStatus().view();
     List<Member> members = new ArrayList<>(view.members());
     members.add(single.createNode());
-    single.nodes.get(members.getLast().name()).start(members);
+    SimulatedNode added = single.nodes.get(members.getLast().name());
+    added.start(members);
 
     founder.replica.changeMembers(new SetMembers(view.epoch(), members));
+    if (stallMillis > 0) {
+      single.runUntilTrue("the addition", () -> founder.replica.getStatus().view().hasMember(added.name));
+      single.network.delayLink(founder.address, added.address, stallMillis * MILLISECOND);
+    }
 
     assertUnconfirmedGap(single, founder);
   }
@@ -80,6 +97,6 @@ class MajorityGapTest {
         .extracting(ReplicaStatus::state)
         .contains(State.NO_QUORUM)
         .endsWith(State.READY);
-    assertThat(statuses).extracting(ReplicaStatus::isMajorityLossConfirmed).containsOnly(false);
+    assertThat(statuses).extracting(ReplicaStatus::isMajorityLossConfirmed).as("the loss is confirmed").containsOnly(false);
   }
 }

@@ -68,3 +68,4 @@ so some may be reporting errors.
 
 The wrong guess was that the replay would find the worse plan once it was 5 times slower. It probably is not among the candidates, and the
 medians that then decide come from the current phase alone, in which the faster plan never ran.
+[LIM4](bugs/LIM4-check-misses-a-slower-plan.md) closes that gap.

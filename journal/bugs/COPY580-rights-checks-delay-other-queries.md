@@ -6,8 +6,8 @@
 
 **Cause.** The checks ran inside the table's barrier, which ends with its slowest member. They covered every file that a scan might read.
 
-**Fix.** A query's check runs on its own, in its own slot, and without the barrier's timeout. A scan under a limit checks only the files that it reached, afterwards. A scan without columns checks none, since its statement needs only cached footers.
+**Fix.** A query's check runs on its own, in its own slot, and without the barrier's timeout. A scan under a limit checks only the files that it reached, afterwards. A scan without columns checked none, until [FILE570](FILE570-cached-footer-of-a-denied-object.md).
 
-**Cost.** Concurrent queries no longer share the request for a file. A limited scan takes one more round trip.
+**Cost.** A limited scan takes one more round trip. Concurrent queries no longer shared the request for a file, until [HIST311](HIST311-late-refusals-on-saturated-cores.md#a-request-per-file-and-query).
 
 **Test.** `LakeConformanceTest.servesNoCopyOfAFileThatIsDenied`.

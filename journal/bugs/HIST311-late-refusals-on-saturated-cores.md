@@ -11,6 +11,7 @@
 | After such a gap, a query with HV00N slept and ran again, although the health checks had confirmed the outage | It runs again only while its backends are available |
 | A shared statement counted as a response whenever one of its queries got the CPU | It counts once, when it ends |
 | Only a query with a lease on the backend was failed. A cold plan search can take over 5 s, and two such queries were answered after the outage | `OutageMonitor` also fails a query that is being planned, or is between two runs |
+| Rows that had waited in a buffer counted as a response when their consumer took them | A statement's time in its consumer is subtracted (`BackendResponseTest`) |
 | The cluster's timeouts count ticks, and each tick was scheduled 50 ms after the last one began, so late wake-ups added up | Ticks have a fixed rate, and catch up by at most 0.5 s |
 | [REV7](REV7-lost-majority-cancels-nothing.md) and [HIST307](HIST307-statement-without-io-hides-an-outage.md) | See there |
 
@@ -29,7 +30,10 @@ The test's command on two cores of a busy host, with a busy loop on each:
 A refusal is measured from the start of the fault, so one above 5 s is no violation if its query began later. With the loops in scheduling groups of their own, the test had
 half or a third of each core. The planners then needed 90 and 149 s to start, and both runs were abandoned.
 
-**Open.** The refusals have under half a second of margin, so on two cores a late one is an expected failure. Any other violation fails the test.
+With [shared checks of rights](#a-request-per-file-and-query), no check failed in seven runs. The longest refusals were 3.90, 4.35 and 4.43 s beside one busy loop per core,
+and 4.46, 4.54, 4.82 and 4.87 s beside two or three. So the test no longer tolerates a late one.
+
+**Limit.** A planner needs CPU to refuse. The last refusal followed the detection by up to 1.1 s, for a query in a cold plan search beside two loops per core.
 A query that has read all it needs from the lost backend continues, and the check counts it as late if that takes over 5 s.
 
 **Cost.** An overloaded backend that is silent for 4 to 4.7 s now counts as unreachable ([KC8](KC8-silent-backend-counts-as-unreachable.md)).
@@ -42,6 +46,25 @@ A query that has read all it needs from the lost backend continues, and the chec
 but node0 and node1 can each be ready through node2 alone, before they are connected. The refusal is then correct. Delaying that link gave the same message, and none once the test
 waits for the remaining majority. One other method had the same race.
 
-**A full run beside a busy loop per core failed this test** on two cores, after the fixes above and the later ones. Builds and other tests also used those cores for most of it.
-The member with the empty disk needed 104 s to return, and the lake's ledger gains a file per write, so its queries grew from 6 s to over the client's 60 s, and filled the pools: 211 client timeouts.
-No answer was wrong, no observation lost and no version lower. Whether the lake's new checks raised the cost of those queries was not measured. The same test passed in two full runs on a machine with a load average of 100 to 160.
+## A request per file and query
+
+**Symptom.** A full run beside a busy loop per core, and beside builds, failed `FaultHistoryTest` on two cores with 211 client timeouts. The lake's ledger gains a file per write, and its queries grew from 6 s to over 60 s.
+No answer was wrong, no observation lost and no version lower.
+
+**Cause.** Since [FILE70](FILE70-revoked-right-on-one-file.md), a query of copies reads one byte of each S3 file, and since [COPY580](COPY580-rights-checks-delay-other-queries.md) each query sent its own requests.
+The checks of file names were not among the 45 most frequent methods of a profile.
+
+**Fix.** `FileRights` lets a request serve every check that began before it. The proof is as exact as before.
+
+CPU time of the planner and the S3 stand-in for a burst of 12 equal queries of 300 files, on two cores; two rounds of ten bursts each:
+
+| Version | Without a write | After a new file |
+|---|---|---|
+| 95c7bc85, which checks one file | 103 and 88 ms | 225 and 201 ms |
+| c60665fa | 1,186 and 1,113 ms | 2,330 and 2,290 ms |
+| With the fix | 268 and 247 ms | 617 and 454 ms |
+
+**Cost that remains.** A query that runs alone still sends one request per file. A plan without copies reads each file once per statement, as in 95c7bc85.
+Beside three busy loops per core, the slowest query of the ledger took 27 s.
+
+**Tests.** `FileTrackingTest.checkOfARightServesOnlyTheQueriesThatBeganBeforeIt` and `cancelledCheckOfARightAffectsNoOtherQuery`.

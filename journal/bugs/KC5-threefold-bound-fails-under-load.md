@@ -14,12 +14,32 @@ and [locked tables](HIST5-locked-table-stalls-other-tables.md). [The results](..
 - If k plans were measured alike and all but one now stall, one worker needs k times that plan's time in the worst case.
 - A volatile query cannot be tried twice.
 
-**The three failing seeds** (KC17) were traced, and none is a run above three times a measured plan under equal conditions.
+## Late timers (KC4)
 
-- Seed 7, a stalled join: the hedge starts on time, after 4.4 s, but the simulated noise makes its run of 2.3 s take 4.5 s.
-- Seed 7, a regret of 1.508 against 1.5: one class never tries a plan that is 3.5 times faster, but predicted to be slower.
-- Seed 8, a burst: 300 statements of 5.1 s share 48 slots, which takes 32 s, and the test waits for 30 s.
+An overdue fallback must end before the query's age is twice its lower bound, and the margin for that began at 20 ms.
 
-The two-core run ([two-core-fault-history](../two-core-fault-history.md)) is not traced.
+| Cause | Fix | Test |
+|---|---|---|
+| Its check ran on a virtual thread, behind all queries that wanted a carrier | It runs on a platform thread | `FallbackTest.overdueFallbackIsStoppedWhileAllCarrierThreadsAreBusy` |
+| The margin ignored how late the timer is | It includes twice the longest delay of the last one to two seconds. A fallback without enough time does not start | `FallbackScheduleTest.lateTimerDiscardsAtMostTwiceTheLowerBound` |
 
-**Tests**, expected to fail: four cases of `RaceSimulationTest`, which otherwise runs 16 seeds, and both cases of `FaultHistoryTest`, in which only the named checks may fail.
+**Cost.** On a machine without free CPU, a stalled plan runs longer before its fallback. The violations on real processes are too rare to show the gain.
+
+**Open.** The first pause of a responsive process still exceeds the margin: `FallbackScheduleTest.unforeseenPauseDiscardsAtMostTwiceTheLowerBound` is expected to fail.
+`FaultHistoryTest` tolerates that check.
+
+## Bursts (KC5)
+
+In the simulation, 42 pairs of seeds 1, 4 and 11 exceed the bound. None has a fallback, and their plans' true times differ by at most 1.35 times. The rest is time in the queue:
+executions of one statement start in order, but different statements take turns. So the incumbent waits behind its own backlog, and the twin's rarer plan passes it.
+
+## Three seeds (KC17)
+
+None is a run above three times a measured plan under equal conditions.
+
+- Seed 4, a stalled join: the stalled plan runs for twice its fallback's expected time, or slightly more. With the simulated noise, the query then exceeds three times the fastest candidate's 2.2 s by over a second.
+  Checking the timeout exactly on time saved up to 0.5 s, but the seed still failed.
+- Seed 11, a regret of 1.53 against 1.5: one class keeps a plan of 360 ms, although a candidate takes 58 ms.
+- Seed 8, a burst: its long statements need more than the 30 s for which the test waits.
+
+These and the bursts are expected failures of `PlanSimulationTest`.

@@ -27,7 +27,33 @@ A pool with only the slow template had no refusal in either version.
 **Cost.** A closed loop whose user also has many idle connections looks like a pool, so its slow template can be refused. Connections that run only the slow template
 are limited only by `max_queued` and the role.
 
-**Open.** A pool of up to 16 connections per planner or one that is full from its start, a template that saturates its pool at under a second, and the first 30 s after a start or an outage are not protected.
+## Several slow templates
+
+Four views of 2 s filled a pool together, since none had half of it. Their long statements now count together (`SiteQueue.countLongStatements`).
+
+The sum of all templates' old queries is no evidence, because a backlog or a pause of a backend makes all of them old. So only statements that the queue itself sizes as long count,
+and only at a backend that keeps completing short ones.
+
+One planner and PostgreSQL on two cores, with a pool of 64, 100 look-ups and 10 slow queries a second for 24 s. Each column is one run.
+
+| | Before | After |
+|---|---|---|
+| Look-ups' p99 in the last 12 s | 11.3 s, and 1,080 were never sent | 11 ms |
+| Slow queries refused | 0 | 107 |
+| Queries refused around pauses of the lake of 2.5 and 3 s | Not run | 0 of 1,865 |
+
+## Open
+
+Three cases send the same messages as a workload that must be served, so a rule can only exchange one failure for the other:
+
+| Unprotected | Looks like |
+|---|---|
+| A pool of up to 16 connections, or one that is full from its start | As many clients with their own connections ([STR641](STR641-slow-template-rule-refuses-dashboards.md)) |
+| The first 30 s after a start or an outage | A cold backend, whose first statements are long too |
+| Several slow templates on a backend without short statements | A pause of that backend |
+
+A template that saturates its pool at under a second is not protected either.
 Admitted long queries still compete for the cores of a machine that all engines share. Nothing was measured at 1,200 queries/s.
 
-**Tests.** `TemplateAdmissionTest`, `SlowTemplateTest` and `SiteQueueTest.slowTemplateLeavesItsPoolToTheOthers`.
+**Tests.** `TemplateAdmissionTest`, `SlowTemplateTest`, and `SiteQueueTest.slowTemplateLeavesItsPoolToTheOthers`, `severalSlowTemplatesLeaveTheirPoolToTheOthers` and `repeatedPausesCauseNoRefusal`.
+The small pool and the start are expected failures of `SiteQueueTest`.

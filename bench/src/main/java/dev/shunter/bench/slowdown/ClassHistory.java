@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.history.Execution;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,20 +25,25 @@ final class ClassHistory {
   private final Map<String, Long> knownNanosByPlan = new HashMap<>();
   private final Map<String, Run> medianRunsByPlan = new HashMap<>();
 
+  /** The execution times that the planners report, in ascending order. */
+  private final Map<String, List<Double>> reportedMillisByPlan = new HashMap<>();
+
   /**
    * @param runs the answered runs, in order of their start
    * @param completions all completed executions, also those that answered no client, in order
    */
   ClassHistory(List<Run> runs, List<Execution> completions) {
     this.runs = runs;
-    Map<String, Integer> runCounts = new HashMap<>();
     for (Execution execution : completions) {
-      if (runCounts.merge(execution.planId(), 1, Integer::sum) == KNOWN_RUN_COUNT
-          || knownNanosByPlan.isEmpty()) {
+      List<Double> reportedMillis =
+          reportedMillisByPlan.computeIfAbsent(execution.planId(), _ -> new ArrayList<>());
+      reportedMillis.add(execution.breakdown().executionMillis());
+      if (reportedMillis.size() == KNOWN_RUN_COUNT || knownNanosByPlan.isEmpty()) {
         knownNanosByPlan.putIfAbsent(
             execution.planId(), execution.endNanos() + MODEL_LAG.toNanos());
       }
     }
+    reportedMillisByPlan.values().forEach(Collections::sort);
     runs.stream()
         .sorted(Comparator.comparingDouble(Run::getMillis))
         .collect(Collectors.groupingBy(Run::getPlanId))
@@ -58,6 +65,17 @@ final class ClassHistory {
   /** Returns the run with the median time among those that {@code planId} answered. */
   Run getMedianRun(String planId) {
     return requireNonNull(medianRunsByPlan.get(planId));
+  }
+
+  /**
+   * Returns a {@code quantile} below 1 of a plan's reported execution times, which include earlier
+   * phases and experiments; NaN if there are fewer than {@link #KNOWN_RUN_COUNT}.
+   */
+  double getReportedMillis(String planId, double quantile) {
+    List<Double> millis = reportedMillisByPlan.getOrDefault(planId, List.of());
+    return millis.size() < KNOWN_RUN_COUNT
+        ? Double.NaN
+        : millis.get((int) (quantile * millis.size()));
   }
 
   /** Returns the lowest median client time of the plans known at {@code timeNanos}, or NaN. */

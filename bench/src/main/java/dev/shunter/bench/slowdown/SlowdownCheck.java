@@ -19,8 +19,8 @@ import java.util.stream.Collectors;
 
 /**
  * Finds the runs above 3 times their best-known plan's median under any load, and their causes.
- * Times come from the clients and from a {@link PlanTimer}. The planners supply only which plan of
- * which class completed when.
+ * Times come from the clients and from a {@link PlanTimer}. The planners supply which plan of which
+ * class completed when. Their times can only add violations, of plans that cannot be replayed.
  */
 public final class SlowdownCheck {
   static final double BOUND = 3;
@@ -136,14 +136,20 @@ public final class SlowdownCheck {
           && exceedsBound(replayPlan(median, planId), knownMillis)) {
         slowRuns.put(run, new SlowRun(run, Cause.PLAN, knownMillis));
       }
+      // The known plan may have answered no client in this phase. Load cannot shorten a run.
+      double reportedMillis = history.getReportedMillis(knownPlanId, 0.5);
+      if (exceedsBound(history.getReportedMillis(planId, 0), reportedMillis)
+          && (Double.isNaN(knownMillis) || Double.isNaN(replayPlan(median, planId)))) {
+        slowRuns.put(run, new SlowRun(run, Cause.PLAN, reportedMillis));
+      }
     }
   }
 
   /** Compares a plan with the best-known one by client times, if either cannot be replayed. */
   private void checkPlanWithoutReplay(ClassHistory history, Run run) {
     Run median = history.getMedianRun(run.getPlanId());
-    Run best = history.findBestMedianRun(run.getStartNanos()).orElseThrow();
-    if (exceedsBound(median.getMillis(), best.getMillis())
+    if (history.findBestMedianRun(run.getStartNanos()).orElse(null) instanceof Run best
+        && exceedsBound(median.getMillis(), best.getMillis())
         && (Double.isNaN(replayPlan(median, run.getPlanId()))
             || Double.isNaN(replayPlan(median, best.getPlanId())))) {
       slowRuns.put(run, new SlowRun(run, Cause.PLAN, best.getMillis()));

@@ -6,9 +6,11 @@ import dev.shunter.bench.history.Execution;
 import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.workload.Query;
+import dev.shunter.testing.KnownBug;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -139,6 +141,19 @@ class BoundCheckTest {
     }
     assertThat(comparison.findViolations()).allMatch(violation -> violation.startsWith("rare:"));
     assertThat(!comparison.findViolations().isEmpty()).isEqualTo(isViolation);
+  }
+
+  /** The pairs of 30 s at 1,200 queries/s. Noise delays as many of them by more. */
+  @Test
+  @KnownBug(id = "LIM4", symptom = "the violations")
+  void findsOnePercentOfQueriesThatAreFourTimesSlower() {
+    var random = new SplittableRandom(1);
+    var comparison = new PinnedComparison();
+    for (int index = 0; index < 1800; index++) {
+      comparison.addPair(
+          createRecord("any", index % 100 == 0 ? 40 : 10, random), createRecord("any", 10, random));
+    }
+    assertThat(comparison.findViolations()).as("the violations").isNotEmpty();
   }
 
   private static QueryRecord createRecord(

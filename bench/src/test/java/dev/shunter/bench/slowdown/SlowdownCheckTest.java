@@ -106,6 +106,20 @@ class SlowdownCheckTest {
     assertViolations(30, SlowdownReport.Cause.PLAN);
   }
 
+  /** LIM4: the faster plan ran only in an earlier phase, and one of the two cannot be replayed. */
+  @ParameterizedTest
+  @CsvSource({"NaN, 50, 50, 28", "10, NaN, 50, 28", "NaN, NaN, 50, 28", "10, NaN, 25, 0"})
+  void findsASlowerPlanThatAnswersAWholePhase(
+      double fastReplayMillis, double slowReplayMillis, double slowMillis, int violationCount) {
+    planMillis.putAll(Map.of("fast", fastReplayMillis, "slow", slowReplayMillis));
+    for (int second = 0; second < 30; second++) {
+      addExecution("planted", "fast", toNanos(second - 60), 10);
+      QueryRecord record = createRecord("planted", "", second, slowMillis, null);
+      runs.add(new Run(record, addExecution("planted", "slow", record.endNanos(), slowMillis)));
+    }
+    assertViolations(violationCount, SlowdownReport.Cause.PLAN);
+  }
+
   @Test
   void findsLongRunsThatAlternateWithTheBestKnownPlan() {
     planMillis.putAll(Map.of("short", 2000.0, "long", 600_000.0));
@@ -196,6 +210,10 @@ class SlowdownCheckTest {
    * ignore.
    */
   private Execution addExecution(String classId, String planId, long endNanos) {
+    return addExecution(classId, planId, endNanos, 1);
+  }
+
+  private Execution addExecution(String classId, String planId, long endNanos, double millis) {
     executions.add(
         new Execution(
             endNanos,
@@ -206,9 +224,9 @@ class SlowdownCheckTest {
             planId,
             "fallback",
             true,
-            1,
+            millis,
             null,
-            new Execution.Breakdown(planId, 1, 0, 0, 0, 0)));
+            new Execution.Breakdown(planId, millis, 0, 0, 0, 0)));
     return executions.getLast();
   }
 

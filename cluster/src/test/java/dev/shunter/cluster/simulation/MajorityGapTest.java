@@ -57,7 +57,8 @@ class MajorityGapTest {
 
     founder.replica.changeMembers(new SetMembers(view.epoch(), members));
     if (stallMillis > 0) {
-      single.runUntilTrue("the addition", () -> founder.replica.getStatus().view().hasMember(added.name));
+      single.runUntilTrue(
+          "the addition", () -> founder.replica.getStatus().view().hasMember(added.name));
       single.network.delayLink(founder.address, added.address, stallMillis * MILLISECOND);
     }
 
@@ -97,6 +98,9 @@ class MajorityGapTest {
         .extracting(ReplicaStatus::state)
         .contains(State.NO_QUORUM)
         .endsWith(State.READY);
-    assertThat(statuses).extracting(ReplicaStatus::isMajorityLossConfirmed).as("the loss is confirmed").containsOnly(false);
+    assertThat(statuses)
+        .extracting(ReplicaStatus::isMajorityLossConfirmed)
+        .as("the loss is confirmed")
+        .containsOnly(false);
   }
 }

@@ -113,7 +113,7 @@ class PlanSimulationTest {
   }
 
   @Test
-  @KnownBug(id = "KC5", symptom = "queries above the bound", isIntermittent = true)
+  @KnownBug(id = "KC5", symptom = "queries above the bound")
   void noQueryOfABurstTakesThreeTimesItsPinnedTwin() {
     listSeeds()
         .forEach(

@@ -108,6 +108,11 @@ class RandomWorkloadTest {
           queue.startStatement(query.slotsBySite[siteIndex]);
           if (queue.acquireExtraConnections(query.slotsBySite[siteIndex], random.nextInt(3)) > 0) {
             assertThat(queue.getActiveCount()).isLessThan(queue.getLimits().connectionCount());
+            // Without short work, only the other statements must leave some of the concurrency.
+            int exemptCount =
+                queue.isServingShortWork() ? 0 : query.slotsBySite[siteIndex].connectionCount - 1;
+            assertThat(queue.getActiveCount() - exemptCount)
+                .isLessThanOrEqualTo(queue.getLimits().concurrency());
           }
           return true;
         });

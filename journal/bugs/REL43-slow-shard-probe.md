@@ -16,3 +16,11 @@ Still open: such a policy fails its own table if the join remains and takes 3 s 
 
 **Test.** `ClickHouseFrozenShardTest.servesADistributedTableOverAViewWithASlowSubquery`, `servesAShardWhoseRowPolicyHasASlowSubquery`, `survivesTheDroppedConnectionOfAShardProbe` and `repeatsAShardProbeWhoseSecondConnectionIsDroppedToo`.
 `servesAShardWhoseRowPolicyHasASlowSubqueryWithoutTheClusterFunction` is an expected failure.
+
+## A time limit on shards
+
+A joining probe now sets `max_execution_time_leaf = 1`. A shard with a slow policy then answers with an error, which shows that it is alive. That test passes.
+
+**Cost.** While one shard answers every probe with that error, another frozen shard goes unnoticed. The error resets the connections to the other shards ([KA9](KA9-shard-crash.md)).
+
+**Open** under `readonly = 1`: `servesAShardWhoseRowPolicyHasASlowSubqueryToAReadOnlyUser` is an expected failure.

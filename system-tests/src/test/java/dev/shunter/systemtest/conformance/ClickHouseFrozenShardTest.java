@@ -209,14 +209,20 @@ final class ClickHouseFrozenShardTest extends ClickHouseClusterFixture {
     readShardWithASlowRowPolicy("default");
   }
 
-  /** The user can list the clusters, but may not call cluster(). */
+  /** REL43: the user can list the clusters, but may not call cluster(). */
+  @Test
+  void servesAShardWhoseRowPolicyHasASlowSubqueryWithoutTheClusterFunction() throws Exception {
+    readShardWithASlowRowPolicy("cluster_listing");
+  }
+
+  /** The user cannot limit the time of a probe on shards either. */
   @Test
   @KnownBug(
       id = "REL43",
       symptom = "a shard of the cluster slow_policy does not respond",
       isIntermittent = true)
-  void servesAShardWhoseRowPolicyHasASlowSubqueryWithoutTheClusterFunction() throws Exception {
-    readShardWithASlowRowPolicy("cluster_listing");
+  void servesAShardWhoseRowPolicyHasASlowSubqueryToAReadOnlyUser() throws Exception {
+    readShardWithASlowRowPolicy("read_only_cluster_listing");
   }
 
   private void readShardWithASlowRowPolicy(String user) throws Exception {

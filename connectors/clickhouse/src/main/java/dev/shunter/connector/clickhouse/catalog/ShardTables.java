@@ -269,10 +269,11 @@ record ShardTables(
         joins.stream()
             .map(
                 probeJoin ->
-                    "SELECT %s FROM %s%s"
+                    "SELECT %s FROM %s%s%s"
                         .formatted(
                             Source.ScannedParts.REPLICA,
                             probeJoin.formatFromClause(distributed, tableQuery, settings),
+                            probeJoin == ShardJoin.NONE ? "" : settings.formatProbeTimeout(),
                             settings.getOverrideClause()))
             .toList(),
         tracksReplicas && settings.isReplicaChoiceStable() ? replicas : Set.of(),

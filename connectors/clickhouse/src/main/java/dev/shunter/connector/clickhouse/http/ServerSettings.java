@@ -335,6 +335,14 @@ public final class ServerSettings {
     return canApply(Map.of("replace_running_query", "0"));
   }
 
+  /**
+   * Formats the end of a SETTINGS clause under which a slow shard answers a probe with an error
+   * before it counts as frozen; empty if that is forbidden.
+   */
+  public String formatProbeTimeout() {
+    return isChangeable("max_execution_time_leaf") ? ", max_execution_time_leaf = 1" : "";
+  }
+
   /** Tests whether a statement may assign {@code join_algorithm}. */
   public boolean canChooseJoinAlgorithm() {
     return isChangeable(JOIN_ALGORITHM);

@@ -5,8 +5,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -19,6 +25,7 @@ final class LinkProxy implements Closeable {
   private boolean isCut;
   private volatile boolean isOutboundHeld;
   private volatile boolean isInboundHeld;
+  private volatile Duration latency = Duration.ZERO;
   private volatile long bytesPerSecond = Long.MAX_VALUE;
 
   LinkProxy(int targetPort) throws IOException {
@@ -47,6 +54,11 @@ final class LinkProxy implements Closeable {
   /** Like {@link #setOutboundHeld}, for the bytes that the dialing node receives. */
   void setInboundHeld(boolean shouldHold) {
     isInboundHeld = shouldHold;
+  }
+
+  /** Delays the bytes of both directions, without limiting the bandwidth. */
+  void setLatency(Duration newLatency) {
+    latency = newLatency;
   }
 
   void limitBandwidth(long newBytesPerSecond) {
@@ -82,17 +94,29 @@ final class LinkProxy implements Closeable {
   }
 
   private void copyBytes(Socket from, Socket to, BooleanSupplier isHeld) {
-    try (to) {
+    try (to;
+        ExecutorService writer = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory())) {
       to.setTcpNoDelay(true);
       byte[] buffer = new byte[16 << 10];
       for (int byteCount; (byteCount = from.getInputStream().read(buffer)) >= 0; ) {
         while (isHeld.getAsBoolean() && !listener.isClosed()) {
           LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         }
-        to.getOutputStream().write(buffer, 0, byteCount);
+        byte[] bytes = Arrays.copyOf(buffer, byteCount);
+        long dueNanos = System.nanoTime() + latency.toNanos();
+        Future<?> write =
+            writer.submit(
+                () -> {
+                  TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
+                  to.getOutputStream().write(bytes);
+                  return null;
+                });
+        if (latency.isZero()) {
+          write.get();
+        }
         LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
       }
-    } catch (IOException _) {
+    } catch (IOException | ExecutionException | InterruptedException _) {
       // One end has closed the connection.
     }
   }

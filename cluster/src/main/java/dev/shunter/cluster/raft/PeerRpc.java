@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -79,7 +80,9 @@ final class PeerRpc implements RaftServerRpc {
   private byte[] handleRequestVote(byte[] payload) throws IOException {
     var request = RequestVoteRequestProto.parseFrom(payload);
     checkVote(request);
+    long startNanos = System.nanoTime();
     RequestVoteReplyProto reply = server.requestVote(request);
+    log.getElectionTimeout().recordLatency(startNanos);
     checkVote(request);
     // Ratis ignores a voter that reports an empty log, and the admission has made that decision.
     return reply.toBuilder().clearLastEntry().build().toByteArray();
@@ -94,6 +97,9 @@ final class PeerRpc implements RaftServerRpc {
     AppendEntriesReplyProto reply =
         server.appendEntries(request.toBuilder().clearInitializing().build());
     checkAcknowledgement(reply.getServerReply(), request.getLeaderTerm());
+    if (reply.getServerReply().getSuccess()) {
+      log.getElectionTimeout().clearLatency();
+    }
     return reply.toByteArray();
   }
 
@@ -228,11 +234,16 @@ final class PeerRpc implements RaftServerRpc {
       throws IOException {
     checkAdmission(log.getAdmission().canLead(header.getReplyId().toStringUtf8()));
     byte[] payload = request.toByteArray();
-    return calls.callService(
-        header.getReplyId().toStringUtf8(),
-        service,
-        payload,
-        TIMEOUT.plusSeconds(payload.length / MINIMUM_BYTES_PER_SECOND));
+    String peer = header.getReplyId().toStringUtf8();
+    long startNanos = System.nanoTime();
+    CompletableFuture<byte[]> call =
+        calls.startCall(
+            peer, service, payload, TIMEOUT.plusSeconds(payload.length / MINIMUM_BYTES_PER_SECOND));
+    if (service.equals(REQUEST_VOTE) || service.equals(APPEND_ENTRIES)) {
+      // Ratis interrupts this thread when the election times out.
+      var _ = call.thenRun(() -> log.getElectionTimeout().recordLatency(startNanos));
+    }
+    return Calls.waitForResult(call, "the call to " + peer);
   }
 
   @Override

@@ -41,6 +41,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.ElectionControl;
+import org.apache.ratis.server.impl.ElectionTimeout;
 import org.apache.ratis.server.impl.StaleAppenders;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -71,6 +72,7 @@ public final class RaftLog<M> implements Closeable {
   private final ModelStateMachine<M> stateMachine;
   private final RaftServer server;
   private final ElectionControl elections;
+  private final ElectionTimeout electionTimeout;
   private volatile RaftAdmission admission = RaftAdmission.CLOSED;
   private volatile boolean hasDiverged;
 
@@ -106,6 +108,7 @@ public final class RaftLog<M> implements Closeable {
     try {
       // A log that lists one voter would elect it without any RPC, although the log may be old.
       elections = new ElectionControl(server.getDivision(GROUP_ID));
+      electionTimeout = new ElectionTimeout(server.getDivision(GROUP_ID));
       server.start();
       discardLogBehindSnapshot();
       replayCommittedEntries(directory);
@@ -146,6 +149,10 @@ public final class RaftLog<M> implements Closeable {
 
   private static List<RaftPeer> createPeers(List<String> names) {
     return names.stream().map(name -> RaftPeer.newBuilder().setId(name).build()).toList();
+  }
+
+  ElectionTimeout getElectionTimeout() {
+    return electionTimeout;
   }
 
   RaftAdmission getAdmission() {

@@ -12,9 +12,19 @@ public record ListEdit(List<String> additions, List<String> removals) {
 
   public static final ListEdit NONE = new ListEdit(List.of(), List.of());
 
+  /** Ignores the spaces before an option's first element, as {@link #SEPARATOR_PATTERN} does. */
+  public static ListEdit createFromOptions(List<String> additions, List<String> removals) {
+    return new ListEdit(additions.stream().map(String::stripLeading).toList(), removals);
+  }
+
   /** Throws 42704 unless {@code values} has every removal, which may have been mistyped. */
   List<String> applyTo(List<String> values) {
-    for (String removal : removals) {
+    // Earlier releases stored elements with leading spaces.
+    List<String> removedValues =
+        removals.stream()
+            .map(value -> values.contains(value) ? value : value.stripLeading())
+            .toList();
+    for (String removal : removedValues) {
       if (!values.contains(removal)) {
         throw new SqlException(
             SqlState.UNDEFINED_OBJECT, "cannot remove \"" + removal + "\": it is not in " + values);
@@ -22,7 +32,7 @@ public record ListEdit(List<String> additions, List<String> removals) {
     }
     return Stream.concat(values.stream(), additions.stream())
         .distinct()
-        .filter(value -> !removals.contains(value))
+        .filter(value -> !removedValues.contains(value))
         .toList();
   }
 

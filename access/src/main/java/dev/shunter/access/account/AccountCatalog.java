@@ -56,6 +56,12 @@ record AccountCatalog(
   static final CatalogSection<Boolean> CHANGED_ENTRIES =
       new CatalogSection<>("changed_entries", Boolean.class, 8 << 20);
 
+  /**
+   * Is among the {@link #CHANGED_ENTRIES} if every member has recorded them since the latest
+   * import. The commands of 95c7bc85 record none.
+   */
+  static final String COMPLETE_RECORD_KEY = "complete";
+
   static AccountCatalog read(CatalogTransaction transaction) {
     return new AccountCatalog(
         transaction.getEntries(ACCOUNTS),

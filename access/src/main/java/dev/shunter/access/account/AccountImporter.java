@@ -66,7 +66,7 @@ final class AccountImporter {
               LocalUsers local = source.getLocalUsers();
               return List.of(
                   new MemberUsers(
-                      nodeName, local.digests(), local.names(), source.listLocalLdapNames()));
+                      nodeName, local.digests(), local.names(), source.listLocalLdapNames(), true));
             });
   }
 

@@ -23,6 +23,6 @@ final class GrantOptions {
   private List<String> removals = List.of();
 
   ListEdit createEdit() {
-    return new ListEdit(additions, removals);
+    return ListEdit.createFromOptions(additions, removals);
   }
 }

@@ -64,7 +64,7 @@ public final class UserCommand {
     AccountChange.UserEdit createEdit() {
       return new AccountChange.UserEdit(
           isAdministrator,
-          new ListEdit(addedRoles, removedRoles),
+          ListEdit.createFromOptions(addedRoles, removedRoles),
           grants.createEdit(),
           connectionLimit);
     }

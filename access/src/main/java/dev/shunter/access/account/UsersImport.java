@@ -53,6 +53,14 @@ record UsersImport(
     if (catalog.importedFile() != null) {
       problems.addAll(findNewSharedNames(catalog, labels));
     }
+    if (catalog.importedFile() != null
+        && problems.isEmpty()
+        && !labels.isEmpty()
+        && !changedLabels.contains(AccountCatalog.COMPLETE_RECORD_KEY)) {
+      problems.add(
+          "a command on an earlier release may have made and revoked the edits of %s: make those that are still intended with commands, or import the file once without them, when every planner is upgraded"
+              .formatted(String.join(", ", labels)));
+    }
     if (!problems.isEmpty()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -79,6 +87,10 @@ record UsersImport(
     }
     transaction.putEntry(AccountCatalog.IMPORTS, AccountCatalog.IMPORT_KEY, edited);
     changedLabels.forEach(label -> transaction.removeEntry(AccountCatalog.CHANGED_ENTRIES, label));
+    if (members.stream().allMatch(MemberUsers::recordsChangedEntries)) {
+      transaction.putEntry(
+          AccountCatalog.CHANGED_ENTRIES, AccountCatalog.COMPLETE_RECORD_KEY, true);
+    }
     return labels.stream()
         .map(label -> (committed.hasEntry(label) ? "changed " : "added ") + label)
         .toList();

@@ -105,7 +105,7 @@ class EarlierNamesTest {
       throws IOException {
     Files.createDirectories(directory.resolve("cluster"));
     LocalUsers local = LocalUsers.create(loaded, EarlierNames.read(directory));
-    var member = new MemberUsers("planner1", local.digests(), local.names(), List.of());
+    var member = new MemberUsers("planner1", local.digests(), local.names(), List.of(), true);
     store.commitChanges(
         new UsersImport(imported, isAdopting, List.of(member), List.of())::writeChanges);
     return new UserDirectory(AccountCatalog.read(store).createAccountSet(), null, _ -> null)

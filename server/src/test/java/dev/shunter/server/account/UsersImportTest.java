@@ -9,13 +9,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.access.account.StoredView;
+import dev.shunter.catalog.store.CatalogSection;
+import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.cluster.node.ReplicatedNode;
+import dev.shunter.configuration.ConfigurationLoader;
+import dev.shunter.engine.ModelAdapter;
 import dev.shunter.peers.Json;
+import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.MixedCluster;
 import dev.shunter.server.TestCluster;
+import dev.shunter.server.TestCommands;
 import dev.shunter.server.TestNode;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -221,6 +231,62 @@ class UsersImportTest {
           .hasMessageContaining("a command have changed user \"eve\"");
       assertThat(catchState(() -> node.connect("eve"))).isEqualTo("28P01");
     }
+  }
+
+  /** OPS622. The commands of 95c7bc85 leave no changed entries. */
+  @Test
+  void refusesAnEditThatCommandsOfAnEarlierReleaseMayHaveUndone() throws Exception {
+    String editedUsers = BASE_USERS.replace("[analysts]}", "[analysts], grants: [hr]}");
+    try (TestNode node = new TestNode(directory)) {
+      node.runCommands("user alter ana --grant hr", "user alter ana --revoke hr");
+    }
+    var loader =
+        new ConfigurationLoader(directory.resolve("shunter.yaml"), List.of(new MemoryBackend()));
+    try (var member = new ReplicatedNode<>(loader.loadClusterOptions(), new ModelAdapter())) {
+      assertThat(member.waitUntilReady(Duration.ofSeconds(60))).isTrue();
+      member.beginStatement().finish();
+      var section = new CatalogSection<>("changed_entries", Boolean.class, 1 << 20);
+      new CatalogStore(member.getDefinitionStore())
+          .commitChanges(
+              transaction ->
+                  transaction
+                      .getEntries(section)
+                      .keySet()
+                      .forEach(key -> transaction.removeEntry(section, key)));
+    }
+
+    try (TestNode node = new TestNode(directory)) {
+      node.writeUsers(editedUsers);
+      assertThatThrownBy(node::importUsers)
+          .hasMessageContaining("may have made and revoked the edits of user \"ana\"");
+
+      node.writeUsers(BASE_USERS);
+      node.importUsers();
+      node.writeUsers(editedUsers);
+      assertThat(node.importUsers()).contains("changed user \"ana\"");
+    }
+  }
+
+  /** OPS830 */
+  @Test
+  void ignoresSpacesBeforeTheFirstRoleOrGrantOfAnOption() throws Exception {
+    try (TestNode node = new TestNode(directory)) {
+      String listing = node.runCommands("role set auditors", "user list");
+      String expected = node.runCommands("user alter ana --role auditors --grant hr", "user list");
+
+      alterUser("--revoke-role", " auditors", "--revoke", " hr");
+      assertThat(node.runCommands("user list")).isEqualTo(listing);
+      alterUser("--role", " auditors", "--grant", " hr");
+      assertThat(node.runCommands("user list")).isEqualTo(expected);
+    }
+  }
+
+  private void alterUser(String... options) {
+    List<String> arguments =
+        new ArrayList<>(List.of("user", "alter", "ana", "--config", directory + "/shunter.yaml"));
+    arguments.addAll(List.of(options));
+    StringWriter output = new StringWriter();
+    assertThat(TestCommands.runCommand(output, "", arguments)).as(output::toString).isZero();
   }
 
   /** OPS541. Each second command restores the entry of the previous import. */

@@ -76,6 +76,9 @@ public interface ClusterNode<M> extends AutoCloseable {
   /** Returns the other members whose heartbeats arrive, without blocking. */
   List<String> listReachablePeers();
 
+  /** Returns the other members, reachable or not, without blocking. */
+  List<String> listPeers();
+
   /**
    * Sets what an operator's drain command runs after {@link #isReady} has turned false. The handler
    * blocks until the clients have left; their statements can commit until then.

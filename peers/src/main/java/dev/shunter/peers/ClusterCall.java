@@ -81,6 +81,7 @@ public final class ClusterCall<Q, R> {
     byte[] bytes = Json.encodeValue(request);
     CancellationToken cancellation = new CancellationToken();
     List<String> peers = List.copyOf(cluster.listReachablePeers());
+    warnOfUnreachablePeers(cluster, peers, warningListener);
     BlockingQueue<Event<R>> events =
         new ArrayBlockingQueue<>(QUEUE_LENGTH + 2 * (peers.size() + 1));
     try {
@@ -110,6 +111,21 @@ public final class ClusterCall<Q, R> {
       // After the cancellation, each thread adds at most one row and its end.
       events.clear();
     }
+  }
+
+  /** Passes a warning for each other member that is not among {@code reachablePeers}. */
+  public static void warnOfUnreachablePeers(
+      ClusterNode<?> cluster, List<String> reachablePeers, Consumer<String> warningListener) {
+    cluster.listPeers().stream()
+        .filter(peer -> !reachablePeers.contains(peer))
+        .map("node %s is unreachable, so its rows are missing"::formatted)
+        .forEach(warningListener);
+  }
+
+  /** Returns the warning for a reachable {@code peer} whose response is incomplete. */
+  public static String describeTimeout(String peer, Duration timeout) {
+    return "node %s did not answer within %d s, so its rows are missing"
+        .formatted(peer, timeout.toSeconds());
   }
 
   private Event<R> takeEvent(BlockingQueue<Event<R>> events) {
@@ -162,12 +178,7 @@ public final class ClusterCall<Q, R> {
       LOGGER.debug("A call to member {} failed", peer, exception);
     } finally {
       Uninterruptibles.putUninterruptibly(
-          events,
-          new Event.End<>(
-              isComplete
-                  ? null
-                  : "node %s did not answer within %d s, so its rows are missing"
-                      .formatted(peer, TIMEOUT.toSeconds())));
+          events, new Event.End<>(isComplete ? null : describeTimeout(peer, TIMEOUT)));
     }
   }
 

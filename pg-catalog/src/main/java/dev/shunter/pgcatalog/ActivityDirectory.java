@@ -2,6 +2,7 @@ package dev.shunter.pgcatalog;
 
 import dev.shunter.access.User;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The sessions of all reachable nodes. */
 public interface ActivityDirectory {
@@ -17,6 +18,8 @@ public interface ActivityDirectory {
    * otherwise only those of {@code user}.
    *
    * @param processId the target of CANCEL and TERMINATE; LIST ignores it
+   * @param warningListener receives a warning for each node that does not answer
    */
-  List<SessionActivity> applyToSessions(User user, Action action, int processId);
+  List<SessionActivity> applyToSessions(
+      User user, Action action, int processId, Consumer<String> warningListener);
 }

@@ -88,7 +88,7 @@ final class ServerTables {
   private static Stream<Row> listActivity(SessionContext session) {
     return session
         .getActivityDirectory()
-        .applyToSessions(session.getUser(), ActivityDirectory.Action.LIST, 0)
+        .applyToSessions(session.getUser(), ActivityDirectory.Action.LIST, 0, session::addWarning)
         .stream()
         .map(
             row ->

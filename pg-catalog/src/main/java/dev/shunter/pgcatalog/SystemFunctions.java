@@ -169,13 +169,14 @@ public final class SystemFunctions {
     int targetId = processId.intValue();
     if (!session.readsUnprovenRows()) {
       session.recordIrreversibleEffect();
-      return !directory.applyToSessions(user, action, targetId).isEmpty();
+      return !directory.applyToSessions(user, action, targetId, session::addWarning).isEmpty();
     }
     boolean hasTarget =
-        directory.applyToSessions(user, Action.LIST, targetId).stream()
+        directory.applyToSessions(user, Action.LIST, targetId, session::addWarning).stream()
             .anyMatch(activity -> activity.pid() == targetId);
     if (hasTarget) {
-      session.submitCommand(() -> directory.applyToSessions(user, action, targetId));
+      session.submitCommand(
+          () -> directory.applyToSessions(user, action, targetId, session::addWarning));
     }
     return hasTarget;
   }

@@ -223,6 +223,13 @@ public final class ReplicatedNode<M> implements ClusterNode<M> {
   }
 
   @Override
+  public List<String> listPeers() {
+    return getReplica().getStatus().view().getMemberNames().stream()
+        .filter(name -> !name.equals(nodeName))
+        .toList();
+  }
+
+  @Override
   public void setDrainHandler(Runnable handler) {
     adminService.setDrainHandler(handler);
   }

@@ -181,7 +181,6 @@ final class ConsoleApi {
 
   /** A template among the first of one planner also gets its runs on the other planners. */
   private TemplateList listTemplates(String text, Consumer<String> warningListener) {
-    warnOfUnreachableMembers(warningListener);
     List<NodeTemplate> matches = templates.gatherRows(text, warningListener);
     if (services.cluster().getWriteFormat() < TEMPLATES_BY_ID_FORMAT) {
       warningListener.accept(
@@ -201,19 +200,7 @@ final class ConsoleApi {
     return new TemplateList(LIST_LENGTH, List.copyOf(histories.values()));
   }
 
-  private void warnOfUnreachableMembers(Consumer<String> warningListener) {
-    List<String> reachable = services.cluster().listReachablePeers();
-    services.cluster().getMembers().stream()
-        .map(status -> status.member().name())
-        .filter(name -> !name.equals(services.nodeName()) && !reachable.contains(name))
-        .forEach(
-            name ->
-                warningListener.accept(
-                    "node " + name + " is unreachable, so its rows are missing"));
-  }
-
   private QueryLists listQueries(QueryFilter filter, Consumer<String> warningListener) {
-    warnOfUnreachableMembers(warningListener);
     ClusterQueries queries = services.queries();
     return new QueryLists(
         LIST_LENGTH,
@@ -229,7 +216,6 @@ final class ConsoleApi {
 
   private @Nullable TemplateDetail findTemplate(
       String templateId, Consumer<String> warningListener) {
-    warnOfUnreachableMembers(warningListener);
     List<NodeTemplate> histories =
         templates.gatherRows(templateId, warningListener).stream()
             .filter(history -> history.template().templateId().equals(templateId))

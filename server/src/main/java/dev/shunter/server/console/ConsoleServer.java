@@ -16,8 +16,10 @@ import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -147,8 +149,13 @@ public final class ConsoleServer implements AutoCloseable {
   private Response createConsoleResponse(HttpExchange exchange, String path, boolean isCancel)
       throws IOException {
     Map<String, String> parameters = parseParameters(exchange.getRequestURI().getRawQuery());
+    Set<String> warnings = new HashSet<>();
     Consumer<String> warningListener =
-        warning -> exchange.getResponseHeaders().add("Shunter-Warning", warning);
+        warning -> {
+          if (warnings.add(warning)) {
+            exchange.getResponseHeaders().add("Shunter-Warning", warning);
+          }
+        };
     if (isCancel) {
       // A page of another origin cannot set this header, though the browser adds the credentials.
       return exchange.getRequestHeaders().containsKey("Shunter-Console")

@@ -3,20 +3,25 @@ package dev.shunter.server.session;
 import dev.shunter.access.User;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.peers.ClusterCall;
 import dev.shunter.peers.Topic;
 import dev.shunter.pgcatalog.ActivityDirectory;
 import dev.shunter.pgcatalog.ActivityDirectory.Action;
 import dev.shunter.pgcatalog.SessionActivity;
 import dev.shunter.pgcatalog.node.NodeServices;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +44,7 @@ final class ClusterSessions implements ActivityDirectory {
   private record Response(UUID id, List<SessionActivity> sessions, int partCount, String sender) {}
 
   private static final int SESSIONS_PER_RESPONSE = 100;
-  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeServices services;
 
@@ -59,7 +64,8 @@ final class ClusterSessions implements ActivityDirectory {
   }
 
   @Override
-  public List<SessionActivity> applyToSessions(User user, Action action, int processId) {
+  public List<SessionActivity> applyToSessions(
+      User user, Action action, int processId, Consumer<String> warningListener) {
     Request request =
         new Request(
             UUID.randomUUID(),
@@ -71,28 +77,34 @@ final class ClusterSessions implements ActivityDirectory {
             processId);
     List<SessionActivity> sessions = new ArrayList<>(applyLocally(request));
     if (action == Action.LIST || sessions.isEmpty()) {
-      sessions.addAll(applyOnPeers(request));
+      List<String> warnings = new ArrayList<>();
+      sessions.addAll(applyOnPeers(request, warnings::add));
+      if (action == Action.LIST || sessions.isEmpty()) {
+        warnings.forEach(warningListener);
+      }
     }
     return sessions;
   }
 
-  private List<SessionActivity> applyOnPeers(Request request) {
+  private List<SessionActivity> applyOnPeers(Request request, Consumer<String> warningListener) {
     List<String> peers = listPeers();
+    ClusterCall.warnOfUnreachablePeers(services.cluster(), peers, warningListener);
+    Set<String> pendingPeers = new TreeSet<>(peers);
     BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
     pendingRequests.put(request.id(), responses);
     List<SessionActivity> sessions = new ArrayList<>();
     try {
       requestTopic.sendMessage(peers, request);
       Map<String, Integer> receivedPartCounts = new HashMap<>();
-      long deadlineNanos = System.nanoTime() + RESPONSE_TIMEOUT_NANOS;
-      for (int pendingCount = peers.size(); pendingCount > 0; ) {
+      long deadlineNanos = System.nanoTime() + RESPONSE_TIMEOUT.toNanos();
+      while (!pendingPeers.isEmpty()) {
         Response response = responses.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         if (response == null) {
           break;
         }
         sessions.addAll(response.sessions());
         if (receivedPartCounts.merge(response.sender(), 1, Integer::sum) == response.partCount()) {
-          pendingCount--;
+          pendingPeers.remove(response.sender());
         }
       }
     } catch (InterruptedException _) {
@@ -100,6 +112,8 @@ final class ClusterSessions implements ActivityDirectory {
     } finally {
       pendingRequests.remove(request.id());
     }
+    pendingPeers.forEach(
+        peer -> warningListener.accept(ClusterCall.describeTimeout(peer, RESPONSE_TIMEOUT)));
     return sessions;
   }
 

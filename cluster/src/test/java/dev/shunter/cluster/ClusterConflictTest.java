@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.cluster.admin.ClusterAdmin.DefinitionCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,9 +103,17 @@ class ClusterConflictTest {
       assertThat(firstAdmin.listRivalMembers(firstAdmin.listMembers()))
           .extracting(status -> status.member().name())
           .containsAll(LOST_NAMES);
+      // OPS623.
+      assertThat(firstAdmin.listRivalMembers(firstAdmin.listMembers()))
+          .filteredOn(status -> status.member().name().equals("node0"))
+          .noneMatch(MemberStatus::isLeader);
 
       admin.keepCluster("node1");
 
+      assertThatThrownBy(() -> admin.keepCluster("node0"))
+          .hasMessageContaining("has dropped the cluster of node node0");
+      cluster.stopNode(0);
+      cluster.startAndWait(0);
       assertThatThrownBy(() -> admin.keepCluster("node0"))
           .hasMessageContaining("has dropped the cluster of node node0");
       admin.keepCluster("node1");
@@ -131,15 +140,19 @@ class ClusterConflictTest {
       cluster.waitForRefusal(0, "one with node1, node2;");
       List<String> keys = new ArrayList<>();
 
-      assertThatThrownBy(() -> admin.keepCluster("node0", Set.of("/accounts/"), keys::addAll))
+      assertThatThrownBy(() -> admin.keepCluster("node0", createCheck(keys)))
           .hasMessageContaining("may have revoked rights");
       assertThat(keys).containsExactly("/accounts/changed", "view");
 
       keys.clear();
-      admin.keepCluster("node1", Set.of("/accounts/"), keys::addAll);
+      admin.keepCluster("node1", createCheck(keys));
       assertThat(keys).as("the dropped cluster has changed nothing").isEmpty();
       assertThat(LocalCluster.readDefinitionKeys(cluster.getNode(1))).contains("view");
     }
+  }
+
+  static DefinitionCheck createCheck(List<String> differingKeys) {
+    return new DefinitionCheck(Set.of("/accounts/"), differingKeys::addAll);
   }
 
   private static ClusterAdmin connectAdmin(LocalCluster cluster, int index, Duration timeout)

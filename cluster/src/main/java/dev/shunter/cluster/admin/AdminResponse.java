@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param savedModels the responder's own, if a {@link AdminRequest.Describe} asks for them
  * @param readableFormats the responder's own; null from releases up to 38670cd3
  * @param lostNames the removed members for which the others keep all observations
- * @param rivalMembers the members of the related clusters with a majority that the responder hears
+ * @param rivalMembers the nodes with a majority in a related cluster that the responder hears
  * @param isClusterDropped see {@link RecoveryService#isClusterDropped}
  * @param differingKeys see {@link DefinitionComparison#checkDifferences}
  */

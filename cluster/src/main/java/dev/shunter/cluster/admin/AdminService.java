@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -94,13 +95,12 @@ public final class AdminService<M> {
             savedModels = request.omitsModels() ? List.of() : supervisor.getHistory().listModels();
         case Drain _ -> drainNode();
         case AdmitNode _ -> supervisor.getIncarnation().getProcessRegistry().markAdmitted();
-        case AddMember request -> addMember(request.member());
+        case AddMember request -> addMember(request, differingKeys);
         case RemoveMember request -> removeMember(request.name(), request.isDryRun());
         case PauseExploration request ->
             commitCommand(new SetExplorationPaused(request.isPaused()));
         case ForceRecovery request -> recoveryService.forceRecovery(request);
-        case KeepCluster request ->
-            recoveryService.keepCluster(request.protectedPrefixes(), differingKeys);
+        case KeepCluster request -> recoveryService.keepCluster(request, differingKeys);
         case ForgetMember request -> forgetMember(request.name());
         case RepublishModel request -> republishModel(request.version());
       }
@@ -114,12 +114,18 @@ public final class AdminService<M> {
             savedModels,
             Formats.createNewest(machine.getNewestFormat()),
             getRaftLog().getAppliedState().control().lostNames(),
-            ForeignNodes.listMembers(
-                getStatus().foreignHeartbeats().values().stream()
-                    .filter(Status::hasMajority)
-                    .toList()),
+            listRivalMembers(),
             recoveryService.isClusterDropped(),
             List.copyOf(differingKeys)));
+  }
+
+  /** Omits the members that a rival still lists, but that belong to this cluster. */
+  private List<Member> listRivalMembers() {
+    Map<String, Status> rivals = new TreeMap<>(getStatus().foreignHeartbeats());
+    rivals.values().removeIf(node -> !node.hasMajority());
+    return ForeignNodes.listMembers(rivals.values()).stream()
+        .filter(member -> rivals.containsKey(member.name()))
+        .toList();
   }
 
   private void drainNode() {
@@ -147,11 +153,13 @@ public final class AdminService<M> {
     getRaftLog().transferLeadership(successor);
   }
 
-  private synchronized void addMember(Member member) throws IOException {
+  private synchronized void addMember(AddMember request, SortedSet<String> differingKeys)
+      throws IOException {
+    Member member = request.member();
     ReplicaStatus status = getStatus();
     if (!status.heartbeats().containsKey(member.name())
         && status.foreignHeartbeats().get(member.name()) instanceof Status foreign) {
-      recoveryService.moveForeignNode(member.name(), foreign);
+      recoveryService.moveForeignNode(member.name(), foreign, request, differingKeys);
       throw new IOException("node %s is moving to this cluster".formatted(member.name()));
     }
     View view = getStatus().view();

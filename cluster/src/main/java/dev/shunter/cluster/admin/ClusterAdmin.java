@@ -49,6 +49,18 @@ public final class ClusterAdmin implements AutoCloseable {
     SERVING
   }
 
+  /**
+   * Guards a command that moves nodes of a related cluster, whose definitions are then dropped.
+   *
+   * @param protectedPrefixes the command is refused if the other cluster may have changed or
+   *     removed a definition whose key has one of them
+   * @param differenceListener receives the keys of the dropped changes, before any node moves
+   */
+  public record DefinitionCheck(
+      Set<String> protectedPrefixes, Consumer<List<String>> differenceListener) {
+    static final DefinitionCheck NONE = new DefinitionCheck(Set.of(), _ -> {});
+  }
+
   private interface Attempt<T> {
     T run() throws IOException;
   }
@@ -65,15 +77,22 @@ public final class ClusterAdmin implements AutoCloseable {
     return retryAttempt(this::describeCluster);
   }
 
-  /** Adds a running node, and returns once it is ready. */
+  /** Adds a running node, whatever definitions it has from a related cluster. */
   public void addMember(Member member) throws IOException {
-    checkRefusal(
-        retryAttempt(
-            () -> {
-              requestAdmission(member);
-              return waitForResponse(
-                  startCall(findLeader(describeCluster()), new AddMember(member), timeout));
-            }));
+    addMember(member, DefinitionCheck.NONE);
+  }
+
+  /** Adds a running node, and returns once it is ready. */
+  public void addMember(Member member, DefinitionCheck check) throws IOException {
+    Set<String> reportedKeys = new TreeSet<>();
+    runCheckedRequest(
+        check,
+        reportedKeys,
+        () -> {
+          requestAdmission(member);
+          var request = new AddMember(member, check.protectedPrefixes(), reportedKeys);
+          return waitForResponse(startCall(findLeader(describeCluster()), request, timeout));
+        });
     retryAttempt(
         () -> {
           requestAdmission(member);
@@ -86,6 +105,21 @@ public final class ClusterAdmin implements AutoCloseable {
           }
           return state;
         });
+  }
+
+  /** Repeats {@code attempt}, which sends {@code reportedKeys}, until those are complete. */
+  private void runCheckedRequest(
+      DefinitionCheck check, Set<String> reportedKeys, Attempt<AdminResponse> attempt)
+      throws IOException {
+    AdminResponse response;
+    List<String> newKeys;
+    do {
+      response = retryAttempt(attempt);
+      newKeys =
+          response.differingKeys().stream().filter(key -> !reportedKeys.contains(key)).toList();
+      check.differenceListener().accept(newKeys);
+    } while (reportedKeys.addAll(newKeys) && response.refusal() != null);
+    checkRefusal(response);
   }
 
   /** Ignores a failure, since earlier releases lack this request. The caller repeats it. */
@@ -138,16 +172,21 @@ public final class ClusterAdmin implements AutoCloseable {
     return rivals;
   }
 
-  /** Removes a failed member first, so that the majority never depends on the new one. */
   public void replaceMember(String name, Member replacement) throws IOException {
+    replaceMember(name, replacement, DefinitionCheck.NONE);
+  }
+
+  /** Removes a failed member first, so that the majority never depends on the new one. */
+  public void replaceMember(String name, Member replacement, DefinitionCheck check)
+      throws IOException {
     State state = requireMember(listMembers(), name).state();
     if (name.equals(replacement.name())) {
-      addMember(replacement);
+      addMember(replacement, check);
     } else if (state == State.UNREACHABLE) {
       removeMember(name);
-      addMember(replacement);
+      addMember(replacement, check);
     } else {
-      addMember(replacement);
+      addMember(replacement, check);
       removeMember(name);
     }
   }
@@ -196,20 +235,14 @@ public final class ClusterAdmin implements AutoCloseable {
 
   /** Keeps the cluster of node {@code name}, whatever definitions the other one has. */
   public void keepCluster(String name) throws IOException {
-    keepCluster(name, Set.of(), _ -> {});
+    keepCluster(name, DefinitionCheck.NONE);
   }
 
   /**
    * Ends a conflict in favor of the cluster of node {@code name}. The reachable nodes of the other
    * cluster move their Raft state aside.
-   *
-   * @param protectedPrefixes the command is refused if the other cluster may have changed or
-   *     removed a definition whose key has one of them
-   * @param differenceListener receives the keys in which the clusters differ, also before a refusal
    */
-  public void keepCluster(
-      String name, Set<String> protectedPrefixes, Consumer<List<String>> differenceListener)
-      throws IOException {
+  public void keepCluster(String name, DefinitionCheck check) throws IOException {
     Member contact =
         contacts.stream()
             .filter(member -> member.name().equals(name))
@@ -219,29 +252,29 @@ public final class ClusterAdmin implements AutoCloseable {
                     new IOException(
                         "%s is not in cluster.members of this configuration".formatted(name)));
     requireCurrentRelease(contact);
-    AdminResponse response =
-        retryAttempt(
-            () -> {
-              AdminResponse description = describeNode(contact);
-              if (description.isClusterDropped()) {
-                throw new RefusedException(
-                    "an earlier \"cluster keep\" has dropped the cluster of node %s, and moved the node to the other one"
-                        .formatted(name));
-              }
-              List<MemberStatus> members = description.members();
-              // The cluster of an interrupted recovery has no leader.
-              boolean isRecovering =
-                  members.stream()
-                      .map(MemberStatus::state)
-                      .allMatch(state -> state == State.RECOVERING || state == State.UNREACHABLE);
-              return waitForResponse(
-                  startCall(
-                      isRecovering ? contact : findLeader(members),
-                      new KeepCluster(protectedPrefixes),
-                      timeout));
-            });
-    differenceListener.accept(response.differingKeys());
-    checkRefusal(response);
+    Set<String> reportedKeys = new TreeSet<>();
+    runCheckedRequest(
+        check,
+        reportedKeys,
+        () -> {
+          AdminResponse description = describeNode(contact);
+          if (description.isClusterDropped()) {
+            throw new RefusedException(
+                "an earlier \"cluster keep\" has dropped the cluster of node %s, and moved the node to the other one"
+                    .formatted(name));
+          }
+          List<MemberStatus> members = description.members();
+          // The cluster of an interrupted recovery has no leader.
+          boolean isRecovering =
+              members.stream()
+                  .map(MemberStatus::state)
+                  .allMatch(state -> state == State.RECOVERING || state == State.UNREACHABLE);
+          return waitForResponse(
+              startCall(
+                  isRecovering ? contact : findLeader(members),
+                  new KeepCluster(check.protectedPrefixes(), reportedKeys),
+                  timeout));
+        });
     waitForMembers(
         contact,
         state -> state.acceptsClients() || state == State.UNREACHABLE,

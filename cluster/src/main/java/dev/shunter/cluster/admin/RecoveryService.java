@@ -3,6 +3,7 @@ package dev.shunter.cluster.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.cluster.ModelMachine;
+import dev.shunter.cluster.admin.AdminRequest.CheckedRequest;
 import dev.shunter.cluster.admin.AdminRequest.ForceRecovery;
 import dev.shunter.cluster.protocol.ForcedRecovery;
 import dev.shunter.cluster.protocol.ForeignNodes;
@@ -22,13 +23,13 @@ import dev.shunter.cluster.transport.Calls;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,15 +48,31 @@ final class RecoveryService<M> {
   /** The running calls of {@link #keepCluster}, during which this node refuses to move. */
   private int keepCallCount;
 
-  private final AtomicReference<@Nullable MoveRequest> lastMove = new AtomicReference<>();
+  private final DroppedClusterFile droppedClusterFile;
+
+  /** The content of {@link #droppedClusterFile}. */
+  private volatile @Nullable MoveRequest droppingMove;
 
   /**
    * Tells a node to discard its Raft state, and to join the cluster of {@code view}. The other
    * components are what the sender knew of that node, so that a delayed request has no effect.
+   *
+   * @param endsConflict whether an operator has chosen between the two clusters
    */
-  record MoveRequest(View view, ClusterId previousClusterId, long processId, boolean hasMajority) {}
+  record MoveRequest(
+      View view,
+      ClusterId previousClusterId,
+      long processId,
+      boolean hasMajority,
+      boolean endsConflict) {}
 
   RecoveryService(String localName, Supervisor<M> supervisor, ModelMachine<M> machine) {
+    droppedClusterFile = new DroppedClusterFile(supervisor.getDirectory().getDroppedClusterFile());
+    try {
+      droppingMove = droppedClusterFile.readMove();
+    } catch (IOException e) {
+      LOGGER.error("Cannot read whether an operator has dropped this node's earlier cluster", e);
+    }
     this.localName = localName;
     this.supervisor = supervisor;
     this.machine = machine;
@@ -87,7 +104,7 @@ final class RecoveryService<M> {
           supervisor.getIncarnation().getRaftLog().computeFinalState().beginCluster(plan.view());
       supervisor.changeCluster(
           plan.view(), new Checkpoint(state.control(), state.encodeModel(machine)));
-      moveNodes(status.reachableMembers(), plan.view());
+      moveNodes(status.reachableMembers(), plan.view(), false);
       return;
     }
     byte[] response =
@@ -103,14 +120,20 @@ final class RecoveryService<M> {
     }
   }
 
-  /** On the leader, moves a node without a majority from a related cluster to this one. */
-  void moveForeignNode(String name, Status heartbeat) throws IOException {
+  /**
+   * On the leader, moves a node without a majority from a related cluster to this one. For the last
+   * parameters, see {@link DefinitionComparison#checkDifferences}.
+   */
+  void moveForeignNode(
+      String name, Status heartbeat, CheckedRequest request, SortedSet<String> differingKeys)
+      throws IOException {
     if (heartbeat.hasMajority() || getStatus().isContested()) {
       throw new RefusedException(
           "node %s and node %s belong to two clusters; choose one with \"shunter cluster keep NAME\""
               .formatted(name, localName));
     }
-    moveForeignNodes(Map.of(name, heartbeat));
+    comparison.checkDifferences(Map.of(name, heartbeat), request, differingKeys);
+    moveForeignNodes(Map.of(name, heartbeat), false);
   }
 
   /**
@@ -118,11 +141,10 @@ final class RecoveryService<M> {
    * Without a majority, completes an interrupted recovery. For the parameters, see {@link
    * DefinitionComparison#checkDifferences}.
    */
-  void keepCluster(Set<String> protectedPrefixes, SortedSet<String> differingKeys)
-      throws IOException {
+  void keepCluster(CheckedRequest request, SortedSet<String> differingKeys) throws IOException {
     changeKeepCallCount(1);
     try {
-      resolveConflict(protectedPrefixes, differingKeys);
+      resolveConflict(request, differingKeys);
     } finally {
       changeKeepCallCount(-1);
     }
@@ -133,25 +155,26 @@ final class RecoveryService<M> {
     keepCallCount += difference;
   }
 
-  private void resolveConflict(Set<String> protectedPrefixes, SortedSet<String> differingKeys)
+  private void resolveConflict(CheckedRequest request, SortedSet<String> differingKeys)
       throws IOException {
     ReplicaStatus status = getStatus();
     if (!status.hasMajority()) {
       Map<String, Status> members = findUnmovedMembers(status);
-      comparison.checkDifferences(members, protectedPrefixes, differingKeys);
+      comparison.checkDifferences(members, request, differingKeys);
       LOGGER.warn(
           "An operator completes the recovery, and moves {} to this cluster", members.keySet());
-      moveForeignNodes(members);
+      moveForeignNodes(members, false);
       return;
     }
     requireReachableRivals(status);
     if (status.isContested()
         || status.foreignHeartbeats().values().stream().anyMatch(Status::hasMajority)) {
-      comparison.checkDifferences(status.foreignHeartbeats(), protectedPrefixes, differingKeys);
+      DefinitionComparison.requireComparableRivals(status, request);
+      comparison.checkDifferences(status.foreignHeartbeats(), request, differingKeys);
       LOGGER.warn(
           "An operator keeps this cluster, and moves {} to it",
           status.foreignHeartbeats().keySet());
-      moveForeignNodes(status.foreignHeartbeats());
+      moveForeignNodes(status.foreignHeartbeats(), true);
       setRivals(Set.of(), 0);
     }
   }
@@ -172,23 +195,49 @@ final class RecoveryService<M> {
   }
 
   /**
-   * Returns whether a command has moved this process out of a cluster with a majority, and no other
+   * Returns whether "cluster keep" has moved this node out of the other cluster, and no other
    * conflict has begun since.
    */
   boolean isClusterDropped() {
-    MoveRequest move = lastMove.get();
-    if (move == null || !move.hasMajority()) {
+    ReplicaStatus status = getStatus();
+    if (!(droppingMove instanceof MoveRequest move)
+        || !move.view().getClusterId().equals(status.view().getClusterId())) {
       return false;
     }
-    boolean hasNewRival =
-        getStatus().foreignHeartbeats().values().stream()
-            .anyMatch(
-                node ->
-                    node.hasMajority() && !node.getClusterId().equals(move.previousClusterId()));
-    if (hasNewRival) {
-      lastMove.compareAndSet(move, null);
+    if (hasNewRival(status, move)) {
+      supervisor.getExecutor().execute(() -> discardDroppingMove(move));
+      return false;
     }
-    return !hasNewRival && move.view().getClusterId().equals(getStatus().view().getClusterId());
+    return true;
+  }
+
+  private boolean hasNewRival(ReplicaStatus status, MoveRequest move) {
+    List<ClusterId> heardIds =
+        status.foreignHeartbeats().values().stream()
+            .filter(Status::hasMajority)
+            .map(Status::getClusterId)
+            .toList();
+    Set<String> rivalNames = status.view().rivalNames();
+    return heardIds.isEmpty()
+        ? !rivalNames.isEmpty()
+            && !rivalNames.equals(move.view().rivalNames())
+            && !rivalNames.contains(localName)
+        : !heardIds.stream().allMatch(move.previousClusterId()::equals);
+  }
+
+  private synchronized void discardDroppingMove(MoveRequest move) {
+    try {
+      if (move.equals(droppingMove)) {
+        setDroppingMove(null);
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot delete the record of the dropped cluster", e);
+    }
+  }
+
+  private void setDroppingMove(@Nullable MoveRequest move) throws IOException {
+    droppedClusterFile.writeMove(move);
+    droppingMove = move;
   }
 
   /** Returns the members that an interrupted forced recovery has left in the earlier cluster. */
@@ -213,7 +262,8 @@ final class RecoveryService<M> {
   }
 
   /** The clients and the process claims of those nodes must find no lower version or epoch here. */
-  private void moveForeignNodes(Map<String, Status> heartbeats) throws IOException {
+  private void moveForeignNodes(Map<String, Status> heartbeats, boolean endsConflict)
+      throws IOException {
     for (Map.Entry<String, Status> node : heartbeats.entrySet()) {
       if (!node.getValue().readableFormats().hasCatalogProtocol()) {
         throw new RefusedException(
@@ -229,8 +279,8 @@ final class RecoveryService<M> {
     Map<String, Status> followers = new TreeMap<>();
     heartbeats.forEach(
         (name, node) -> (name.equals(node.raft().leader()) ? leaders : followers).put(name, node));
-    moveNodes(leaders, getControlState().view());
-    moveNodes(followers, getControlState().view());
+    moveNodes(leaders, getControlState().view(), endsConflict);
+    moveNodes(followers, getControlState().view(), endsConflict);
   }
 
   private void setRivals(Set<String> names, long minimumCounter) throws IOException {
@@ -246,12 +296,14 @@ final class RecoveryService<M> {
     }
   }
 
-  private void moveNodes(Map<String, Status> heartbeats, View view) throws IOException {
+  private void moveNodes(Map<String, Status> heartbeats, View view, boolean endsConflict)
+      throws IOException {
     Map<String, CompletableFuture<byte[]>> calls = new TreeMap<>();
     heartbeats.forEach(
         (name, node) -> {
           var request =
-              new MoveRequest(view, node.getClusterId(), node.getProcessId(), node.hasMajority());
+              new MoveRequest(
+                  view, node.getClusterId(), node.getProcessId(), node.hasMajority(), endsConflict);
           calls.put(
               name,
               supervisor
@@ -292,7 +344,7 @@ final class RecoveryService<M> {
           .formatted(localName)
           .getBytes(UTF_8);
     }
-    lastMove.set(request);
+    setDroppingMove(request.hasMajority() || request.endsConflict() ? request : null);
     supervisor.changeCluster(request.view(), null);
     return new byte[0];
   }

@@ -172,6 +172,10 @@ public final class Supervisor<M> implements Closeable, Transport.Listener {
     }
   }
 
+  public DataDirectory getDirectory() {
+    return directory;
+  }
+
   public ModelHistory getHistory() {
     return history;
   }

@@ -90,6 +90,10 @@ public final class DataDirectory implements Closeable {
     return root.resolve("claims");
   }
 
+  public Path getDroppedClusterFile() {
+    return root.resolve("dropped-cluster");
+  }
+
   /** Blocks for as long as the disk takes to sync one byte. */
   public void writeProbeFile() throws IOException {
     try (var channel =

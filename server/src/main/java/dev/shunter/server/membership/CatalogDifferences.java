@@ -1,20 +1,31 @@
 package dev.shunter.server.membership;
 
+import dev.shunter.cluster.admin.ClusterAdmin.DefinitionCheck;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Set;
+import picocli.CommandLine.Option;
 
-/** Names the accounts, roles and views among the replicated catalog's stored keys. */
+/** Names and protects the accounts, roles and views that a command drops with another cluster. */
 final class CatalogDifferences {
   private static final String ACCOUNT_PREFIX = "/accounts/";
   private static final String ROLE_PREFIX = "/roles/";
 
   /** The prefixes of the keys whose entries grant rights. */
-  static final Set<String> RIGHTS_PREFIXES = Set.of(ACCOUNT_PREFIX, ROLE_PREFIX);
+  private static final Set<String> RIGHTS_PREFIXES = Set.of(ACCOUNT_PREFIX, ROLE_PREFIX);
 
-  private CatalogDifferences() {}
+  @Option(
+      names = "--discard-account-changes",
+      description = "Continues although the other cluster may have revoked rights.")
+  private boolean discardsAccountChanges;
 
-  static void printDifferences(List<String> keys, PrintWriter output) {
+  DefinitionCheck createCheck(PrintWriter output) {
+    return new DefinitionCheck(
+        discardsAccountChanges ? Set.of() : RIGHTS_PREFIXES,
+        keys -> printDifferences(keys, output));
+  }
+
+  private static void printDifferences(List<String> keys, PrintWriter output) {
     for (String key : keys) {
       if (key.startsWith(ACCOUNT_PREFIX)) {
         output.println("The clusters differ in the user " + key.substring(ACCOUNT_PREFIX.length()));

@@ -77,8 +77,10 @@ public final class ClusterCommand {
       description = "Adds a node that is running with itself in cluster.members.")
   public int addMember(
       @Mixin ConnectionOptions options,
+      @Mixin CatalogDifferences differences,
       @Parameters(paramLabel = MEMBER_LABEL, converter = MemberConverter.class) Member member) {
-    return changeMembers(options, admin -> admin.addMember(member));
+    return changeMembers(
+        options, admin -> admin.addMember(member, differences.createCheck(getOutput())));
   }
 
   @Command(name = "remove", description = "Drains a member, if it is reachable, and removes it.")
@@ -104,10 +106,13 @@ public final class ClusterCommand {
   @Command(name = "replace", description = "Replaces a member, failed or not, with a running node.")
   public int replaceMember(
       @Mixin ConnectionOptions options,
+      @Mixin CatalogDifferences differences,
       @Parameters(paramLabel = "NAME") String name,
       @Parameters(paramLabel = MEMBER_LABEL, converter = MemberConverter.class)
           Member replacement) {
-    return changeMembers(options, admin -> admin.replaceMember(name, replacement));
+    return changeMembers(
+        options,
+        admin -> admin.replaceMember(name, replacement, differences.createCheck(getOutput())));
   }
 
   @Command(
@@ -153,17 +158,9 @@ public final class ClusterCommand {
       @Mixin ConnectionOptions options,
       @Parameters(paramLabel = "NAME", description = "A running node of the cluster to keep.")
           String name,
-      @Option(
-              names = "--discard-account-changes",
-              description = "Continues although the other cluster may have revoked rights.")
-          boolean discardsAccountChanges) {
+      @Mixin CatalogDifferences differences) {
     return changeMembers(
-        options,
-        admin ->
-            admin.keepCluster(
-                name,
-                discardsAccountChanges ? Set.of() : CatalogDifferences.RIGHTS_PREFIXES,
-                keys -> CatalogDifferences.printDifferences(keys, getOutput())));
+        options, admin -> admin.keepCluster(name, differences.createCheck(getOutput())));
   }
 
   @Command(

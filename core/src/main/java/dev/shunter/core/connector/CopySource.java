@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,11 +126,23 @@ public interface CopySource {
   }
 
   /**
+   * Divides each of {@code parts} into pieces, which {@link #loadParts} then receives in its place.
+   * The store calls it once for a new part, and loads only the pieces that it does not hold. So a
+   * piece that a rewritten part shares with its predecessor should stay equal. Equal pieces must
+   * have equal rows, whatever a writer stores, and those of one state of the table are distinct.
+   *
+   * @throws SnapshotChangedException if a part no longer exists
+   */
+  default Map<Object, Set<?>> divideParts(Table table, Set<?> parts, long deadlineNanos) {
+    return parts.stream().collect(Collectors.toMap(part -> part, Set::of));
+  }
+
+  /**
    * Evaluates a load fragment on each of {@code parts}, and passes each batch to {@code sink} with
    * its part, from one thread at a time. Required for {@link ChangeTracking.Coarse#PARTS}. Returns
    * normally only if the rows of all parts are complete. If the sink throws, the load is aborted.
    *
-   * @param parts parts from a recent {@link TableState.Parts} of the whole table
+   * @param parts the pieces of parts from a recent {@link TableState.Parts} of the whole table
    * @throws SnapshotChangedException if a part no longer exists
    */
   default void loadParts(

@@ -1,6 +1,7 @@
 package dev.shunter.segments.table;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.catalog.Table;
@@ -18,11 +19,12 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The copy of a table of immutable parts. Each chunk belongs to one part. */
+/** The copy of a table of immutable parts. Each chunk belongs to one piece of a part. */
 final class PartCopy extends TableCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartCopy.class);
   private static final long REFRESH_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
@@ -47,6 +49,9 @@ final class PartCopy extends TableCopy {
   }
 
   private final AtomicReference<@Nullable Refresh> runningRefresh = new AtomicReference<>();
+
+  /** The pieces of each part of the copy's state. */
+  private volatile Map<Object, Set<?>> piecesByPart = Map.of();
 
   private volatile long retryNanos = System.nanoTime();
   private int failureCount;
@@ -90,7 +95,7 @@ final class PartCopy extends TableCopy {
     Set<VisibleRows> readChunks =
         read.hasAllChunks()
             ? Sets.newHashSet(Iterables.concat(read.chunkLists()))
-            : Sets.filter(currentChunks, rows -> readParts.contains(rows.part()));
+            : selectChunks(currentChunks, readParts);
     return Sets.symmetricDifference(currentChunks, readChunks).stream()
         .allMatch(changed -> changed.findRows(read.constraints(), _ -> false).isEmpty());
   }
@@ -104,24 +109,25 @@ final class PartCopy extends TableCopy {
 
   @Override
   public void loadSegments(SegmentLoad load) {
-    PartRows rows = readLatestParts(load, Set.of());
+    PartRows rows = readLatestParts(load, Map.of());
     rows.chunks.forEach(Segment::setChunks);
     if (findState() != null && !hasSameParts(findState(), rows.state)) {
       // Parts that were replaced meanwhile can be large, so they are read without the lock.
-      rows = readLatestParts(load, rows.state.parts());
+      rows = readLatestParts(load, rows.piecesByPart);
       rows.chunks.forEach(Segment::setChunks);
     }
     updateLock.lock();
     try {
       if (isEmpty()) {
         commitState(findState(), rows.state, Map.of());
+        piecesByPart = rows.piecesByPart;
       } else if (!hasSameParts(findState(), rows.state)) {
         refreshSegments();
       }
       if (!(findState() instanceof TableState.Parts current)) {
         throw createChangeError();
       }
-      readParts(load, rows.state.parts(), current).chunks.forEach(Segment::setChunks);
+      readParts(load, rows.piecesByPart, current).chunks.forEach(Segment::setChunks);
       addSegments(load.segments(), current);
     } finally {
       updateLock.unlock();
@@ -129,7 +135,10 @@ final class PartCopy extends TableCopy {
   }
 
   /** The chunks in {@code state} of the segments that have changed. */
-  private record PartRows(TableState.Parts state, Map<Segment, List<VisibleRows>> chunks) {}
+  private record PartRows(
+      TableState.Parts state,
+      Map<Object, Set<?>> piecesByPart,
+      Map<Segment, List<VisibleRows>> chunks) {}
 
   private void runRefresh(Refresh refresh) {
     updateLock.lock();
@@ -161,8 +170,9 @@ final class PartCopy extends TableCopy {
             getSegmentMap().getSegments(),
             Math.max(MINIMUM_REFRESH_BYTE_LIMIT, 2 * getByteCount()),
             startNanos + REFRESH_TIMEOUT_NANOS);
-    PartRows rows = readLatestParts(load, oldState.parts());
+    PartRows rows = readLatestParts(load, piecesByPart);
     commitState(oldState, rows.state, rows.chunks);
+    piecesByPart = rows.piecesByPart;
     double nanosPerByte =
         (System.nanoTime() - startNanos)
             / (1.0 + rows.chunks.keySet().stream().mapToLong(Segment::getByteCount).sum());
@@ -171,7 +181,7 @@ final class PartCopy extends TableCopy {
         .forEach(segment -> segment.chargeUpkeep((long) (nanosPerByte * segment.getByteCount())));
   }
 
-  private PartRows readLatestParts(SegmentLoad load, Set<?> heldParts) {
+  private PartRows readLatestParts(SegmentLoad load, Map<Object, Set<?>> heldParts) {
     for (int attempt = 1; ; attempt++) {
       TableState.Parts current = (TableState.Parts) readCurrentState();
       try {
@@ -185,21 +195,51 @@ final class PartCopy extends TableCopy {
   }
 
   /** Returns the chunks in {@code target} of those segments that differ from {@code heldParts}. */
-  private PartRows readParts(SegmentLoad load, Set<?> heldParts, TableState.Parts target) {
-    Set<?> addedParts = Set.copyOf(Sets.difference(target.parts(), heldParts));
+  private PartRows readParts(
+      SegmentLoad load, Map<Object, Set<?>> heldParts, TableState.Parts target) {
+    Map<Object, Set<?>> targetParts = divideParts(target, heldParts, load.deadlineNanos());
+    Set<?> pieces = collectPieces(targetParts);
+    Set<?> addedPieces = Set.copyOf(Sets.difference(pieces, collectPieces(heldParts)));
     Map<Segment, List<VisibleRows>> chunks =
-        addedParts.isEmpty() || load.segments().isEmpty()
+        addedPieces.isEmpty() || load.segments().isEmpty()
             ? new HashMap<>()
-            : new SegmentReader(this, load).readParts(addedParts);
+            : new SegmentReader(this, load).readParts(addedPieces);
     for (Segment segment : load.segments()) {
       List<VisibleRows> kept = new ArrayList<>(segment.getChunks());
-      if (kept.removeIf(rows -> !target.parts().contains(rows.part()))
-          || chunks.containsKey(segment)) {
+      if (kept.removeIf(rows -> !pieces.contains(rows.part())) || chunks.containsKey(segment)) {
         kept.addAll(chunks.getOrDefault(segment, List.of()));
         chunks.put(segment, kept);
       }
     }
-    return new PartRows(target, chunks);
+    return new PartRows(target, targetParts, chunks);
+  }
+
+  /** Keeps the copy's division of a part, since all its segments must have the same. */
+  private Map<Object, Set<?>> divideParts(
+      TableState.Parts target, Map<Object, Set<?>> heldParts, long deadlineNanos) {
+    Map<Object, Set<?>> divided = new HashMap<>(heldParts);
+    divided.putAll(piecesByPart);
+    divided.keySet().retainAll(target.parts());
+    // An equal part can have a new name.
+    target.parts().forEach(part -> divided.replace(part, Set.of(part), Set.of(part)));
+    Set<?> newParts = Set.copyOf(Sets.difference(target.parts(), divided.keySet()));
+    if (!newParts.isEmpty()) {
+      divided.putAll(
+          backend.runLoad(
+              deadlineNanos,
+              () -> backend.getCopySource().divideParts(getTable(), newParts, deadlineNanos)));
+    }
+    return divided;
+  }
+
+  /** Returns those {@code chunks} that are known to belong to one of {@code parts}. */
+  private Set<VisibleRows> selectChunks(Set<VisibleRows> chunks, Set<?> parts) {
+    Set<?> pieces = collectPieces(Maps.filterKeys(piecesByPart, parts::contains));
+    return Sets.filter(chunks, rows -> parts.contains(rows.part()) || pieces.contains(rows.part()));
+  }
+
+  private static Set<?> collectPieces(Map<Object, Set<?>> parts) {
+    return parts.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
   }
 
   private static boolean hasAllParts(@Nullable TableState whole, Set<?> parts) {

@@ -73,7 +73,7 @@ final class ClickHousePartTest extends ClickHouseFixture {
     }
   }
 
-  /** COPY10: no hash of the rows decides which of them are loaded again. */
+  /** {@link ClickHousePieceTest} covers the parts that are divided first. */
   @ParameterizedTest
   @CsvSource({
     "UPDATE v = NULL WHERE k = 40000, 199999",

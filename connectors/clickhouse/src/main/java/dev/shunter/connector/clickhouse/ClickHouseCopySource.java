@@ -2,6 +2,7 @@ package dev.shunter.connector.clickhouse;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.shunter.connector.clickhouse.copy.PartDivider;
 import dev.shunter.connector.clickhouse.copy.PartLoader;
 import dev.shunter.connector.clickhouse.copy.TableLoadSession;
 import dev.shunter.connector.clickhouse.copy.TrackedTable;
@@ -107,6 +108,11 @@ final class ClickHouseCopySource implements CopySource {
         table,
         createLoader(table, options.deadlineNanos()),
         fragment -> ((ClickHouseFragment) fragment).plan());
+  }
+
+  @Override
+  public Map<Object, Set<?>> divideParts(Table table, Set<?> parts, long deadlineNanos) {
+    return new PartDivider(table, createLoader(table, deadlineNanos)).divideParts(parts);
   }
 
   @Override

@@ -9,7 +9,6 @@ import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.ReadGuarantees;
-import dev.shunter.core.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -135,14 +134,14 @@ public record ClickHouseTable(
     return merging != RowMerging.NONE;
   }
 
-  /** Returns {@code table} with {@code _part} after its own columns. */
-  public static Table addPartColumn(Table table) {
+  /** Returns {@code table} with the virtual {@code column} after its own columns. */
+  public static Table addVirtualColumn(Table table, TableColumn column, String storageType) {
     ClickHouseTable handle = getHandle(table);
     SqlTable stored = handle.sqlTable;
     List<String> storageTypes = new ArrayList<>(stored.storageTypes());
-    storageTypes.add("LowCardinality(String)");
+    storageTypes.add(storageType);
     List<TableColumn> columns = new ArrayList<>(table.columns());
-    columns.add(new TableColumn("_part", Type.TEXT, false));
+    columns.add(column);
     return new Table(
         table.backend(),
         table.schema(),

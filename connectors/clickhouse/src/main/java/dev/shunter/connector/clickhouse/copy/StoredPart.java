@@ -11,7 +11,7 @@ import dev.shunter.connector.clickhouse.snapshot.Part;
  */
 record StoredPart(String definition, Part part) {
   /** Tests whether {@code other} starts at the same block of a table with the same definition. */
-  private boolean hasSamePosition(StoredPart other) {
+  boolean hasSamePosition(StoredPart other) {
     return part.firstBlock() == other.part.firstBlock()
         && part.partition().equals(other.part.partition())
         && definition.equals(other.definition);

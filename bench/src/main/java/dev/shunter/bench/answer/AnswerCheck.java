@@ -74,6 +74,12 @@ public record AnswerCheck(int checkedCount, List<String> failures, List<String> 
               .filter(entry -> !entry.getValue().isCertain())
               .map(Map.Entry::getKey)
               .toList();
+      if (undecided.isEmpty() || !Instant.now().isBefore(deadline)) {
+        break;
+      }
+      System.out.printf(
+          "Trying up to %d states for each of %d undecided answers; %d s are left%n",
+          limit, undecided.size(), Duration.between(Instant.now(), deadline).toSeconds());
       updateMismatches(mismatches, undecided, reference, history, limit, deadline);
     }
     return summarizeMismatches(records, mismatches);

@@ -93,8 +93,8 @@ public final class PeakCommand implements Callable<Integer> {
       names = "--check-timeout",
       paramLabel = "SECONDS",
       description =
-          "How long the answer check may search the many states that slow queries can have seen.")
-  private int searchSeconds = 60;
+          "How long the answer check may search the many states that slow queries can have seen. An answer that is then undecided fails the run.")
+  private int searchSeconds = 900;
 
   @Mixin private LoadOptions loadOptions = new LoadOptions();
 
@@ -216,7 +216,7 @@ public final class PeakCommand implements Callable<Integer> {
     return kind == TargetKind.SHUNTER ? policy : kind.name().toLowerCase(Locale.ROOT);
   }
 
-  /** Returns whether the measurement had no error, and no answer was wrong or stale. */
+  /** Returns whether the measurement had no error, and no answer was wrong, stale or undecided. */
   private boolean measureTarget(
       BenchEnvironment environment, TargetKind kind, Target target, Consumer<String> resultLines)
       throws SQLException {
@@ -306,6 +306,11 @@ public final class PeakCommand implements Callable<Integer> {
           "Ledgers: %d answers checked, %d wrong%n",
           run.ledgers().checkedCount(), run.ledgers().failures().size());
       run.describeLedgerFailures().forEach(resultLines);
+    }
+    if (run.countUndecidedAnswers() > 0) {
+      resultLines.accept(
+          "Undecided answers: %d equal none of the states that were tried, and may be wrong. Unless a writer has failed, raise --check-timeout from %d"
+              .formatted(run.countUndecidedAnswers(), searchSeconds));
     }
     LatencySummary summary = measurement.summarizeLatency();
     resultLines.accept(

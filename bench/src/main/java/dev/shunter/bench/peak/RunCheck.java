@@ -58,7 +58,9 @@ record RunCheck(
   }
 
   boolean hasPassed() {
-    return answers.failures().isEmpty() && describeLedgerFailures().isEmpty();
+    return answers.failures().isEmpty()
+        && countUndecidedAnswers() == 0
+        && describeLedgerFailures().isEmpty();
   }
 
   int countUndecidedAnswers() {

@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -113,11 +114,44 @@ class WriteLoadTest {
     assertThat(check.hasPassed()).isFalse();
   }
 
+  /** LIM27. No state has these answers, and the timeout ends the search before that is certain. */
+  @Test
+  void failsARunWithUndecidedAnswers() throws Exception {
+    RunCheck check =
+        runWriters(
+            WriteLoadTest::commitAtomically, WriteLoadTest::createWrongRecord, Duration.ZERO);
+    assertThat(check.answers().failures()).isEmpty();
+    assertThat(check.answers().undecided()).hasSize(1);
+    assertThat(check.hasPassed()).isFalse();
+  }
+
+  /** Returns one record that spans all {@code records}, and lacks its only row. */
+  private static List<QueryRecord> createWrongRecord(List<QueryRecord> records) {
+    QueryRecord first = records.getFirst();
+    Answer answer = new Answer(first.answer().columns(), List.of());
+    return List.of(
+        new QueryRecord(
+            LATEST_TOTALS,
+            first.startNanos(),
+            first.startNanos(),
+            records.getLast().endNanos(),
+            0,
+            -1,
+            answer,
+            null));
+  }
+
   private static void commitAtomically(WriteSession session, List<Change> changes) {
     Tasks.runStep("commit", () -> session.commitChanges(changes, Acknowledgement.DURABLE));
   }
 
   private static RunCheck runWriters(CommitAction action) throws Exception {
+    return runWriters(action, UnaryOperator.identity(), Duration.ofMinutes(1));
+  }
+
+  private static RunCheck runWriters(
+      CommitAction action, UnaryOperator<List<QueryRecord>> rewrite, Duration searchTimeout)
+      throws Exception {
     Target server = Target.createPostgres(environment, false);
     List<QueryRecord> records = new ArrayList<>();
     try (WriteSession session = server.writeSessions().openSession("sales");
@@ -144,7 +178,7 @@ class WriteLoadTest {
         }
       }
       return RunCheck.checkRun(
-          environment, records, List.of(), load.createHistory(), Duration.ofMinutes(1));
+          environment, rewrite.apply(records), List.of(), load.createHistory(), searchTimeout);
     }
   }
 }

@@ -3,8 +3,13 @@ package dev.shunter.systemtest.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.segments.chunk.VisibleRows;
+import dev.shunter.segments.table.Region;
+import dev.shunter.segments.table.Segment;
+import dev.shunter.segments.table.SegmentLoad;
 import dev.shunter.segments.table.TableCopy;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +19,10 @@ import org.junit.jupiter.api.Test;
 /** COPY660: after a mutation, a copy is exact, and only the changed pieces were loaded again. */
 final class ClickHousePieceTest extends ClickHouseFixture {
   private static final int PIECE_ROW_COUNT = 32_768;
+  private static final int BYTE_LIMIT = 64 << 20;
   private static final int ROW_COUNT = 100_000;
 
-  /** No range of the key serves this filter, so the whole table is copied. */
-  private static final String QUERY = "SELECT * FROM t WHERE k % 1000000 IN (40000, 40001)";
+  private static final String QUERY = "SELECT * FROM t WHERE k IN (40000, 40001)";
 
   @Test
   void reloadsOnePieceAfterAChangeOfEachType() throws Exception {
@@ -114,9 +119,9 @@ final class ClickHousePieceTest extends ClickHouseFixture {
   private void checkMutations(int loadedRowCount, String... assignments) throws Exception {
     try (ConnectorHarness copied = createHarness(Map.of());
         ConnectorHarness uncopied = createHarness(Map.of())) {
-      copied.readRowsFromCopies(QUERY);
+      TableCopy copy = loadWholeTable(copied);
       for (String assignment : assignments) {
-        Set<VisibleRows> earlierChunks = listChunks(copied);
+        Set<VisibleRows> earlierChunks = listChunks(copy);
         executeStatement(
             "ALTER TABLE @.t UPDATE %s WHERE k IN (40000, 40001) SETTINGS mutations_sync = 1"
                 .formatted(assignment));
@@ -126,7 +131,7 @@ final class ClickHousePieceTest extends ClickHouseFixture {
               .containsExactlyInAnyOrderElementsOf(uncopied.readRows(query));
         }
         assertThat(
-                Sets.difference(listChunks(copied), earlierChunks).stream()
+                Sets.difference(listChunks(copy), earlierChunks).stream()
                     .mapToInt(VisibleRows::getRowCount)
                     .sum())
             .as("rows loaded after " + assignment)
@@ -135,8 +140,22 @@ final class ClickHousePieceTest extends ClickHouseFixture {
     }
   }
 
-  private static Set<VisibleRows> listChunks(ConnectorHarness harness) {
-    TableCopy copy = harness.getCopies().findCopy(harness.getTable("t"));
+  /** No query then misses, so the store neither evicts nor replaces the segment. */
+  private static TableCopy loadWholeTable(ConnectorHarness harness) {
+    Table table = harness.getTable("t");
+    BitSet columns = new BitSet();
+    columns.set(0, table.columns().size());
+    harness.getCopies().setByteLimit(BYTE_LIMIT);
+    TableCopy copy = harness.getCopies().findCopy(table);
+    copy.loadSegments(
+        new SegmentLoad(
+            List.of(new Segment(Region.WHOLE_TABLE, columns)),
+            BYTE_LIMIT,
+            System.nanoTime() + Duration.ofMinutes(5).toNanos()));
+    return copy;
+  }
+
+  private static Set<VisibleRows> listChunks(TableCopy copy) {
     return Set.copyOf(copy.readRows(List.of(), new BitSet()).listChunks());
   }
 }

@@ -6,6 +6,9 @@ import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.engine.RequestSource;
 import dev.shunter.engine.execution.QueryRequest;
@@ -63,6 +66,7 @@ final class QueryRetries implements RequestSource {
   private boolean isBound;
   private @Nullable SqlException accessError;
   private boolean isViewChanged;
+  private boolean hasCheckedDefinitions;
 
   QueryRetries(
       ClientSession session,
@@ -100,6 +104,15 @@ final class QueryRetries implements RequestSource {
         query.bindParameters(
             parameters, session.getEvaluationContext(), handle.getLiteralContext());
     isBound = true;
+    if (!hasCheckedDefinitions
+        && hasZeroLimit(query.getTemplate().getPlan(), context.parameters())) {
+      hasCheckedDefinitions = true;
+      session.unpinCatalog();
+      pinnedSnapshots = Map.of();
+      session.getServices().backends().refreshUnscannedTables(query.getTemplate().getTables());
+      restartWithCurrentQuery();
+      return createRequest();
+    }
     boolean isPlanVisible = !handle.readsUngrantedTable();
     if (!isPlanVisible) {
       progress.hidePlan();
@@ -119,6 +132,23 @@ final class QueryRetries implements RequestSource {
         deadlineNanos,
         cancellation,
         pinnedSnapshots);
+  }
+
+  /** The input of such a limit does not run, so no scan verifies its tables' columns. */
+  private static boolean hasZeroLimit(PlanNode plan, List<@Nullable Object> values) {
+    if (plan instanceof PlanNode.Limit limit) {
+      Object count =
+          switch (limit.count()) {
+            case Expression.Literal literal -> literal.value();
+            case Expression.Parameter parameter when parameter.index() < values.size() ->
+                values.get(parameter.index());
+            default -> null;
+          };
+      if (count instanceof Long rowCount && rowCount == 0) {
+        return true;
+      }
+    }
+    return Plans.getChildren(plan).stream().anyMatch(input -> hasZeroLimit(input, values));
   }
 
   @Override

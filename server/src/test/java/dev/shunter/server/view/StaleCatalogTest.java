@@ -159,6 +159,14 @@ class StaleCatalogTest {
     assertThat(catchState(connection, "TABLE sales.prices")).isEqualTo("HV00N");
   }
 
+  /** QRY741. */
+  @Test
+  void findsADroppedTableWithALimitOfZero() throws SQLException {
+    assertThat(runSql(connection, "TABLE sales.salaries LIMIT 0")).isEmpty();
+    node.backend.tableNames = List.of("orders");
+    assertThat(catchState(connection, "TABLE sales.salaries LIMIT 0")).isEqualTo("42P01");
+  }
+
   /** SQL201. Without the new column, the aggregate belongs to the outer query. */
   @Test
   void discoversAColumnThatTakesOverTheNameOfAnAggregatedOuterColumn() throws SQLException {

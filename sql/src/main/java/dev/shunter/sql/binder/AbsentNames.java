@@ -22,7 +22,15 @@ import org.jspecify.annotations.Nullable;
 record AbsentNames(BindingContext context, Scope scope) {
   /** Makes the absent names of {@code variable}, or of all of {@code level}, pass through a *. */
   void recordExpansion(Scope level, @Nullable RangeVariable variable) {
-    getExpandedTables().addAll(listVisibleTables(level, variable));
+    Set<Table> tables = listVisibleTables(level, variable);
+    getExpandedTables().addAll(tables);
+    context.recordStarTables(tables);
+  }
+
+  /** Records that the statement refers to the fields of this scope's source by position. */
+  void recordPositions() {
+    context.recordStarTables(listVisibleTables(scope, null));
+    context.recordPositionalUse(scope.source().plan());
   }
 
   /**

@@ -56,6 +56,7 @@ public final class BindingContext {
   private final boolean hasViewBarriers;
   private final Set<Table> tables = new LinkedHashSet<>();
   private final Set<Table> verifiedTables = new HashSet<>(0);
+  private final Set<Table> starTables = new HashSet<>(0);
   private final List<RelationUse> uses = new ArrayList<>();
   private final Map<Column, Runnable> useRecorders = new HashMap<>();
   private final Deque<View> openViews = new ArrayDeque<>();
@@ -91,6 +92,32 @@ public final class BindingContext {
   /** Returns the tables in which a new column could change the meaning of a name. */
   Set<Table> getVerifiedTables() {
     return verifiedTables;
+  }
+
+  /** Records that a {@code *} has expanded the current columns of {@code tables}. */
+  void recordStarTables(Set<Table> tables) {
+    tables.stream()
+        .filter(table -> table.handle() instanceof Table.ColumnVerification)
+        .forEach(starTables::add);
+  }
+
+  /**
+   * Records that the statement refers to the outputs of {@code plan} by position, so that it
+   * depends on the order of all columns that a {@code *} in it has expanded.
+   */
+  void recordPositionalUse(PlanNode plan) {
+    if (starTables.isEmpty()) {
+      return;
+    }
+    Plans.visitAll(
+        plan,
+        node -> {
+          if (node instanceof PlanNode.Reference) {
+            verifiedTables.addAll(starTables);
+          } else if (node instanceof PlanNode.Scan scan && starTables.contains(scan.table())) {
+            verifiedTables.add(scan.table());
+          }
+        });
   }
 
   /** Enables {@link Table.ColumnVerification} in the scans of {@link #getVerifiedTables}. */

@@ -96,6 +96,9 @@ final class CommonTableBinder {
           table.offset(),
           "SEARCH and CYCLE need a recursive query without a WITH clause of its own");
     }
+    if (table.isRecursive() || !table.columnNames().isEmpty()) {
+      context.recordPositionalUse(query.input());
+    }
     OrderedPlan ordered = OrderedPlan.exposeOrder(query.projectOutputs(context), factory);
     Definition definition =
         new Definition(factory.createRelationId(), ordered.plan(), table.isNeverMaterialized());

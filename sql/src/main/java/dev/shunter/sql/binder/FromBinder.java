@@ -94,6 +94,9 @@ final class FromBinder {
             inner instanceof FromItem.FunctionTable table
                 ? bindFunctions(table, alias, preceding)
                 : bindItem(inner, preceding);
+        if (!columnNames.isEmpty()) {
+          new AbsentNames(context, outer.enterBlock(block, source)).recordPositions();
+        }
         source.fields().forEach(context::recordTypeSources);
         List<String> ownNames = source.fields().stream().map(Field::name).toList();
         List<String> names = renameColumns(ownNames, columnNames, "table " + quote(alias), offset);

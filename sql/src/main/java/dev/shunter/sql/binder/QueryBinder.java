@@ -71,6 +71,7 @@ public final class QueryBinder {
       case Query.SetOperation operation -> {
         List<BoundQuery> operands =
             operation.operands().stream().map(operand -> bindQuery(operand, outer)).toList();
+        operands.forEach(operand -> context.recordPositionalUse(operand.input()));
         yield sortAndLimit(
             new SetOperationBinder(context).combineOperands(operation, operands), query, outer);
       }

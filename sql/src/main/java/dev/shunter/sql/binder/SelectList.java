@@ -29,6 +29,7 @@ final class SelectList {
   private final List<String> names = new ArrayList<>();
   private final List<Expression> values = new ArrayList<>();
   private final Set<Integer> groupedIndexes = new HashSet<>();
+  private final boolean hasExpansion;
 
   SelectList(TermBinder terms, List<SelectItem> items) {
     this.terms = terms;
@@ -40,6 +41,9 @@ final class SelectList {
       }
       SqlLimit.OUTPUT_COLUMNS.checkCount(names.size());
     }
+    hasExpansion =
+        names.size() != items.size()
+            || items.stream().anyMatch(item -> item.term() instanceof Term.Star);
   }
 
   List<String> getNames() {
@@ -153,6 +157,9 @@ final class SelectList {
             SqlState.INVALID_COLUMN_REFERENCE,
             term.offset(),
             clause + " position " + position + " is not in select list");
+      }
+      if (hasExpansion) {
+        new AbsentNames(terms.context, terms.scope).recordPositions();
       }
       return position.intValue() - 1;
     }

@@ -12,12 +12,15 @@ import dev.shunter.systemtest.support.SharedFixtures;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** ANS1, ANS2: a new ClickHouse or lake column changes the meaning of a name in the next query. */
 final class NewColumnTest {
@@ -60,9 +63,8 @@ final class NewColumnTest {
           """)
   void resolvesANameAgain(String text, String formerOutcome, String expectedOutcome)
       throws Exception {
-    String name = "parcels" + (char) ('a' + tableCount++);
-    ClickHouseServer warehouse =
-        Iterables.getOnlyElement(Iterables.filter(sandbox.getServers(), ClickHouseServer.class));
+    String name = createTableName();
+    ClickHouseServer warehouse = getWarehouse();
     warehouse.executeStatement(
         "CREATE TABLE warehouse.%s ENGINE = MergeTree ORDER BY id AS SELECT 1 AS id, 4 AS day, 0 AS unread"
             .formatted(name));
@@ -82,6 +84,68 @@ final class NewColumnTest {
       lake.putFile(name + "/day=5/0.parquet", "SELECT 2 AS id, 0 AS unread, 2 AS v");
       assertThat(readOutcome(connection, lakeQuery)).as("in the lake").isEqualTo(expectedOutcome);
     }
+  }
+
+  /** QRY740. The columns (id, quantity, amount) become (id, amount, quantity). */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT sum(quantity) FROM (SELECT 0 AS id, 0 AS quantity, 0 AS amount UNION ALL SELECT * FROM %s) q | 3 | 30
+          SELECT sum(quantity) FROM %s t (id, quantity, amount) | 3 | 30
+          WITH q (id, quantity, amount) AS (TABLE %s) SELECT sum(quantity) FROM q | 3 | 30
+          SELECT sum(quantity) FROM (TABLE %s) q (id, quantity, amount) | 3 | 30
+          SELECT id FROM (SELECT * FROM %s ORDER BY 2 LIMIT 1) q | 1 | 2
+          """)
+  void resolvesAPositionAgain(String text, String formerOutcome, String expectedOutcome)
+      throws Exception {
+    String name = createTableName();
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      for (String backend : List.of("warehouse", "lake")) {
+        String query = text.formatted(backend + "." + name);
+        replaceTable(backend, name, "1 AS id, 1 AS quantity, 20 AS amount", "2, 2, 10");
+        assertThat(readOutcome(connection, query)).as(backend).isEqualTo(formerOutcome);
+        replaceTable(backend, name, "1 AS id, 20 AS amount, 1 AS quantity", "2, 10, 2");
+        assertThat(readOutcome(connection, query)).as(backend).isEqualTo(expectedOutcome);
+      }
+    }
+  }
+
+  /** QRY741. */
+  @ParameterizedTest
+  @ValueSource(strings = {"warehouse", "lake"})
+  void returnsTheCurrentColumnsWithALimitOfZero(String backend) throws Exception {
+    String name = createTableName();
+    String query = "SELECT * FROM %s.%s LIMIT 0".formatted(backend, name);
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
+        Statement statement = connection.createStatement()) {
+      replaceTable(backend, name, "1 AS id", "2");
+      assertThat(statement.executeQuery(query).getMetaData().getColumnCount()).isEqualTo(1);
+      replaceTable(backend, name, "1 AS id, 1 AS added", "2, 2");
+      assertThat(statement.executeQuery(query).getMetaData().getColumnCount()).isEqualTo(2);
+    }
+  }
+
+  private static void replaceTable(String backend, String name, String firstRow, String secondRow)
+      throws Exception {
+    String rows = "SELECT %s UNION ALL SELECT %s".formatted(firstRow, secondRow);
+    if (backend.equals("lake")) {
+      lake.putFile(name + "/0.parquet", rows);
+    } else {
+      getWarehouse()
+          .executeStatement(
+              "CREATE OR REPLACE TABLE warehouse.%s ENGINE = MergeTree ORDER BY id AS SELECT * FROM (%s)"
+                  .formatted(name, rows));
+    }
+  }
+
+  private static String createTableName() {
+    return "parcels" + (char) ('a' + tableCount++);
+  }
+
+  private static ClickHouseServer getWarehouse() {
+    return Iterables.getOnlyElement(Iterables.filter(sandbox.getServers(), ClickHouseServer.class));
   }
 
   private static String readOutcome(Connection connection, String query) {

@@ -35,7 +35,12 @@ public interface Environment {
   <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback);
 
   /** Appends to the Raft log if this node is the leader. A failure is only logged. */
-  void appendCommand(Command command);
+  default void appendCommand(Command command) {
+    appendCommand(command, () -> {});
+  }
+
+  /** Also runs {@code onEnd} once the command can no longer be appended after a later one. */
+  void appendCommand(Command command, Runnable onEnd);
 
   /**
    * Changes Raft's voters if this node is the leader, once new ones have caught up. A failure is
@@ -64,8 +69,8 @@ public interface Environment {
   void writeClaims(StoredClaims claims, Runnable onDurable);
 
   /**
-   * Syncs a small file. Calls {@code onEnd} once that has ended, even with a failure, and all
-   * earlier batches are fsynced.
+   * Syncs a small file. Calls {@code onEnd} once that has ended, even with a failure, and the
+   * oldest pending batch is fsynced.
    */
   void probeDisk(Runnable onEnd);
 

@@ -3,6 +3,8 @@ package dev.shunter.cluster.protocol;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.protocol.Message.FenceResponse;
 import dev.shunter.cluster.state.BatchSet;
+import dev.shunter.cluster.state.Command;
+import dev.shunter.cluster.state.Command.Join;
 import dev.shunter.cluster.state.Command.SetMembers;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ final class MembershipChanger {
   private final Environment environment;
   private @Nullable PendingChange pending;
   private long nextVoterChangeTick;
+  private int pendingJoinCount;
 
   private record PendingChange(SetMembers command, Barrier barrier, long deadlineTick) {}
 
@@ -38,6 +41,19 @@ final class MembershipChanger {
     pending =
         new PendingChange(
             command, new Barrier(peers, environment), peers.getTickCount() + TIMEOUT_TICKS);
+  }
+
+  /**
+   * Keeps changes of the members behind each {@link Join}. A removal erases the incarnation that
+   * identifies a delayed one, which would displace its successor after an addition.
+   */
+  void appendProposal(Command command) {
+    if (command instanceof Join) {
+      pendingJoinCount++;
+      environment.appendCommand(command, () -> pendingJoinCount--);
+    } else {
+      environment.appendCommand(command);
+    }
   }
 
   void handleFenceResponse(String sender, FenceResponse response) {
@@ -63,7 +79,9 @@ final class MembershipChanger {
       List<String> names = pending.command().members().stream().map(Member::name).toList();
       expectedVoters.addAll(names);
       pending.barrier().handleTick();
-      if (voterGroups.getFirst().containsAll(names) && pending.barrier().isComplete(trained)) {
+      if (pendingJoinCount == 0
+          && voterGroups.getFirst().containsAll(names)
+          && pending.barrier().isComplete(trained)) {
         environment.appendCommand(pending.command());
       }
     }

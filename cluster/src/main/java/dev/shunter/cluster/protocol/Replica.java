@@ -233,7 +233,7 @@ public final class Replica<M> {
       case Status peerStatus -> handleStatus(sender, peerStatus, false);
       case Relayed relayed -> handleRelayed(relayed);
       case ViewUpdate update -> handleView(sender, update.view(), update.incarnations());
-      case Proposal proposal -> environment.appendCommand(proposal.command());
+      case Proposal proposal -> membershipChanger.appendProposal(proposal.command());
       case FenceRequest request -> handleFenceRequest(sender, request);
       case FenceResponse response -> handleFenceResponse(sender, response);
       case Inventory inventory -> collector.handleInventory(sender, inventory);

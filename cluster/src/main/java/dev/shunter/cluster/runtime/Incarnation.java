@@ -68,9 +68,6 @@ public final class Incarnation<M> implements Environment {
   /** Accessed on the transport's thread. */
   private boolean isStopped;
 
-  /** Accessed on the transport's thread. */
-  private CompletableFuture<Void> lastBatchWrite = CompletableFuture.completedFuture(null);
-
   Incarnation(
       RaftLog.Setup<M> setup,
       List<Member> members,
@@ -247,9 +244,10 @@ public final class Incarnation<M> implements Environment {
   }
 
   @Override
-  public void appendCommand(Command command) {
+  public void appendCommand(Command command, Runnable onEnd) {
     CompletableFuture.supplyAsync(() -> raftLog.appendCommand(command), executor)
         .thenCompose(appended -> appended)
+        .whenComplete((_, _) -> executeTask(onEnd))
         .exceptionally(
             error -> {
               // A change of leader fails appends routinely, and their proposers repeat them.
@@ -336,20 +334,13 @@ public final class Incarnation<M> implements Environment {
             },
             executor);
     var _ =
-        CompletableFuture.allOf(probeWrite, lastBatchWrite)
+        CompletableFuture.allOf(probeWrite, writer.getOldestWrite())
             .whenComplete((_, _) -> executeTask(onEnd));
   }
 
   @Override
   public void writeBatch(RecordBatch batch, Runnable onDurable) {
-    var write = new CompletableFuture<Void>();
-    lastBatchWrite = write;
-    writer.writeBatch(
-        batch,
-        () -> {
-          write.complete(null);
-          onDurable.run();
-        });
+    writer.writeBatch(batch, onDurable);
   }
 
   @Override

@@ -4,8 +4,11 @@ import dev.shunter.cluster.state.BatchSet;
 import dev.shunter.cluster.state.RecordBatch;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,7 @@ public final class BatchWriter implements Closeable {
   private final Thread thread;
   private List<Write> writes = new ArrayList<>();
   private @Nullable Truncation truncation;
+  private final Queue<CompletableFuture<Void>> pendingGroups = new ArrayDeque<>();
   private boolean isClosed;
 
   private record Write(RecordBatch batch, Runnable onDurable) {}
@@ -38,8 +42,22 @@ public final class BatchWriter implements Closeable {
   }
 
   public synchronized void writeBatch(RecordBatch batch, Runnable onDurable) {
+    if (writes.isEmpty()) {
+      pendingGroups.add(new CompletableFuture<>());
+    }
     writes.add(new Write(batch, onDurable));
     notifyAll();
+  }
+
+  /** Completes with the next sync, or at once if no batch is pending. */
+  public synchronized CompletableFuture<Void> getOldestWrite() {
+    return pendingGroups.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : pendingGroups.element();
+  }
+
+  private synchronized CompletableFuture<Void> removeOldestWrite() {
+    return pendingGroups.remove();
   }
 
   /** Truncates after the next write. */
@@ -63,6 +81,7 @@ public final class BatchWriter implements Closeable {
         List<Write> group = work.writes();
         log.appendBatches(group.stream().map(Write::batch).toList());
         callbackExecutor.execute(() -> group.forEach(write -> write.onDurable().run()));
+        removeOldestWrite().complete(null);
         if (work.truncation() != null) {
           log.truncate(work.truncation().trainedByAll(), work.truncation().trained());
         }

@@ -447,6 +447,21 @@ final class FaultInjector {
         && heartbeat.hasMajority();
   }
 
+  /** CORE141: a conflict with such a node can begin after every member has served. */
+  boolean hasForeignNode() {
+    return simulation.nodes.values().stream().anyMatch(this::isMovable);
+  }
+
+  /** Runs "cluster add" for each node that asks for it because of its empty disk. */
+  void admitWaitingNodes() {
+    for (SimulatedNode node : simulation.nodes.values()) {
+      if (node.isUp()
+          && String.valueOf(node.replica.getStatus().refusal()).contains("in a cluster of two")) {
+        node.getProcessRegistry().markAdmitted();
+      }
+    }
+  }
+
   private boolean isMovable(SimulatedNode node) {
     return node.isRunning()
         && node.disk.lastEntry.index() >= 0
@@ -558,7 +573,9 @@ final class FaultInjector {
               .findFirst()
               .map(Simulation::createMember)
               .orElseGet(simulation::createNode));
-      simulation.nodes.get(members.getLast().name()).start(members);
+      SimulatedNode added = simulation.nodes.get(members.getLast().name());
+      added.start(members);
+      added.getProcessRegistry().markAdmitted();
     }
     startChange(leader, members);
   }

@@ -74,6 +74,11 @@ class RemovalTest {
     lagging.isRaftStalled = false;
     simulation.startNode(leader);
 
-    simulation.runUntilTrue("recovery", simulation::isEveryMemberServing);
+    simulation.runUntilTrue(
+        "recovery",
+        () -> {
+          simulation.faults.admitWaitingNodes();
+          return simulation.isEveryMemberServing();
+        });
   }
 }

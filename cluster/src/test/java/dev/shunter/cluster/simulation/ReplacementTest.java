@@ -5,6 +5,7 @@ import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.protocol.RaftAdmission.Mode;
+import dev.shunter.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,7 +45,6 @@ class ReplacementTest {
       replacement.startSuccessor(List.of());
       replacement.simulation.runUntilTrue("the replacement", replacement.successor::isServing);
 
-      replacement.simulation.admitsEveryProcess = false;
       replacement.successor.crash();
       peer.replaceDisk(new SimulatedDisk());
       // A heartbeat in flight would tell the peer of the successor.
@@ -57,6 +57,37 @@ class ReplacementTest {
           .as("seed " + seed)
           .contains("shunter cluster add");
     }
+  }
+
+  @Test
+  @KnownBug(id = "CORE114", symptom = "ONE_LOG")
+  void keepsOneLogIfTheOnlyPeerRestartsFromAnOldDisk() {
+    var replacement = new Replacement(new Simulation(0, PlantedBug.NONE, 2));
+    SimulatedNode peer = replacement.peers.getFirst();
+    SimulatedDisk backup = peer.disk.createBackup();
+    replacement.startSuccessor(List.of());
+    replacement.simulation.runUntilTrue("the replacement", replacement.successor::isServing);
+
+    replacement.partitionPeers(List.of(peer));
+    peer.replaceDisk(backup);
+    // A heartbeat in flight would tell the peer of the successor.
+    replacement.runFor(Replacement.PHASE_NANOS);
+    replacement.simulation.startNode(peer);
+    replacement.runUntil(peer::isServing);
+
+    assertThat(peer.isServing()).as("service beside the original process").isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "LIM17", symptom = "ONE_LOG")
+  void keepsOneLogIfThePeersRunAReleaseThatStoresNoClaims() {
+    Consumer<Replacement> schedule =
+        replacement -> {
+          replacement.peers.forEach(peer -> peer.storesClaims = false);
+          replacement.loseDisksWithJoin();
+        };
+
+    assertThat(listViolations(3, PlantedBug.NONE, schedule)).isEmpty();
   }
 
   @ParameterizedTest
@@ -229,6 +260,10 @@ class ReplacementTest {
       simulation.addMachine(successor);
       partitionPeers(originalSide);
       simulation.startNode(successor);
+      // The operator runs "cluster add" for the successor only.
+      if (peers.size() == 1) {
+        successor.getProcessRegistry().markAdmitted();
+      }
     }
 
     boolean isSuccessorAdmitted() {

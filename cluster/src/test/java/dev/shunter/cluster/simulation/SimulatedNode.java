@@ -31,6 +31,7 @@ import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,6 +50,10 @@ final class SimulatedNode implements Environment {
   boolean isDiskHung;
   boolean isClaimWriteHung;
   boolean isTrainerHung;
+  Predicate<Command> isAppendHung = _ -> false;
+
+  /** False on a machine that runs release 38670cd3. */
+  boolean storesClaims = true;
 
   /** Whether the node receives no Raft entries, although its streams work. */
   boolean isRaftStalled;
@@ -141,10 +146,7 @@ final class SimulatedNode implements Environment {
     if (processRegistry == null) {
       processId = nextRandomLong();
       processRegistry = new ProcessRegistry(name, processId, getNanoTime() / MILLISECOND);
-      if (simulation.admitsEveryProcess) {
-        processRegistry.markAdmitted();
-      }
-      if (simulation.bug != PlantedBug.FORGET_CLAIMS) {
+      if (storesClaims && simulation.bug != PlantedBug.FORGET_CLAIMS) {
         processRegistry.loadClaims(disk.claims);
       }
     }
@@ -333,8 +335,14 @@ final class SimulatedNode implements Environment {
   }
 
   @Override
-  public void appendCommand(Command command) {
-    scheduleDiskAccess(() -> raft.appendCommand(command));
+  public void appendCommand(Command command, Runnable onEnd) {
+    scheduleUnlessHung(
+        scheduler.drawDelay(meanSyncNanos),
+        () -> isDiskHung || isAppendHung.test(command),
+        () -> {
+          raft.appendCommand(command);
+          onEnd.run();
+        });
   }
 
   @Override

@@ -40,9 +40,6 @@ final class Simulation {
   /** False keeps the schedules of seeds from before the probe of the disk. */
   boolean detectsHungDisks = true;
 
-  /** Whether an operator runs "cluster add" for each process, as a cluster of two can require. */
-  boolean admitsEveryProcess = true;
-
   private final BudgetChecker budget;
   private final List<Member> initialMembers = new ArrayList<>();
   private long loadEndNanos;
@@ -104,7 +101,10 @@ final class Simulation {
         () -> {
           faults.forceRecoveryIfRequired();
           faults.keepLatestCluster();
-          return isEveryMemberServing() && history.isEveryRecordTrained(listMemberNodes());
+          faults.admitWaitingNodes();
+          return !faults.hasForeignNode()
+              && isEveryMemberServing()
+              && history.isEveryRecordTrained(listMemberNodes());
         });
     for (SimulatedNode node : listMemberNodes()) {
       runUntilTrue("a statement on " + node.name, () -> tryStatement(node));
@@ -119,7 +119,11 @@ final class Simulation {
   /** The others must serve and train while the leader, and perhaps more, stay failed. */
   private void checkLastingMinorityFailure() {
     runUntilTrue(
-        "the last change of members", () -> isEveryMemberServing() && faults.isMembershipStable());
+        "the last change of members",
+        () -> {
+          faults.admitWaitingNodes();
+          return isEveryMemberServing() && faults.isMembershipStable();
+        });
     List<SimulatedNode> survivors = faults.failMinority();
     runUntilTrue("a statement of the majority", () -> tryStatement(drawElement(survivors)));
     runUntilTrue("training by the majority", () -> history.isEveryRecordTrained(survivors));

@@ -35,7 +35,7 @@ A change rests on a second reading of the hosts, made after the record was read,
 - **Rule 3 needs the timeline.** The first design ended a conflict whenever one side was a standby. But a failover manager can restart the valid primary in recovery, which would have selected the former one.
 - **Entries of unlisted hosts stay, and are ignored.** If a planner deleted them, one with the older configuration would add them again at each health check, at a model version each.
 - **The reset replaces the record in one commit**, and only if exactly one primary responds. Deleting the record would let whichever planner looks next decide, and tell the operator nothing.
-- **A planner can lag.** If a query's commit reveals a new record for one of its backends, the query runs again, as after a change of views. No test forces this order of events.
+- **A planner can lag.** If a query's commit reveals a new record for one of its backends, the query runs again, as after a change of views. `PrimaryChangeTest` forces this order of events.
 - **Before the section is writable**, the same rules run on a record in memory, which is merged into the catalog afterwards. Refusing every failover instead would protect nothing, since a restarted planner has no record either.
   An upgrade of three planners from 38670cd3, with a failover and a brief return of the former primary while two were upgraded, ended with the conflict on all three.
 

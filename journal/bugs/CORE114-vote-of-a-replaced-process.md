@@ -65,7 +65,7 @@ Marking the log of a process that has never joined was tried too. A stale uptime
 With all steps, 20,000 runs of these schedules pass. Of 15,000 seeds of the general simulation, one stalls ([CORE141](CORE141-late-conflict.md)) and none violates another invariant.
 Three planners of 38670cd3 were upgraded one at a time, without load, and kept the views that were created between the steps.
 `SplitBrainTest.stopsTheOldProcessAfterEveryPeerHasRestarted` uses Ratis, sockets and files.
-The latency of a claim's write changes every later random draw, so `SimulationTest` replays the seeds of earlier bugs without it. Stored claims still change most of those runs.
+The latency of a claim's write changes every later random draw, so `SimulationTest` replays the seeds of earlier bugs with and without it. Stored claims still change most of those runs.
 
 ## Cost
 
@@ -76,6 +76,8 @@ except after [its own addition](CORE43-addition-beside-a-failed-member.md) or in
 ## Limits
 
 - Of two members, only one stores the other's claim. If it loses its disk while it reaches only O, both are in the state of a run without S, and they would continue from O's log. So a node with an empty disk in a cluster of two waits for `cluster add`, and asks the operator to stop any replaced process first.
-  That costs a command after every lost disk there. An old disk stays undetectable. `ReplacementTest.keepsOneLogIfTheOnlyPeerLosesItsDisk` and `MembershipTest.admitsAnEmptyDiskToAClusterOfTwoOnlyByCommand` cover it; the other simulations admit every process.
+  That costs a command after every lost disk there. An old disk stays undetectable. `ReplacementTest.keepsOneLogIfTheOnlyPeerLosesItsDisk` and `MembershipTest.admitsAnEmptyDiskToAClusterOfTwoOnlyByCommand` cover it.
+  No rule can spare that command: the node receives the same messages as in a run without S, so it would continue in both or in neither.
+  The same holds for an old disk, where a refusal would follow every restart. `ReplacementTest.keepsOneLogIfTheOnlyPeerRestartsFromAnOldDisk` is an expected failure.
 - A process that has never joined can take over from an unreachable successor, with the disk that it started on. That counts as an old disk under [the restart rule](../cluster-restart-rule.md#the-rule).
-- A planner of 38670cd3 stores no claims.
+- A planner of 38670cd3 stores no claims (LIM17), and after a restart admits O without asking an upgraded node. `ReplacementTest.keepsOneLogIfThePeersRunAReleaseThatStoresNoClaims` models that, as an expected failure.

@@ -8,6 +8,8 @@
 
 **Fix.** A process remembers that it was moved out of a cluster with a majority, and `keep` of its name fails until another conflict begins. `status` also lists the clusters that the leader hears.
 
-**Limit.** A restart of the moved node erases that record.
+A restart of the moved node erased that record, so it is now the file `dropped-cluster`, written before the move. It also covers a node of the dropped cluster that had no majority itself.
+
+**Limit.** The record ends with the node's disk.
 
 **Tests.** `ClusterConflictTest.refusesToKeepAClusterThatAnEarlierCommandHasDropped`, `RecoveryCommandTest`.

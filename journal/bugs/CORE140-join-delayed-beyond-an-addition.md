@@ -1,12 +1,16 @@
-# CORE140: a join that is delayed beyond a removal and an addition
+# CORE140: a join that was delayed beyond a removal and an addition
 
-**Found by** simulation seed 215503. **Open.** Nothing is lost.
+**Found by** simulation seed 215503. Nothing was lost.
 
-**Symptom.** Three members wait for `force-recover`, although only one has lost its disk.
+**Symptom.** Three members waited for `force-recover`, although only one had lost its disk.
 
-**Cause.** Inferred from the trace of states. A member restarted, and was removed and added again within 3 s. The removal erases its incarnation, so [the check of CORE113](CORE113-delayed-join.md)
-accepts the delayed `Join` of its dead process. The running one counts its log as outdated until it joins again, and a peer lost its disk before that.
+**Cause.** The leader's own append of a dead process's `Join` took 3 s, and a removal and an addition of that member overtook it. The removal erases the member's incarnation, so [the check of CORE113](CORE113-delayed-join.md)
+accepted the `Join`. The running process then counted its log as outdated, and a peer lost its disk before it had joined again.
 
-**Workaround.** Restart the intact member that the error names, since the mark is only in memory.
+**Fix.** The leader appends no change of the members while it has a `Join` pending. A stricter rule for applying a `Join` would need a new protocol format, since all members must apply it alike.
 
-**Test.** `SimulationTest.ignoresAJoinThatIsDelayedBeyondARemovalAndAnAddition` is an expected failure.
+**Cost.** A change of the members waits for those commits.
+
+**Limit.** The append would have to stay pending while another leader makes both changes, and its node is elected again.
+
+**Tests.** `DelayedJoinTest`, `SimulationTest.ignoresAJoinThatIsDelayedBeyondARemovalAndAnAddition`.

@@ -7,10 +7,14 @@
 **Cause.** `keep` discarded the other cluster's catalog unread.
 
 **Fix.** The leader compares checksums of the entries before it moves a node, unless its own revisions include the other cluster's. The command names the users, roles and views that differ. It is refused if the kept cluster has one of those users or roles, until the operator passes `--discard-account-changes`.
-The catalogs are not merged, since no record shows which side changed an entry. `force-recover` warns of lost revocations.
+The catalogs are not merged. `force-recover` warns of lost revocations.
 
-**Cost.** If both sides have changed the catalog, the kept side's own account changes also need the option.
+At first, `add` moved a returning member uncompared, and `keep` skipped a stopped cluster. Now `add` and `replace` make the same comparison, and `keep` needs the option beside a stopped cluster.
+The other node reports the end of its log, because one that restarted without a majority has not applied all confirmed entries.
+The leader moves no node until the command has printed every key, since the response to the moving request can be lost.
 
-**Limits.** A stopped cluster is not compared, nor a node that `add` moves. A leader of 95c7bc85 compares nothing.
+**Cost.** One more request if the clusters differ. [OPS623](OPS623-confusing-output-in-a-conflict.md) tells which side has changed an entry.
 
-**Tests.** `ClusterConflictTest.refusesToDropAChangeOfAProtectedDefinition`, `RecoveryCommandTest`.
+**Limits.** A leader of 95c7bc85 compares nothing, and one of c60665fa only in `keep`. A revocation that only lost disks held cannot be named.
+
+**Tests.** `ClusterConflictTest.refusesToDropAChangeOfAProtectedDefinition`, `DroppedDefinitionsTest`, `RecoveryCommandTest`.

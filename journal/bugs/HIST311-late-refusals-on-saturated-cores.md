@@ -30,8 +30,8 @@ The test's command on two cores of a busy host, with a busy loop on each:
 A refusal is measured from the start of the fault, so one above 5 s is no violation if its query began later. With the loops in scheduling groups of their own, the test had
 half or a third of each core. The planners then needed 90 and 149 s to start, and both runs were abandoned.
 
-With [shared checks of rights](#a-request-per-file-and-query), no check failed in nine runs. The longest refusals were 3.90, 4.35 and 4.43 s beside one busy loop per core,
-and 4.46, 4.54, 4.82 and 4.87 s beside two or three. Beside one loop and the lint, they were 4.52 and 5.26 s; that last one passed only because the check counts from the end of the injection. So the test no longer tolerates a late one.
+With [shared checks of rights](#a-request-per-file-and-query), no check failed in ten runs. The longest refusals were 3.90, 4.35 and 4.43 s beside one busy loop per core,
+and 4.46, 4.54, 4.82 and 4.87 s beside two or three. Beside one loop and builds, they were 4.52, 4.69 and 5.26 s; that last one passed only because the check counts from the end of the injection. So the test no longer tolerates a late one.
 
 **Limit.** A planner needs CPU to refuse. The last refusal followed the detection by up to 1.1 s, for a query in a cold plan search beside two loops per core.
 A query that has read all it needs from the lost backend continues, and the check counts it as late if that takes over 5 s.

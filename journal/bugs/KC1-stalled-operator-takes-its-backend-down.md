@@ -24,4 +24,7 @@ already run, provided that a cheap hedge exists. `StallRetests` admits one at a 
 **Cost.** After a false confirmation, queries with that operator run a plan that is up to 200 ms slower, until 16 retests have completed or 3 s have passed.
 Where the other plans alone exceed the backend's capacity, the result is still overload.
 
-**Test.** `RaceSimulationTest.stalledOperatorDoesNotOccupyAllWorkers`.
+**Open.** A few queries still take over 1 s: 1 of 9,535 in the latest run of the original case, on four cores. In 24 simulated seeds, one query of seed 23 did, after discarding 1.4 s.
+Seed 13 is plain overload, since its remaining plans need 12.8 of the 12 workers.
+
+**Test.** `PlanSimulationTest.stalledOperatorDoesNotOccupyAllWorkers`, with seed 23 as an expected failure.

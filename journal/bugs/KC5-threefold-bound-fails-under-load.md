@@ -33,6 +33,9 @@ An overdue fallback must end before the query's age is twice its lower bound, an
 In the simulation, 42 pairs of seeds 1, 4 and 11 exceed the bound. None has a fallback, and their plans' true times differ by at most 1.35 times. The rest is time in the queue:
 executions of one statement start in order, but different statements take turns. So the incumbent waits behind its own backlog, and the twin's rarer plan passes it.
 
+One order for all plans of a template removed all 42 in the simulation, and was rejected. It puts the twin behind the same backlog instead of speeding the query up,
+and would put a fallback behind the stalled statements that it replaces.
+
 ## Three seeds (KC17)
 
 None is a run above three times a measured plan under equal conditions.

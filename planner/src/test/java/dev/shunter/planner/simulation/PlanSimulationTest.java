@@ -222,6 +222,13 @@ class PlanSimulationTest {
         .isZero();
   }
 
+  /** One query discards 1.4 s before its fallback answers. */
+  @Test
+  @KnownBug(id = "KC1", symptom = "(?s)queries over 1 s.*but was: \\dL")
+  void stalledOperatorDoesNotOccupyAllWorkersWithSeed23() {
+    stalledOperatorDoesNotOccupyAllWorkers(23);
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void burstCausesFewTimeoutsAndLeavesThePlansAsGood(long seed) {

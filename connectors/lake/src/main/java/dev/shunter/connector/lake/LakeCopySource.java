@@ -57,7 +57,7 @@ final class LakeCopySource implements CopySource, PartRights {
     this.resources = resources;
     this.store = store;
     tableStates = resources.tableStates();
-    fileRights = new FileRights(tableStates);
+    fileRights = resources.fileRights();
   }
 
   @Override

@@ -32,7 +32,8 @@ are limited only by `max_queued` and the role.
 Four views of 2 s filled a pool together, since none had half of it. Their long statements now count together (`SiteQueue.countLongStatements`).
 
 The sum of all templates' old queries is no evidence, because a backlog or a pause of a backend makes all of them old. So only statements that the queue itself sizes as long count,
-and only at a backend that keeps completing short ones.
+and only at a backend that keeps completing short ones. The connection must also have run eight short queries in a row, even during a backlog.
+Without that condition, one of three cold clusters that were stepped to 1,200 queries/s refused 13 queries by this rule, and 17 by that for one template.
 
 One planner and PostgreSQL on two cores, with a pool of 64, 100 look-ups and 10 slow queries a second for 24 s. Each column is one run.
 
@@ -52,6 +53,7 @@ Three cases send the same messages as a workload that must be served, so a rule 
 | The first 30 s after a start or an outage | A cold backend, whose first statements are long too |
 | Several slow templates on a backend without short statements | A pause of that backend |
 
+The 30 s count from the planner's start, so a cold backlog that begins later or lasts longer can get refusals. Exempting it for its two minutes would leave a slow template unlimited for as long.
 A template that saturates its pool at under a second is not protected either.
 Admitted long queries still compete for the cores of a machine that all engines share. Nothing was measured at 1,200 queries/s.
 

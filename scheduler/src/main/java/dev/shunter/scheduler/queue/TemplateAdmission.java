@@ -161,7 +161,11 @@ public final class TemplateAdmission {
         return;
       }
       List<SiteQueue> queues = sites.get();
-      int longCount = occupancy.isAlwaysLong ? countLongStatements(queues) : 0;
+      // A saturated machine has a backlog and long statements too, but few runs of short queries.
+      int longCount =
+          occupancy.isAlwaysLong && shortQueryCount >= SHORT_QUERY_COUNT
+              ? countLongStatements(queues)
+              : 0;
       String reason;
       if (occupancy.isExcessive(occupancy.templateCount)) {
         reason = "its slow executions occupy " + occupancy.templateCount;

@@ -9,6 +9,8 @@ import dev.shunter.scheduler.queue.TemplateAdmission.Connection;
 import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,25 @@ class TemplateAdmissionTest {
     startQueries(REPORT, 20);
     advanceMillis(2000);
     assertThat(tryStartReport(firstConnection)).as("the last client is admitted").isTrue();
+  }
+
+  /** A backlog of a saturated machine makes the statements of many templates long. */
+  @ParameterizedTest
+  @CsvSource({"7, true", "8, false"})
+  void refusesOneOfSeveralSlowTemplatesOnlyAfterEightShortQueries(
+      int lookupCount, boolean isAdmitted) {
+    for (int index = 0; index < 80; index++) {
+      long templateId = REPORT + index % 4;
+      startQueries(templateId, 1);
+      queue.enqueue(new SlotRequest("pool", templateId, 0, false), new CompletableFuture<>());
+    }
+    advanceMillis(2000);
+    Connection connection = admission.openConnection("pool");
+    for (int index = 0; index < lookupCount; index++) {
+      runQuery(connection, LOOKUP, 5);
+    }
+    IntStream.range(0, 10).forEach(_ -> queue.recordShortWork());
+    assertThat(tryStartReport(connection)).isEqualTo(isAdmitted);
   }
 
   @Test

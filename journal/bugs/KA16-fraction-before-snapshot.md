@@ -31,3 +31,5 @@ Beside 20 commits/s to another label, all 4 got 40001 after about 7 s; without t
 builds both cases on a standalone server, and is expected to fail.
 
 **Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Defined. The reference has the committed type, and every row that a query reads must fit it. The searches remain, so a lasting fraction still widens the column first. Tests: `MongoChangingCollectionsTest.dividesByTheCommittedTypeUntilAFractionIsRead` and `Neo4jSnapshotTest.dividesByTheCommittedTypeBesideATransientFraction`.
+
+**Reopened** as part of LIM12, without a further attempt. `MongoChangingCollectionsTest.findsAFractionThatOnlyTheQuerysStateHas` is an expected failure.

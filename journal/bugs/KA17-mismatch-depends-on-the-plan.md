@@ -18,3 +18,5 @@ raising it for an excluded row needs an error value that every operator, in the 
 **Test.** `MongoChangingCollectionsTest.reportsAMismatchInAnExcludedRowUnderEveryPlanOrNone` is expected to fail.
 
 **Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Refused with HV004, as before: the value has no counterpart in the reference, and no plan returns a wrong row. Test: `MongoChangingCollectionsTest.refusesAMismatchInAnExcludedRowOnlyIfThePlanReadsIt`.
+
+**Reopened** as part of LIM12, without a further attempt. `MongoInferredFractionTest.reportsAMismatchInAnExcludedRowUnderEveryPlanOrNone` is an expected failure.

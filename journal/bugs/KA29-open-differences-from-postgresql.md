@@ -24,6 +24,7 @@ which Shunter then computes. The KA33 lines of the conformance suite's `cases.tx
   its rows. No returned value is wrong, and PostgreSQL leaves both orders open. It does reliably fail on some unused `MATERIALIZED` outputs, so this narrows
   "errors follow the reference". `skipsAFailingValueThatTheResultDoesNotNeed` asserts that the answer is PostgreSQL's for the query without that keyword.
   [The review](../verdict-review.md#sql) kept that part among the known issues: `ErrorDifferencesTest.failsOnAnUnusedMaterializedOutput` is an expected failure.
+  Computing the whole table and giving 0A000 if only unneeded values fail was not built: it would refuse the queries of `computesNoOutputThatPostgresqlSkips` that PostgreSQL answers.
 - **KA35: fixed.** The look-up needed the value's one source column, because two collations could have one name. The name of a collation that is not built in now includes
   its schema and definition, so any column of the value's type decides, and all that the statement uses are searched. Text of several such collations has the common
   type `text` and a conflict, as in PostgreSQL. Test: `comparesOneOfSeveralCollatedColumnsAboveASubquery`.

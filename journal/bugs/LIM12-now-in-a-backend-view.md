@@ -6,6 +6,13 @@
 
 **Cause.** The query's time is the planner's. The view's is that of the backend's transaction, which starts later.
 
-**Open.**
+**Open.** PostgreSQL's transaction time cannot be set ([QRY4](QRY4-view-read-twice.md) has three attempts), so the query would have to adopt it. None of these was built:
+
+| Option | Problem |
+|---|---|
+| Open the backend's transaction before the constants are bound | A fallback, retry or experiment has another transaction, and so another time |
+| Read `now()` as a subquery in that backend | `created_at > now() - interval` is then no constant filter for any backend |
+| Either, with views on two servers, or after the first query of a client's transaction | Impossible: there are two times |
+| Refuse a query that calls `now()` and reads such a view | Also refuses `ended_at > now() - interval '1 day'`, and a catalog does not show `now()` inside functions |
 
 **Test.** `PostgresSessionTest.usesOneTransactionTimeInAQueryAndInABackendView` is an expected failure.

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -85,6 +86,13 @@ public final class InferredColumnCheck {
     return backends.getBackend(getBackendName()).getConnector().findInferredSchema()
             instanceof InferredSchema schema
         && !listOutdatedTables(schema).isEmpty();
+  }
+
+  /** As {@link #isOutdated}, but ignores the new columns of a table that is read only by name. */
+  public boolean invalidatesResult(BackendRegistry backends) {
+    return backends.getBackend(getBackendName()).getConnector().findInferredSchema()
+            instanceof InferredSchema schema
+        && !listOutdatedTables(schema, SchemaAssumption::dependsOnNewRows).isEmpty();
   }
 
   /**
@@ -181,6 +189,11 @@ public final class InferredColumnCheck {
 
   /** A new column concerns only a query with an assumption about its table. */
   private List<Table> listOutdatedTables(InferredSchema schema) {
+    return listOutdatedTables(schema, _ -> true);
+  }
+
+  private List<Table> listOutdatedTables(
+      InferredSchema schema, Predicate<SchemaAssumption> isRelevant) {
     List<Table> tables = new ArrayList<>(0);
     for (Table table : inferredTables) {
       if (InferredSchema.findColumns(table) instanceof InferredColumns served
@@ -189,7 +202,7 @@ public final class InferredColumnCheck {
       }
     }
     for (SchemaAssumption assumption : assumptions) {
-      if (schema.isOutdated(assumption.table())) {
+      if (isRelevant.test(assumption) && schema.isOutdated(assumption.table())) {
         tables.add(assumption.table());
       }
     }

@@ -11,7 +11,7 @@ public final class InferredTypes {
   public static final String UNKNOWN = "unknown";
 
   /**
-   * The type of a property in which only empty lists were seen. It widens to any type. With the
+   * The type of a property in which only empty lists were seen. It widens to any array. With the
    * space it differs from an inferred {@code text[]}, yet every release parses it as that type.
    */
   public static final String EMPTY_LIST = "text []";
@@ -54,7 +54,7 @@ public final class InferredTypes {
     String proposed = removeNullableSuffix(proposedName);
     boolean isWider =
         current.equals(UNKNOWN)
-            || current.equals(EMPTY_LIST)
+            || (current.equals(EMPTY_LIST) && proposed.endsWith("[]"))
             || current.equals(findNarrowerName(proposed));
     boolean isNullable = !current.equals(currentName) || !proposed.equals(proposedName);
     return (isWider ? proposed : current) + (isNullable ? NULLABLE_SUFFIX : "");

@@ -257,7 +257,7 @@ final class QueryHandle {
     boolean isWidened = true;
     try {
       checkInferredColumns(true, result.snapshotIds(), cancellation);
-      isWidened = query.getTemplate().getFingerprint() != template.getFingerprint();
+      isWidened = isInvalidated(template);
       if (isWidened
           && PlanProperties.isVolatile(template.getPlan())
           && InferredColumnCheck.listChecks(template).stream()
@@ -273,6 +273,16 @@ final class QueryHandle {
         result.rows().close();
       }
     }
+  }
+
+  /** Tests whether the query has changed by more than a column that {@code template} ignores. */
+  private boolean isInvalidated(QueryTemplate template) {
+    QueryTemplate current = query.getTemplate();
+    return current.getFingerprint() != template.getFingerprint()
+        && (!createColumns(current).equals(createColumns(template))
+            || !current.getRelationUses().equals(template.getRelationUses())
+            || InferredColumnCheck.listChecks(template).stream()
+                .anyMatch(check -> check.invalidatesResult(session.getServices().backends())));
   }
 
   /** Closes {@code result} and returns true if the query reads a changed view, or the catalogs. */

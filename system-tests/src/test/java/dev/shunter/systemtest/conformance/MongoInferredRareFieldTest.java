@@ -111,6 +111,26 @@ final class MongoInferredRareFieldTest extends MongoInferredFixture {
     }
   }
 
+  /** USER841. The first documents flatten m, and the one that the query reads makes it a map. */
+  @ParameterizedTest
+  @CsvSource({"x.y, 1, 1", "key, 70, 1", "key, 10, 60"})
+  void returnsTheFieldsOfAFlattenedSubdocumentThatBecomesAMap(
+      String keyPrefix, int keyCount, int flattenedCount) throws Exception {
+    Document flattened = new Document();
+    IntStream.range(0, flattenedCount).forEach(index -> flattened.append("a" + index, 1));
+    String name = createPrices(3000);
+    getCollection(name).updateMany(Filters.lt("_id", 10), Updates.set("m", flattened));
+    readValue("learned", "SELECT * FROM store.%s WHERE _id = 1".formatted(name));
+    Document map = new Document();
+    IntStream.range(0, keyCount).forEach(index -> map.append(keyPrefix + index, "rare"));
+    getCollection(name).replaceOne(Filters.eq(1500), new Document("m", map));
+
+    String row =
+        readValue("learned", "SELECT to_jsonb(t) FROM store.%s t WHERE _id = 1500".formatted(name));
+
+    map.keySet().forEach(key -> assertThat(row).contains(key + "\": \"rare\""));
+  }
+
   /** DOC93. */
   @Test
   void searchesEachTableThatLacksAColumnOfOneName() throws Exception {

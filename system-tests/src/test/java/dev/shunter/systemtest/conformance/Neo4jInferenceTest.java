@@ -85,6 +85,32 @@ final class Neo4jInferenceTest extends Neo4jFixture {
         .containsExactly("8|2");
   }
 
+  /** USER840. The first 1,000 nodes, which samples read, keep their empty lists. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"pier | 'customs'", "quay | [7]"})
+  void keepsAListOfTextAfterOneStrayValue(String label, String strayValue) {
+    runCypher("UNWIND range(1, 1200) AS id CREATE (:%s {id: id, holds: []})".formatted(label));
+    harness.discoverTables();
+    runCypher(
+        "MATCH (n:%s) WITH n SKIP 1100 SET n.holds = ['customs'], n.is_late = true"
+            .formatted(label));
+    String update = "MATCH (n:%s {is_late: true}) WITH n ORDER BY n.id LIMIT 1 SET n.holds = %s";
+    runCypher(update.formatted(label, strayValue));
+    assertThatThrownBy(() -> harness.readRows("SELECT holds FROM " + label))
+        .hasMessageContaining("does not fit");
+    runCypher(update.formatted(label, "['customs']"));
+
+    assertThat(
+            harness
+                .discoverTables()
+                .readRows(
+                    "SELECT count(*) FROM %s WHERE holds::text = '{customs}'".formatted(label)))
+        .containsExactly("100");
+  }
+
   /** The first Describe of a statement relies on this check. */
   @Test
   @KnownBug(id = "USER13", symptom = "the changed tables.*but was:\\s*\\[]")

@@ -282,8 +282,11 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
      * Adds the new columns. Further documents with these fields take part in deciding their types.
      */
     public synchronized void addColumns() {
-      List<String> paths = sample == null ? List.of() : getFields(handle).listNewPaths(sample);
-      if (sample != null && !paths.isEmpty()) {
+      if (sample == null) {
+        return;
+      }
+      List<String> paths = getFields(handle).listNewPaths(sample);
+      if (!paths.isEmpty()) {
         readSample(
             findDocuments(handle.name(), NewDocumentSampler.TIMEOUT)
                 .filter(Filters.or(paths.stream().map(SampleFilters::selectPresence).toList()))
@@ -291,6 +294,7 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
             sample);
         getFields(handle).addSample(sample);
       }
+      getFields(handle).addOverflowingSubdocuments(sample);
     }
   }
 

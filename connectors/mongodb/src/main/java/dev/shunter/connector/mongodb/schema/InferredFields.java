@@ -119,6 +119,29 @@ public final class InferredFields {
         .toList();
   }
 
+  /**
+   * Adds a jsonb column for each flattened subdocument in which {@code documents} have fields that
+   * {@link #addSample} has given no column.
+   */
+  void addOverflowingSubdocuments(Shape documents) {
+    documents
+        .listLeaves()
+        .forEach(
+            (path, shape) -> {
+              if (typesByPath.containsKey(path) || hasTypedParent(path)) {
+                return;
+              }
+              int parentEnd = path.lastIndexOf('.');
+              if (!listDescendants(path).isEmpty()) {
+                if (shape.isMap()) {
+                  addColumn(path, "jsonb");
+                }
+              } else if (parentEnd >= 0 && !Field.isLiteral(path)) {
+                addSubdocuments(List.of(path.substring(0, parentEnd)));
+              }
+            });
+  }
+
   /** Returns the path of the dormant name {@code name}, or else the paths that could get it. */
   List<String> listMissingPaths(String name) {
     Map<String, String> pathsByName = catalog.getTable(schemaKey.table()).pathsByName();
@@ -162,8 +185,7 @@ public final class InferredFields {
       return typesByPath.keySet().stream().filter(Field::isLiteral).count()
           >= Shape.MAXIMUM_FLATTENED_FIELD_COUNT;
     }
-    if (DocumentPaths.SYNTAX.listParents(path).stream()
-        .anyMatch(parent -> !getTypeName(parent).equals(InferredTypes.UNKNOWN))) {
+    if (hasTypedParent(path)) {
       return true;
     }
     int parentEnd = path.lastIndexOf('.');
@@ -174,6 +196,11 @@ public final class InferredFields {
                 .filter(other -> other.lastIndexOf('.') == parentEnd)
                 .count();
     return siblingCount >= Shape.MAXIMUM_FLATTENED_FIELD_COUNT || !listDescendants(path).isEmpty();
+  }
+
+  private boolean hasTypedParent(String path) {
+    return DocumentPaths.SYNTAX.listParents(path).stream()
+        .anyMatch(parent -> !getTypeName(parent).equals(InferredTypes.UNKNOWN));
   }
 
   private Set<String> listDescendants(String path) {

@@ -138,6 +138,11 @@ final class Shape {
     };
   }
 
+  /** Tests whether this is a subdocument whose field names cannot all become columns. */
+  boolean isMap() {
+    return isMap;
+  }
+
   /** Returns the shapes that become columns, by path and in order of first occurrence. */
   Map<String, Shape> listLeaves() {
     Map<String, Shape> leaves = new LinkedHashMap<>();

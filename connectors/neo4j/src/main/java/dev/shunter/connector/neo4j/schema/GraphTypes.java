@@ -83,8 +83,21 @@ public final class GraphTypes {
         : null;
   }
 
+  /** Returns null unless one of {@code values} widens the column type {@code typeName}. */
+  static @Nullable String findWiderTypeName(String typeName, Collection<SampledValue> values) {
+    Type widerType =
+        typeName.equals(InferredTypes.EMPTY_LIST)
+            ? inferType(values.stream().filter(GraphTypes::hasArrayType).toList())
+            : findWiderType(parseType(typeName), values);
+    return widerType == null ? null : widerType.toString();
+  }
+
+  private static boolean hasArrayType(SampledValue value) {
+    return findValueType(value.value()) instanceof Type type && type.kind() == TypeKind.ARRAY;
+  }
+
   /** Returns null unless one of {@code values} fits a wider type, but not {@code type}. */
-  static @Nullable Type findWiderType(Type type, Collection<SampledValue> values) {
+  private static @Nullable Type findWiderType(Type type, Collection<SampledValue> values) {
     Type widerType = WIDER_TYPES.get(type);
     return widerType != null
             && values.stream()

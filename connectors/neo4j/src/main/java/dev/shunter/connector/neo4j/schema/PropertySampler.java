@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,6 +53,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
 
   private final GraphQueries queries;
   private final InferredSchema schema = new InferredSchema(this);
+  private final Map<SchemaKey, TableDeclaration> declarations = new ConcurrentHashMap<>();
   private final Map<SchemaKey, Long> sampledCounts = new ConcurrentHashMap<>();
   private final Map<SchemaKey, Long> surveyedCounts = new ConcurrentHashMap<>();
 
@@ -71,10 +71,25 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   /** Widens the properties whose values, which a query has read, need a wider type. */
   public void addValues(SchemaKey schemaKey, Map<String, List<Object>> valuesByProperty) {
     valuesByProperty.forEach(
-        (property, values) ->
-            addSample(
-                schemaKey,
-                Map.of(property, values.stream().map(SampledValue::createSingle).toList())));
+        (property, values) -> {
+          sampleNonEmptyLists(schemaKey, property);
+          addSample(
+              schemaKey,
+              Map.of(property, values.stream().map(SampledValue::createSingle).toList()));
+        });
+  }
+
+  /** Lets the most frequent type, instead of one stray value, replace that of empty lists. */
+  private void sampleNonEmptyLists(SchemaKey schemaKey, String property) {
+    if (InferredTypes.EMPTY_LIST.equals(getTypeNames(schemaKey).get(property))
+        && declarations.get(schemaKey) instanceof TableDeclaration table) {
+      tryAddRows(
+          schemaKey,
+          "MATCH %s WHERE entity[$name] <> [] WITH entity LIMIT %d%s"
+              .formatted(table.formatPattern("entity", "", ""), SAMPLE_SIZE, SUMMARY_CLAUSES),
+          Map.of("name", property),
+          SURVEY_TIMEOUT);
+    }
   }
 
   /** Adds new properties with their most frequent type, and widens known ones. */
@@ -84,10 +99,9 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
         (property, values) -> {
           String knownName = typeNames.get(property);
           String typeName =
-              knownName == null || knownName.equals(InferredTypes.EMPTY_LIST)
+              knownName == null
                   ? GraphTypes.inferTypeName(values)
-                  : Objects.toString(
-                      GraphTypes.findWiderType(GraphTypes.parseType(knownName), values), null);
+                  : GraphTypes.findWiderTypeName(knownName, values);
           if (typeName != null
               && !property.equals(ColumnDeclaration.ELEMENT_ID)
               && (knownName != null || typeNames.size() < MAXIMUM_PROPERTY_COUNT)) {
@@ -131,6 +145,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
    * Reads the first elements, and if {@code maySurvey}, surveys a table that is new or has grown.
    */
   void sampleTable(SchemaKey schemaKey, TableDeclaration table, boolean maySurvey) {
+    declarations.put(schemaKey, table);
     if (getTypeNames(schemaKey).isEmpty()) {
       surveyedCounts.remove(schemaKey);
     }

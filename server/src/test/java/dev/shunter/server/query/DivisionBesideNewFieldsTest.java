@@ -1,0 +1,141 @@
+package dev.shunter.server.query;
+
+import static dev.shunter.server.TestNode.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.ConnectorFactory;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.inference.InferredColumns;
+import dev.shunter.core.inference.SchemaKey;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PreparedFragment;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.vector.BatchSink;
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** USER842. Each search for a fraction is accompanied by another query's new field. */
+class DivisionBesideNewFieldsTest {
+  private static final SchemaKey KEY = new SchemaKey("feed", "");
+
+  private record FeedHandle(InferredColumns inferredColumns) implements InferredSchema.Handle {
+    @Override
+    public FeedHandle withInferredColumns(InferredColumns newColumns) {
+      return new FeedHandle(newColumns);
+    }
+  }
+
+  /** Serves the empty table {@code store.feed}, whose inferred columns are all bigint. */
+  private static final class FeedBackend
+      implements ConnectorFactory<MemoryBackend.Keys>,
+          Connector,
+          BackendSession,
+          InferredSchema.ColumnSearch {
+    private final InferredSchema schema = new InferredSchema(this);
+    private final AtomicInteger searchCount = new AtomicInteger();
+
+    @Override
+    public String getType() {
+      return "feed";
+    }
+
+    @Override
+    public Class<MemoryBackend.Keys> getConfigurationClass() {
+      return MemoryBackend.Keys.class;
+    }
+
+    @Override
+    public Connector createConnector(String backendName, MemoryBackend.Keys configuration) {
+      return this;
+    }
+
+    @Override
+    public InferredSchema findInferredSchema() {
+      return schema;
+    }
+
+    @Override
+    public Discovery discoverRelations(RelationFilter filter) {
+      schema.getCatalog().proposeType(KEY, "n", "bigint");
+      schema.getCatalog().commitProposals(List.of(KEY), path -> path, Set.of());
+      InferredColumns inferred = schema.getCatalog().getColumns(KEY);
+      List<TableColumn> columns =
+          inferred.columns().stream()
+              .map(column -> new TableColumn(column.name(), Type.BIGINT, true))
+              .toList();
+      return new Discovery(
+          List.of(
+              new Table(
+                  "store",
+                  "store",
+                  "feed",
+                  columns,
+                  List.of(),
+                  List.of(),
+                  new FeedHandle(inferred))));
+    }
+
+    @Override
+    public boolean searchFractions(Table table, Set<Integer> columnIndexes, Duration timeout) {
+      schema.getCatalog().proposeType(KEY, "key" + searchCount.incrementAndGet(), "bigint");
+      return true;
+    }
+
+    @Override
+    public void searchColumn(Table table, String columnName, long deadlineNanos) {}
+
+    @Override
+    public void sampleNewRows(Table table) {}
+
+    @Override
+    public @Nullable PreparedFragment prepareFragment(PlanNode fragment) {
+      return fragment instanceof PlanNode.Scan ? () -> "scan" : null;
+    }
+
+    @Override
+    public BackendSession openSession(SessionOptions options) {
+      return this;
+    }
+
+    @Override
+    public void executeFragment(
+        PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {}
+
+    @Override
+    public void checkHealth() {}
+
+    @Override
+    public void cancel() {}
+
+    @Override
+    public void close() {}
+  }
+
+  @Test
+  void runsADivisionOfANamedColumnOnce(@TempDir Path directory) throws Exception {
+    FeedBackend backend = new FeedBackend();
+    String configuration = TestNode.BASE_CONFIGURATION + "  store: {type: feed}\n";
+    try (TestNode node = new TestNode(directory, configuration, new MemoryBackend(), backend);
+        Connection connection = node.connect("admin")) {
+      assertThat(runSql(connection, "SELECT count(n / 2) FROM store.feed")).containsExactly("0");
+      assertThat(backend.searchCount).as("the searches before and after the run").hasValue(2);
+    }
+  }
+}

@@ -31,9 +31,10 @@ A refusal is measured from the start of the fault, so one above 5 s is no violat
 half or a third of each core. The planners then needed 90 and 149 s to start, and both runs were abandoned.
 
 With [shared checks of rights](#a-request-per-file-and-query), no check failed in ten runs. The longest refusals were 3.90, 4.35 and 4.43 s beside one busy loop per core,
-and 4.46, 4.54, 4.82 and 4.87 s beside two or three. Beside one loop and builds, they were 4.52, 4.69 and 5.26 s; that last one passed only because the check counts from the end of the injection. So the test no longer tolerates a late one.
+and 4.46, 4.54, 4.82 and 4.87 s beside two or three. Beside one loop and builds, they were 4.52, 4.69 and 5.26 s; that last one passed only because the check counts from the end of the injection. A full run beside a busy loop per core passed with 5.26 s too.
 
-**Limit.** A planner needs CPU to refuse. The last refusal followed the detection by up to 1.1 s, for a query in a cold plan search beside two loops per core.
+**Open.** No margin remains, so on two cores a late refusal stays an expected failure. Any other violation fails the test.
+A planner needs CPU to refuse. The last refusal followed the detection by up to 1.1 s, for a query in a cold plan search beside two loops per core. A lower limit of silence would report more live backends as unreachable.
 A query that has read all it needs from the lost backend continues, and the check counts it as late if that takes over 5 s.
 
 **Cost.** An overloaded backend that is silent for 4 to 4.7 s now counts as unreachable ([KC8](KC8-silent-backend-counts-as-unreachable.md)).

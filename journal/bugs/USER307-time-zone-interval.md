@@ -8,4 +8,4 @@
 
 **Fix.** `IntervalZoneParser` turns the interval into the name that PostgreSQL gives that offset. Offsets beyond 18 hours get 0A000, like numeric ones.
 
-**Test.** `SessionScriptTest.setsTheTimeZoneToAnInterval` compares 16 intervals with PostgreSQL.
+**Test.** `SessionScriptTest.setsTheTimeZoneToAnInterval` compares intervals with PostgreSQL.

@@ -6,7 +6,9 @@ import dev.shunter.core.datetime.Intervals;
 import dev.shunter.core.datetime.TimeZones;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Interval;
+import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.lexer.Token;
 import dev.shunter.sql.syntax.TypeName;
@@ -42,7 +44,9 @@ final class IntervalZoneParser {
           "time zone interval \"" + text.text() + "\" cannot specify months or days");
     }
     if (!type.modifiers().isEmpty()) {
-      interval = Intervals.round(interval, type.modifiers().getFirst());
+      interval =
+          Intervals.round(
+              interval, Types.applyModifiers(Type.INTERVAL, type.modifiers()).precision());
     }
     Duration offset =
         Duration.of(interval.microseconds(), ChronoUnit.MICROS)

@@ -113,6 +113,7 @@ class SessionScriptTest {
         "INTERVAL '90'",
         "INTERVAL(0) '-1:00:00.7'",
         "INTERVAL '1:00:00.7'",
+        "INTERVAL(7) '1:00'",
         "INTERVAL '1' DAY",
         "INTERVAL '1 day'",
         "INTERVAL '1 month'",

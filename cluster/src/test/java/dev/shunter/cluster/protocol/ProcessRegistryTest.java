@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.state.ClusterId;
 import dev.shunter.cluster.state.RecoveryId;
+import dev.shunter.cluster.state.View;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +50,20 @@ class ProcessRegistryTest {
 
     assertThat(registry.isSuperseded("peer", new ProcessClaim(4, 1000, 3, 5)))
         .isEqualTo(isRestored);
+  }
+
+  @Test
+  void outbidsItsPredecessorInTheClusterToWhichItIsMoved() {
+    ProcessRegistry moved = new ProcessRegistry("node", 2, 2000);
+    moved.markClaimUsed();
+    moved.recordJoin(1);
+    moved.assignCluster(
+        View.createInitial(new ClusterId(1, RecoveryId.createFromRandom(1)), List.of()));
+
+    moved.mergeClaims(Map.of("node", new ProcessClaim(5, 1000, 1, 6)));
+    moved.handleTick();
+
+    assertThat(moved.findRefusal()).isNull();
   }
 
   /** CORE114 */

@@ -369,7 +369,7 @@ final class FaultInjector {
     }
   }
 
-  private void forceRecovery(SimulatedNode contact) {
+  void forceRecovery(SimulatedNode contact) {
     if (!survivorNames.isEmpty() || !contact.isRunning()) {
       return;
     }
@@ -468,7 +468,7 @@ final class FaultInjector {
         && node.replica.getStatus().view().getClusterId().isForeignTo(getView().getClusterId());
   }
 
-  private void moveIfForeign(SimulatedNode node) {
+  void moveIfForeign(SimulatedNode node) {
     if (isMovable(node)) {
       node.changeCluster(getView(), LogEntry.NONE);
     }

@@ -47,7 +47,8 @@ class ConflictSimulationTest {
 
       assertThat(nodes)
           .as("seed " + seed)
-          .allSatisfy(node -> assertThat(node.replica.getStatus().refusal()).contains("cluster keep"));
+          .allSatisfy(
+              node -> assertThat(node.replica.getStatus().refusal()).contains("cluster keep"));
       simulation.runUntilTrue(
           "the end of the conflict",
           () -> {

@@ -7,7 +7,7 @@
 **Cause.** An equality that can fail becomes a join key only if nothing else connects its relations. `FilterPushdown.connectRelations` counts the lookup's equalities as a connection.
 
 **Fix.** `FallibleJoinKeys` adds a plan form in which such an equality is a key, and the planner chooses by cost. The key sees rows that the other joins would remove.
-After its failure the lazy plan runs, which lacks that form. The form comes last, because a further normalization lifts the key again; the first attempt missed that.
+After a failure, [the template loses that form](USER871-failing-key-in-every-execution.md). The form comes last, because a further normalization lifts the key again; the first attempt missed that.
 
 **Cost.** One more form to plan. After an error the query runs again in the quadratic form. A query with side effects or a view's barrier has only that form.
 

@@ -14,6 +14,7 @@ import dev.shunter.sql.rewrite.PlanForms;
 import dev.shunter.sql.rewrite.ScanSharing;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class QueryTemplate {
   private final List<Type> outputTypes;
   private final long byteCount;
   private @Nullable QueryTemplate limitedVariant;
+  private volatile @Nullable QueryTemplate totalKeyVariant;
 
   public QueryTemplate(
       Description description, PlanForms forms, long fingerprint, int parameterCount) {
@@ -163,6 +165,24 @@ public final class QueryTemplate {
         PlanForms.createFrom(shared),
         Long.rotateLeft(fingerprint, 1) ^ backend.hashCode(),
         parameterCount);
+  }
+
+  /** Returns this template, or its replacement after {@link #disableFallibleKeys}. */
+  QueryTemplate getEnabledVariant() {
+    return Objects.requireNonNullElse(totalKeyVariant, this);
+  }
+
+  /**
+   * Replaces this template by one without {@link PlanForms#FALLIBLE_JOIN_KEYS}. A failed run trains
+   * nothing, so the planner would choose that form again.
+   */
+  synchronized void disableFallibleKeys() {
+    PlanForms remaining = forms.withoutRewrite(PlanForms.FALLIBLE_JOIN_KEYS);
+    if (totalKeyVariant == null && remaining.plans().size() < forms.plans().size()) {
+      totalKeyVariant =
+          new QueryTemplate(
+              description, remaining, Long.rotateLeft(fingerprint, 2), parameterCount);
+    }
   }
 
   /** Returns the template whose additional last parameter limits the number of rows. */

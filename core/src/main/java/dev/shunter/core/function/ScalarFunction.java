@@ -17,6 +17,11 @@ public interface ScalarFunction {
 
   FailureMode getFailureMode();
 
+  /** Tests whether this is an identity whose argument's errors count as those of a join key. */
+  default boolean wrapsJoinKey() {
+    return false;
+  }
+
   /** Evaluates one row of boxed values. Must not retain {@code arguments}. */
   @Nullable Object apply(@Nullable Object[] arguments, EvaluationContext context);
 }

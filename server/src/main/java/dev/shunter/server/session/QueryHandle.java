@@ -198,7 +198,7 @@ final class QueryHandle {
 
   /**
    * Checks the grants after a run, which can wait for any time before it reads a table. Returns
-   * true if the user reads a table only through a view, and the query has changed meanwhile.
+   * true if the query has changed meanwhile, and the user may not see the former query's rows.
    */
   boolean verifyAccess() {
     if (session.getViewRevision() == analyzedViewRevision) {
@@ -208,8 +208,16 @@ final class QueryHandle {
     if (readsUngrantedTable()) {
       return refreshChangesQuery();
     }
-    requireGrants(query.getTemplate());
-    return false;
+    try {
+      requireGrants(query.getTemplate());
+      return false;
+    } catch (SqlException error) {
+      // The former query can depend on a view that was dropped since.
+      if (refreshChangesQuery()) {
+        return true;
+      }
+      throw error;
+    }
   }
 
   private QueryResult runQuery(List<@Nullable Object> parameters, CancellationToken cancellation) {
@@ -350,7 +358,8 @@ final class QueryHandle {
         session
             .getServices()
             .analyzer()
-            .findLazyVariant(query, session.createAnalysisContext(declaredTypes), laziness);
+            .findLazyVariant(
+                query.selectEnabledForms(), session.createAnalysisContext(declaredTypes), laziness);
     if (variant != null) {
       requireGrants(variant.getTemplate());
     }

@@ -1,5 +1,7 @@
 package dev.shunter.server.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.PinnedSnapshot;
@@ -59,6 +61,7 @@ final class QueryRetries implements RequestSource {
   private final boolean isRepeatable;
   private Map<String, PinnedSnapshot> pinnedSnapshots;
   private @Nullable PreparedQuery variant;
+  private @Nullable PreparedQuery requestedQuery;
   private Laziness laziness = Laziness.NONE;
   private long catalogVersion;
   private long requestNanos;
@@ -93,7 +96,8 @@ final class QueryRetries implements RequestSource {
     session.undoSideEffects();
     SettingValues settings = session.settings.getValues();
     SessionSettings.requirePolicyPrivilege(settings.getPolicy(), session.getUser());
-    PreparedQuery query = variant == null ? handle.getQuery() : variant;
+    PreparedQuery query = variant == null ? handle.getQuery().selectEnabledForms() : variant;
+    requestedQuery = query;
     isBound = false;
     List<Type> types = handle.getParameterTypes();
     for (int index = 0; index < Math.min(types.size(), parameters.size()); index++) {
@@ -237,6 +241,13 @@ final class QueryRetries implements RequestSource {
   private @Nullable PreparedQuery findVariant(SqlException error) {
     if (error instanceof SnapshotChangedException change) {
       return variant == null ? handle.getQuery().findSharedScanVariant(change.getBackend()) : null;
+    }
+    // A lazy plan lacks all rewrites, so the other forms come first.
+    if (isBound
+        && error.getState().canDependOnValue()
+        && requireNonNull(requestedQuery).disableFallibleKeys()
+            instanceof PreparedQuery remaining) {
+      return remaining;
     }
     Laziness needed;
     if (error instanceof RejectedFilterException) {

@@ -169,6 +169,25 @@ class PlanRetryTest {
     }
   }
 
+  /** USER871. The key fails for an item without a partner. */
+  @Test
+  void triesAKeyThatHasFailedOnlyOnce() throws SQLException {
+    String query =
+        "SELECT count(*) FROM store.items i JOIN store.accepted a ON (i.id <= 900) = (a.id > 0) AND i.id + 0 / (i.id - 950) = a.id";
+    try (Connection connection = node.connect("admin")) {
+      for (int index = 0; index < 5; index++) {
+        assertThat(runSql(connection, query)).containsExactly("900");
+      }
+      assertThat(
+              runSql(
+                  connection,
+                  "SELECT error_code FROM shunter.local_queries WHERE NOT is_exploration AND error_code IS NOT NULL AND text = '%s'"
+                      .formatted(query)))
+          .as("the failed runs")
+          .hasSizeLessThan(2);
+    }
+  }
+
   /** QRY602. Only the items beyond the accepted ones fail, in the key or in another condition. */
   @ParameterizedTest
   @CsvSource(

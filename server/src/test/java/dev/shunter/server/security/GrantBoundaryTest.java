@@ -119,6 +119,28 @@ class GrantBoundaryTest {
     }
   }
 
+  /** USER872. The owner's right on the inner view ends with that view. */
+  @Test
+  void reportsNoLostGrantIfAnInnerViewIsDropped() throws Exception {
+    applyGrants("sales.orders, 'team:create'");
+    runSql(
+        analyst,
+        "CREATE VIEW team.ids AS SELECT id FROM sales.orders",
+        "CREATE VIEW team.visible AS TABLE team.ids");
+    try (Connection owner = node.connect("ana")) {
+      Callable<?> change =
+          () ->
+              runSql(
+                  owner,
+                  "BEGIN",
+                  "CREATE OR REPLACE VIEW team.visible AS SELECT id FROM sales.orders",
+                  "DROP VIEW team.ids",
+                  "COMMIT");
+      assertThat(catchStateAcross("SELECT id, random() FROM team.visible", change))
+          .isEqualTo("40001");
+    }
+  }
+
   /** USER671. The view is replaced during the first run, and its grant revoked in the second. */
   @Test
   void refusesARepeatedQueryThatLosesItsGrantInTheSecondRun() throws Exception {

@@ -65,6 +65,11 @@ public final class LazyEvaluation {
     }
 
     @Override
+    public boolean wrapsJoinKey() {
+      return this == LOCAL;
+    }
+
+    @Override
     public @Nullable Object apply(@Nullable Object[] arguments, EvaluationContext context) {
       if (this != REQUIRE_ONE_ROW) {
         return arguments[0];

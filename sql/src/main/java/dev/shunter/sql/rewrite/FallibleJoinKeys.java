@@ -13,8 +13,8 @@ import java.util.List;
 
 /**
  * Makes an equality that can fail a join key although others connect its relations, since those may
- * allow nearly all pairs. The key then sees rows that they would remove, so a lazy plan, which
- * lacks this rewrite, must be able to follow its failure.
+ * allow nearly all pairs. The key then sees rows that they would remove, so a run that lacks this
+ * rewrite, must be able to follow its failure.
  */
 final class FallibleJoinKeys {
   private FallibleJoinKeys() {}

@@ -58,6 +58,13 @@ public record PlanForms(SortedMap<Integer, PlanNode> plans) {
     return extended;
   }
 
+  /** Returns the forms that lack the rewrite {@code flag}. */
+  public PlanForms withoutRewrite(int flag) {
+    SortedMap<Integer, PlanNode> remaining = new TreeMap<>(plans);
+    remaining.keySet().removeIf(formNumber -> (formNumber & flag) != 0);
+    return new PlanForms(remaining);
+  }
+
   public PlanForms mapPlans(UnaryOperator<PlanNode> mapper) {
     SortedMap<Integer, PlanNode> mapped = new TreeMap<>(plans);
     mapped.replaceAll((_, plan) -> mapper.apply(plan));

@@ -117,14 +117,25 @@ class ErrorDifferencesTest {
         "SELECT count(*) FROM sales.users u WHERE EXISTS (SELECT FROM sales.scans s WHERE %s)"
       })
   void failsOnNoSecondJoinKeyInABackend(String text) throws SQLException {
-    String condition = "s.scan_id = u.user_id";
+    assertAnswerUnderAllPolicies(
+        text.formatted("s.scan_id = u.user_id%s"),
+        " AND s.scan_id * 2000000 = u.user_id * 2000000");
+  }
+
+  /** USER870. A bind join computes the key for the amount 12, which has no partner. */
+  @Test
+  void failsOnNoSecondKeyOfABindJoin() throws SQLException {
+    assertAnswerUnderAllPolicies(
+        "SELECT count(*) FROM billing.invoices i JOIN sales.users u ON (u.user_id > 0) = (i.amount < 11) AND u.user_id = i.amount%s",
+        " * 200000000 / 200000000");
+  }
+
+  /** Compares {@code text} with {@code fallibleSuffix} to the reference's answer without it. */
+  private static void assertAnswerUnderAllPolicies(String text, String fallibleSuffix)
+      throws SQLException {
     try (ReferenceComparison comparison = new ReferenceComparison(reference, sandbox)) {
-      var expected =
-          comparison.runOnReference(Query.createAdHoc("one_key", text.formatted(condition)));
-      Query query =
-          Query.createAdHoc(
-              "two_keys",
-              text.formatted(condition + " AND s.scan_id * 2000000 = u.user_id * 2000000"));
+      var expected = comparison.runOnReference(Query.createAdHoc("total", text.formatted("")));
+      Query query = Query.createAdHoc("fallible", text.formatted(fallibleSuffix));
       assertThat(expected.answer()).isNotNull();
       assertThat(comparison.findDifferences(query, expected, ReferenceComparison.ALL_POLICIES))
           .isEmpty();

@@ -1,6 +1,7 @@
 package dev.shunter.core.expression.evaluator;
 
 import dev.shunter.core.conversion.Casts;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.CompiledExpression;
 import dev.shunter.core.expression.Expression;
@@ -89,6 +90,8 @@ public final class Evaluators {
       }
       case Parameter(var index, var type) ->
           selection -> Operands.createConstant(type, selection.context().parameters().get(index));
+      case Call(var function, var arguments, _) when function.wrapsJoinKey() ->
+          createJoinKey(compileNode(arguments.getFirst()));
       case Call(var function, var arguments, var type) ->
           new CallEvaluator(
               compileAll(arguments),
@@ -129,6 +132,16 @@ public final class Evaluators {
               compileAll(conditions), compileAll(results), compileNode(otherwise), type);
       case Coalesce(var operands, var type) ->
           ConditionalEvaluators.createCoalesce(compileAll(operands), type);
+    };
+  }
+
+  private static Evaluator createJoinKey(Evaluator operand) {
+    return selection -> {
+      try {
+        return operand.evaluate(selection);
+      } catch (SqlException error) {
+        throw error.markFromJoinKey();
+      }
     };
   }
 

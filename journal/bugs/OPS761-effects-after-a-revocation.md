@@ -11,4 +11,5 @@ An experiment reads rows after that check, so only administrators see experiment
 
 **Cost.** A refused run has no entry in `shunter.queries`; `query_history` has the failure. `running_queries` still shows a run's progress until its end.
 
-**Tests.** `GrantBoundaryTest.reportsNoCountersOfARunThatLosesItsGrant` and `runsNoCommandOfAQueryThatLosesItsGrant`, `ExperimentVisibilityTest`.
+**Tests.** `GrantBoundaryTest.reportsNoCountersOfARunThatLosesItsGrant` and `runsNoCommandOfAQueryThatLosesItsGrant`, `QueryRowsTest`.
+A test with a real experiment showed the leak, but was replaced: experiments are sampled at random, and a busy host ran none.

@@ -38,13 +38,13 @@ final class QueryRows {
         .filter(
             query ->
                 users.canSeeQuery(user, query.accountId(), query.finishedAt(), query.elapsedMs()))
-        .filter(
-            query ->
-                user.isAdministrator()
-                    // An experiment reads its rows after the last check of its query's grants.
-                    || (!query.isExploration()
-                        && (query.isPlanVisible() || query.errorCode() == null)))
+        .filter(query -> user.isAdministrator() || isVisibleToItsUser(query))
         .map(query -> createRow(user, query, query.isPlanVisible()));
+  }
+
+  /** An experiment reads its rows after the last check of its query's grants. */
+  static boolean isVisibleToItsUser(QueryRecord query) {
+    return !query.isExploration() && (query.isPlanVisible() || query.errorCode() == null);
   }
 
   static Stream<Row> createRunningRows(User user, List<RunningQuery> queries) {

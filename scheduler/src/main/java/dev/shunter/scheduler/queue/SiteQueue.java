@@ -171,22 +171,6 @@ public final class SiteQueue {
     return refusals.isRecovering(clock.getAsLong());
   }
 
-  /**
-   * Counts the queries of {@code user} whose long statement runs or waits. Returns 0 unless short
-   * work is frequent, since a pause of the site makes all statements long.
-   */
-  synchronized int countLongStatements(String user) {
-    long nowNanos = clock.getAsLong();
-    if (!rule.isServingShortWork(nowNanos) || !(users.get(user) instanceof UserQueue queue)) {
-      return 0;
-    }
-    return queue.countLongWaiters(nowNanos)
-        + grantedSlots.stream()
-            .filter(slot -> slot.user.equals(queue) && slot.isRunning() && slot.isLong(nowNanos))
-            .mapToInt(slot -> slot.queryCount)
-            .sum();
-  }
-
   public SqlException createOverloadError(String reason) {
     return new BackendOverloadedException(siteName, reason).withHint("Retry after a short delay.");
   }

@@ -64,10 +64,6 @@ public final class Slot {
     return !request.isHeld() || statementCount > 0;
   }
 
-  boolean isLong(long nowNanos) {
-    return getSizeNanos(nowNanos) >= SlotRequest.LONG_NANOS;
-  }
-
   boolean isOverdue(long sizeNanos) {
     return sizeNanos > StartRule.SIZE_RATIO * request.estimateNanos();
   }

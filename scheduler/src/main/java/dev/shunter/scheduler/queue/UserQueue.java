@@ -42,15 +42,6 @@ final class UserQueue {
         .sum();
   }
 
-  /** Counts the queries that wait for a long statement. */
-  int countLongWaiters(long nowNanos) {
-    return waitersByFlow.values().stream()
-        .filter(waiters -> waiters.getFirst().isLong(nowNanos))
-        .flatMap(Collection::stream)
-        .mapToInt(slot -> slot.queryCount)
-        .sum();
-  }
-
   void addWaiter(Slot slot) {
     waitersByFlow.computeIfAbsent(new Key(slot.request), _ -> new ArrayDeque<>(1)).add(slot);
   }

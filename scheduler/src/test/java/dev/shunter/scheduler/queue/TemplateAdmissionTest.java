@@ -45,10 +45,11 @@ class TemplateAdmissionTest {
     "16, 0, 1, 1100, false",
     "16, 0, 1, 900, true",
     "15, 0, 1, 30000, true",
-    "40, 0, 14, 1100, false",
-    "40, 0, 15, 30000, true",
+    "40, 0, 40, 1100, false",
+    "40, 0, 41, 30000, true",
     "40, 26, 14, 1100, false",
-    "40, 0, 40, 30000, true",
+    // STR882: the last free connection of a pool of 64, and 24 idle ones of a second pool.
+    "63, 0, 25, 1100, false",
     "20, 19, 1, 1100, false",
     "20, 20, 1, 30000, true",
     "55, 162, 1, 30000, true"
@@ -99,32 +100,28 @@ class TemplateAdmissionTest {
     assertThat(tryStartReport(firstConnection)).isFalse();
   }
 
-  /** A pool of 21 connections with a backlog in its client sends the same messages. */
-  @Test
+  /** A full pool of 21 sends the same messages, if the idle connections are a second pool's. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 19})
   @KnownBug(id = "STR641", symptom = "the last client is admitted")
-  void admitsTheLastOfManyClientsThatRunOneReportAtOnce() {
+  void admitsTheLastOfManyClientsThatRunOneReportAtOnce(int idleCount) {
+    openConnections(idleCount);
     startQueries(REPORT, 20);
     advanceMillis(2000);
     assertThat(tryStartReport(firstConnection)).as("the last client is admitted").isTrue();
   }
 
-  /** A backlog of a saturated machine makes the statements of many templates long. */
-  @ParameterizedTest
-  @CsvSource({"7, true", "8, false"})
-  void refusesOneOfSeveralSlowTemplatesOnlyAfterEightShortQueries(
-      int lookupCount, boolean isAdmitted) {
-    for (int index = 0; index < 80; index++) {
-      long templateId = REPORT + index % 4;
+  /** STR881: clients with their own connections each run look-ups and then one of six reports. */
+  @Test
+  void admitsClientsThatRunDifferentReports() {
+    for (int index = 0; index < 29; index++) {
+      long templateId = REPORT + index % 6;
       startQueries(templateId, 1);
       queue.enqueue(new SlotRequest("pool", templateId, 0, false), new CompletableFuture<>());
     }
     advanceMillis(2000);
-    Connection connection = admission.openConnection("pool");
-    for (int index = 0; index < lookupCount; index++) {
-      runQuery(connection, LOOKUP, 5);
-    }
     IntStream.range(0, 10).forEach(_ -> queue.recordShortWork());
-    assertThat(tryStartReport(connection)).isEqualTo(isAdmitted);
+    assertThat(tryStartReport(firstConnection)).isTrue();
   }
 
   @Test

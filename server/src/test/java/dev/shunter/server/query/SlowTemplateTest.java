@@ -39,7 +39,7 @@ class SlowTemplateTest {
         reports.add(clients.submit(() -> runQuery(node, report)));
       }
       List<Connection> idleConnections = new ArrayList<>();
-      for (int index = 0; index < 4; index++) {
+      for (int index = 0; index < 8; index++) {
         idleConnections.add(node.connect("admin"));
       }
 

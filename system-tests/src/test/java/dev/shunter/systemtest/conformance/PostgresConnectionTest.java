@@ -11,6 +11,7 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.process.Commands;
@@ -46,6 +47,7 @@ final class PostgresConnectionTest {
         CREATE TABLE orders AS SELECT generate_series(1, 100) AS id;
         CREATE TABLE notes AS SELECT repeat('x', 3000000) || id AS note FROM generate_series(1, 20) id;
         CREATE TABLE labels AS SELECT text 'a' AS label;
+        CREATE VIEW delayed AS SELECT 1 AS id FROM pg_sleep(0.2);
         CREATE VIEW process AS SELECT pg_backend_pid() AS id;
         CREATE VIEW worker_limit AS SELECT current_setting('max_parallel_workers') AS value;
         CREATE VIEW connector_processes AS
@@ -127,30 +129,49 @@ final class PostgresConnectionTest {
     }
   }
 
-  /** STR643: 12 sessions of 3 statements each share the role's 2 connections. */
   @Test
+  @KnownBug(id = "STR643", symptom = "too many connections for role")
   void waitsForAnOpenConnectionIfTheServerRefusesAFurtherOne() throws Exception {
-    server.executeStatement(
-        """
-        CREATE ROLE narrow LOGIN;
-        CREATE VIEW delayed AS SELECT 1 AS id FROM pg_sleep(0.05);
-        GRANT SELECT ON delayed TO narrow
-        """);
-    try (ConnectorHarness harness =
-        server.createHarness(Map.of("user", "narrow")).discoverTables()) {
-      BoundFragment read = harness.prepareQuery("SELECT id FROM delayed");
-      server.executeStatement("ALTER ROLE narrow CONNECTION LIMIT 2");
-      assertThat(harness.readRows("SELECT id FROM delayed")).containsExactly("1");
+    try (ConnectorHarness harness = createRoleHarness("waiting")) {
+      List<BackendSession> sessions = occupyConnections(harness, "waiting");
+      var query = new FutureTask<>(() -> readOnce(harness, harness.prepareQuery("TABLE labels")));
+      Thread thread = Thread.startVirtualThread(query);
+      thread.join(TIMEOUT);
+      sessions.forEach(BackendSession::close);
+      assertThat(query.get()).containsExactly("a");
+    }
+  }
+
+  /** STR880: each query holds all connections of one backend, and then reads the other backend. */
+  @Test
+  void doesNotDeadlockOnTheConnectionLimitsOfTwoBackends() throws Exception {
+    try (ConnectorHarness first = createRoleHarness("first_backend");
+        ConnectorHarness second = createRoleHarness("second_backend")) {
+      List<FutureTask<String>> queries =
+          List.of(
+              createCrossBackendQuery(occupyConnections(first, "first_backend"), second),
+              createCrossBackendQuery(occupyConnections(second, "second_backend"), first));
+      queries.forEach(Thread::startVirtualThread);
+      for (FutureTask<String> query : queries) {
+        assertThat(query.get(TIMEOUT.toSeconds(), SECONDS))
+            .containsAnyOf("[a]", "too many connections for role");
+      }
+    }
+  }
+
+  /**
+   * STR643. The session may use three connections, but the server permits none beyond its first.
+   */
+  @Test
+  void runsStatementsInTurnIfTheServerRefusesAFurtherConnection() throws Exception {
+    try (ConnectorHarness harness = createRoleHarness("narrow");
+        BackendSession session = harness.openSession(false, 3)) {
+      BoundFragment read = harness.prepareQuery("TABLE delayed");
+      assertThat(read.readRows(session)).containsExactly("1");
+      List<BackendSession> sessions = occupyConnections(harness, "narrow");
       ParallelTasks.runTasks(
-          12,
-          12,
-          () -> {},
-          _ -> {
-            try (BackendSession session = harness.openSession(true, 3)) {
-              ParallelTasks.runTasks(
-                  3, 3, () -> {}, _ -> assertThat(read.readRows(session)).containsExactly("1"));
-            }
-          });
+          3, 3, () -> {}, _ -> assertThat(read.readRows(session)).containsExactly("1"));
+      sessions.forEach(BackendSession::close);
     }
   }
 
@@ -349,5 +370,39 @@ final class PostgresConnectionTest {
     try (BackendSession session = harness.openSession(false, 1)) {
       return fragment.readRows(session);
     }
+  }
+
+  private static ConnectorHarness createRoleHarness(String role) throws SQLException {
+    server.executeStatement("CREATE ROLE %s LOGIN IN ROLE pg_read_all_data".formatted(role));
+    return server.createHarness(Map.of("user", role)).discoverTables();
+  }
+
+  /**
+   * Returns transactions that hold all pooled connections. The server then refuses further ones.
+   */
+  private static List<BackendSession> occupyConnections(ConnectorHarness harness, String role)
+      throws SQLException {
+    List<BackendSession> sessions = new ArrayList<>();
+    for (int index = 0; index < 5; index++) {
+      sessions.add(harness.openSession(true, 1));
+      harness.prepareQuery("TABLE labels").readRows(sessions.getLast());
+    }
+    server.executeStatement("ALTER ROLE %s CONNECTION LIMIT 0".formatted(role));
+    return sessions;
+  }
+
+  /** The task returns the rows or the error message, and then closes {@code heldSessions}. */
+  private static FutureTask<String> createCrossBackendQuery(
+      List<BackendSession> heldSessions, ConnectorHarness otherBackend) {
+    return new FutureTask<>(
+        () -> {
+          try {
+            return readOnce(otherBackend, otherBackend.prepareQuery("TABLE labels")).toString();
+          } catch (SqlException exception) {
+            return exception.toString();
+          } finally {
+            heldSessions.forEach(BackendSession::close);
+          }
+        });
   }
 }

@@ -154,7 +154,6 @@ public final class WireSession implements BackendSession {
     boolean isSynchronized = false;
     try {
       boolean isRepetitionAllowed = !runOptions.isSlow();
-      boolean hasAwaitedConnection = false;
       while (true) {
         boolean isReused = member.connection.isOpened();
         boolean wasInTransaction = member.isInTransaction;
@@ -172,15 +171,12 @@ public final class WireSession implements BackendSession {
           if (member.connection.isDropped()) {
             cancelConnection(member.connection);
           }
-          if (!isReused && ServerErrorException.isConnectionLimit(exception)) {
-            if (removeFurtherMember(member)) {
-              member = acquireMember(runOptions.needsFirstConnection());
-              continue;
-            }
-            if (!hasAwaitedConnection && awaitConnection(member)) {
-              hasAwaitedConnection = true;
-              continue;
-            }
+          // Waiting for another session's connection could deadlock across backends.
+          if (!isReused
+              && ServerErrorException.isConnectionLimit(exception)
+              && removeFurtherMember(member)) {
+            member = acquireMember(runOptions.needsFirstConnection());
+            continue;
           }
           boolean isRetryable =
               member.connection.isPreemption(exception)
@@ -483,28 +479,6 @@ public final class WireSession implements BackendSession {
     memberLimit = members.size();
     notifyAll();
     return true;
-  }
-
-  /** Swaps in the connection of another session, for which it waits as long as for a login. */
-  private boolean awaitConnection(Member member) {
-    int timeoutMillis = Math.min(getRemainingMillis(), Endpoint.SESSION_CONNECT_TIMEOUT_MILLIS);
-    WireConnection connection =
-        backend
-            .getPool()
-            .awaitConnection(
-                System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
-                () -> isCancelled);
-    if (connection == null) {
-      return false;
-    }
-    synchronized (this) {
-      if (!isCancelled) {
-        member.connection = connection;
-        return true;
-      }
-    }
-    backend.getPool().releaseConnection(connection);
-    return false;
   }
 
   /** Swaps in a new connection, unless the session is over or its snapshot died with the old. */

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,16 +20,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The connections to one backend. The most recently used is reused first, so that a surplus stays
- * idle and expires. Only {@link #awaitConnection} blocks: the executor bounds the number of
- * connections in use.
+ * idle and expires. It never blocks: the executor bounds the number of connections in use.
  */
 public final class ConnectionPool<C extends BackendConnection> implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionPool.class);
 
   /** Twice this, plus the time to connect, must be less than the timeout of a health check. */
   private static final long DROP_DETECTION_NANOS = Duration.ofMillis(900).toNanos();
-
-  private static final long CANCELLATION_POLL_MILLIS = 30;
 
   private final Supplier<C> connectionFactory;
   private final long idleTimeoutNanos;
@@ -42,9 +38,6 @@ public final class ConnectionPool<C extends BackendConnection> implements AutoCl
 
   /** The idle connection that is reserved for health checks. */
   private @Nullable C healthConnection;
-
-  /** The threads in {@link #awaitConnection}, to which idle connections go first. */
-  private final Deque<Thread> waitingThreads = new ArrayDeque<>();
 
   private @Nullable Thread healthThread;
   private boolean isClosed;
@@ -67,51 +60,13 @@ public final class ConnectionPool<C extends BackendConnection> implements AutoCl
       healthConnection = null;
       return connection;
     }
-    return idleConnections.size() > waitingThreads.size()
-        ? idleConnections.removeLast()
-        : createConnection();
-  }
-
-  /**
-   * Waits for a connection that is in use, after the backend has refused a further one. Returns a
-   * new one if all those close instead. Returns null if none is open, at the deadline, and after a
-   * cancellation.
-   */
-  public synchronized @Nullable C awaitConnection(long deadlineNanos, BooleanSupplier isCancelled) {
-    if (!hasQueryConnection()) {
-      return null;
-    }
-    waitingThreads.addLast(Thread.currentThread());
-    try {
-      while (!isCancelled.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
-        if (Thread.currentThread().equals(waitingThreads.getFirst())) {
-          if (!idleConnections.isEmpty()) {
-            return idleConnections.removeLast();
-          }
-          if (!hasQueryConnection()) {
-            return createConnection();
-          }
-        }
-        wait(CANCELLATION_POLL_MILLIS);
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    } finally {
-      waitingThreads.remove(Thread.currentThread());
-      notifyAll();
-    }
-    return null;
-  }
-
-  private boolean hasQueryConnection() {
-    return listConnections().stream().anyMatch(connection -> !connection.equals(healthConnection));
+    return idleConnections.isEmpty() ? createConnection() : idleConnections.removeLast();
   }
 
   /** As {@link #acquireConnection()}, but first searches for one that {@code isPreferred}. */
   public synchronized C acquireConnection(Predicate<C> isPreferred) {
     closeExpiredConnections();
-    for (Iterator<C> connections = idleConnections.descendingIterator();
-        waitingThreads.isEmpty() && connections.hasNext(); ) {
+    for (Iterator<C> connections = idleConnections.descendingIterator(); connections.hasNext(); ) {
       C connection = connections.next();
       if (isPreferred.test(connection)) {
         connections.remove();
@@ -146,7 +101,6 @@ public final class ConnectionPool<C extends BackendConnection> implements AutoCl
       connection.closeGracefully();
     } else {
       idleConnections.addLast(connection);
-      notifyAll();
     }
   }
 

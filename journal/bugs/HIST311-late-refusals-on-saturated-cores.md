@@ -11,7 +11,6 @@
 | After such a gap, a query with HV00N slept and ran again, although the health checks had confirmed the outage | It runs again only while its backends are available |
 | A shared statement counted as a response whenever one of its queries got the CPU | It counts once, when it ends |
 | Only a query with a lease on the backend was failed. A cold plan search can take over 5 s, and two such queries were answered after the outage | `OutageMonitor` also fails a query that is being planned, or is between two runs |
-| Rows that had waited in a buffer counted as a response when their consumer took them | A statement's time in its consumer is subtracted (`BackendResponseTest`) |
 | The cluster's timeouts count ticks, and each tick was scheduled 50 ms after the last one began, so late wake-ups added up | Ticks have a fixed rate, and catch up by at most 0.5 s |
 | [REV7](REV7-lost-majority-cancels-nothing.md) and [HIST307](HIST307-statement-without-io-hides-an-outage.md) | See there |
 
@@ -35,6 +34,7 @@ and 4.46, 4.54, 4.82 and 4.87 s beside two or three. Beside one loop and builds,
 
 **Open.** No margin remains, so on two cores a late refusal stays an expected failure. Any other violation fails the test.
 A planner needs CPU to refuse. The last refusal followed the detection by up to 1.1 s, for a query in a cold plan search beside two loops per core. A lower limit of silence would report more live backends as unreachable.
+Rows that have waited in a buffer count as a response when their consumer takes them, which is an expected failure of `BackendResponseTest`. Backdating them [failed live backends](STR883-streaming-backend-counts-as-unreachable.md).
 A query that has read all it needs from the lost backend continues, and the check counts it as late if that takes over 5 s.
 
 **Cost.** An overloaded backend that is silent for 4 to 4.7 s now counts as unreachable ([KC8](KC8-silent-backend-counts-as-unreachable.md)).

@@ -36,6 +36,12 @@ executions of one statement start in order, but different statements take turns.
 One order for all plans of a template removed all 42 in the simulation, and was rejected. It puts the twin behind the same backlog instead of speeding the query up,
 and would put a fallback behind the stalled statements that it replaces.
 
+## A stall of one execution (HIST310)
+
+An independent record once had a query that took 12 times as long as its pinned twin, and two MongoDB queries of over 5 s. Neither has a script, so their causes are unproven.
+The factor matches the timeout: a stall that hits only one execution lasts for 12 times the expected time before a fallback starts.
+`FallbackScheduleTest.isolatedStallTakesAtMostThreeTimesThePinnedTwin` shows that in simulated time, and is expected to fail.
+
 ## Three seeds (KC17)
 
 None is a run above three times a measured plan under equal conditions.

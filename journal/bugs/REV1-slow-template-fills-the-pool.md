@@ -29,33 +29,24 @@ are limited only by `max_queued` and the role.
 
 ## Several slow templates
 
-Four views of 2 s filled a pool together, since none had half of it. Their long statements now count together (`SiteQueue.countLongStatements`).
-
-The sum of all templates' old queries is no evidence, because a backlog or a pause of a backend makes all of them old. So only statements that the queue itself sizes as long count,
-and only at a backend that keeps completing short ones. The connection must also have run eight short queries in a row, even during a backlog.
-Without that condition, one of three cold clusters that were stepped to 1,200 queries/s refused 13 queries by this rule, and 17 by that for one template.
-
-One planner and PostgreSQL on two cores, with a pool of 64, 100 look-ups and 10 slow queries a second for 24 s. Each column is one run.
-
-| | Before | After |
-|---|---|---|
-| Look-ups' p99 in the last 12 s | 11.3 s, and 1,080 were never sent | 11 ms |
-| Slow queries refused | 0 | 107 |
-| Queries refused around pauses of the lake of 2.5 and 3 s | Not run | 0 of 1,865 |
+Four views of 2 s fill a pool together, since none has half of it. An attempt counted the long statements of all templates together, at backends that kept completing short ones.
+With a pool of 64, 100 look-ups and 10 slow queries a second, it lowered the look-ups' p99 from 11.3 s to 11 ms in one run.
+It was undone, because it [refused ordinary reports](STR881-sum-of-slow-templates-refuses-reports.md).
 
 ## Open
 
-Three cases send the same messages as a workload that must be served, so a rule can only exchange one failure for the other:
+Four cases send the same messages as a workload that must be served, so a rule can only exchange one failure for the other:
 
 | Unprotected | Looks like |
 |---|---|
 | A pool of up to 16 connections, or one that is full from its start | As many clients with their own connections ([STR641](STR641-slow-template-rule-refuses-dashboards.md)) |
 | The first 30 s after a start or an outage | A cold backend, whose first statements are long too |
-| Several slow templates on a backend without short statements | A pause of that backend |
+| Several slow templates, none of which has half of the pool | Clients with their own connections that run different reports, or a pause of the backend |
+| A pool whose user has more connections elsewhere to that planner | One large pool with idle connections |
 
 The 30 s count from the planner's start, so a cold backlog that begins later or lasts longer can get refusals. Exempting it for its two minutes would leave a slow template unlimited for as long.
 A template that saturates its pool at under a second is not protected either.
 Admitted long queries still compete for the cores of a machine that all engines share. Nothing was measured at 1,200 queries/s.
 
-**Tests.** `TemplateAdmissionTest`, `SlowTemplateTest`, and `SiteQueueTest.slowTemplateLeavesItsPoolToTheOthers`, `severalSlowTemplatesLeaveTheirPoolToTheOthers` and `repeatedPausesCauseNoRefusal`.
-The small pool and the start are expected failures of `SiteQueueTest`.
+**Tests.** `TemplateAdmissionTest`, `SlowTemplateTest`, and `SiteQueueTest.slowTemplateLeavesItsPoolToTheOthers` and `repeatedPausesCauseNoRefusal`.
+The small pool, the start and several templates are expected failures of `SiteQueueTest`, and the second pool is one of `TemplateAdmissionTest`.

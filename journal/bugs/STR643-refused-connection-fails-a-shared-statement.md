@@ -8,10 +8,10 @@
 
 **Fix.** The error is an ordinary 53000 again, so each member runs its own statement next, as in 95c7bc85. In one run afterwards, on busy cores, 16 and 18% failed.
 
-A statement whose connection is refused now waits, in the order of arrival, for one that another session returns. A session that already has a connection runs its statements on that one in turn.
-With `CONNECTION LIMIT 6`, 40 clients and 150 queries a second, 146 of 1,123 failed before, and none of 1,204 afterwards.
+A session that already has a connection runs its statements on that one in turn, if the server refuses a further one.
 
-**Cost.** Each statement may first try to open a connection, and the wait counts as the backend's time. It ends with 53000 after 30 s, which also ends a cycle of waits over two backends.
-A planner to which the server gives no connection at all still reports 53000 at once.
+**Open.** A session without a connection gets 53000 at once. Waiting for another session's connection removed those errors on one backend (146 of 1,123 queries before, none of 1,204 afterwards),
+but [deadlocked on two](STR880-connection-waits-deadlock.md), and was undone.
 
-**Tests.** `PostgresConnectionTest.reportsARefusedConnectionAsTheFailureOfOneQuery` and `waitsForAnOpenConnectionIfTheServerRefusesAFurtherOne`.
+**Tests.** `PostgresConnectionTest.reportsARefusedConnectionAsTheFailureOfOneQuery` and `runsStatementsInTurnIfTheServerRefusesAFurtherConnection`.
+Expected to fail: `waitsForAnOpenConnectionIfTheServerRefusesAFurtherOne`.

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,7 @@ public final class Backend {
   private volatile boolean isMergingEnabled;
   private volatile @Nullable String unavailabilityReason;
   private volatile long recentRoundTripNanos;
-  private final AtomicLong lastResponseNanos = new AtomicLong(System.nanoTime());
+  private volatile long lastResponseNanos = System.nanoTime();
 
   public Backend(String name, Connector connector) {
     this.name = name;
@@ -153,7 +152,7 @@ public final class Backend {
 
   /** Returns the {@link System#nanoTime} of the backend's latest response to any statement. */
   public long getLastResponseNanos() {
-    return connector.findLastResponseNanos().orElse(lastResponseNanos.get());
+    return connector.findLastResponseNanos().orElse(lastResponseNanos);
   }
 
   /** Returns the duration of the fastest recent health check on this node; 0 before the first. */
@@ -166,7 +165,7 @@ public final class Backend {
   }
 
   void recordResponse(long nanos) {
-    lastResponseNanos.updateAndGet(known -> nanos - known > 0 ? nanos : known);
+    lastResponseNanos = nanos;
   }
 
   @Nullable StatementMerger getMerger() {

@@ -85,13 +85,8 @@ final class Statement implements BatchSink {
 
   @Override
   public void accept(Batch batch) {
-    recordResponse();
+    lease.getBackend().recordResponse(System.nanoTime());
     consumeBatch(batch);
-  }
-
-  /** Rows that waited in a buffer for their consumer do not prove that the backend still runs. */
-  private void recordResponse() {
-    lease.getBackend().recordResponse(System.nanoTime() - sinkNanos);
   }
 
   private void consumeBatch(Batch batch) {
@@ -214,7 +209,7 @@ final class Statement implements BatchSink {
       session.executeFragment(fragment.getFragment().remote().prepared(), arguments, this);
       long endNanos = System.nanoTime();
       isComplete = true;
-      recordResponse();
+      lease.getBackend().recordResponse(endNanos);
       StatementShape shape = fragment.getShape();
       if (shape != null) {
         shape.recordStatement(endNanos - startNanos - sinkNanos, rowCount);

@@ -3,6 +3,7 @@ package dev.shunter.executor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,9 +27,22 @@ class BackendResponseTest {
     }
   }
 
-  /** HIST311: the buffered rows of a frozen backend kept it available while they were consumed. */
+  /** STR883: the time in the consumer made the rows of a live backend count as old. */
   @Test
+  void everyBatchOfAStreamIsAResponse(@TempDir Path directory) {
+    assertThat(isAnyResponseBackdated(directory)).isFalse();
+  }
+
+  /** The buffered rows of a frozen backend reach the executor like those of a live one. */
+  @Test
+  @KnownBug(id = "HIST311", symptom = "a buffered batch counts as an earlier response")
   void responseTimeExcludesTheTimeInTheConsumer(@TempDir Path directory) {
+    assertThat(isAnyResponseBackdated(directory))
+        .as("a buffered batch counts as an earlier response")
+        .isTrue();
+  }
+
+  private static boolean isAnyResponseBackdated(Path directory) {
     try (var node = new TestNode(directory, TestNode.AMPLE_MEMORY)) {
       AtomicBoolean isBackdated = new AtomicBoolean();
       FakeConnector.Fragment bufferedRows =
@@ -40,7 +54,7 @@ class BackendResponseTest {
             }
           };
       node.runPlan(new PlanBuilder().createRemote("a", bufferedRows));
-      assertThat(isBackdated).isTrue();
+      return isBackdated.get();
     }
   }
 }

@@ -100,6 +100,20 @@ class FallbackScheduleTest {
         .isLessThanOrEqualTo(2 * schedule.getLowerBoundNanos());
   }
 
+  /** Only this execution stalls, so its pinned twin takes the expected time. */
+  @Test
+  @KnownBug(id = "HIST310", symptom = "the duration of the stalled query")
+  void isolatedStallTakesAtMostThreeTimesThePinnedTwin() {
+    long twinNanos = 100 * MILLISECOND_NANOS;
+    long fallbackNanos = twinNanos;
+    var schedule = new FallbackSchedule(FallbackSchedule.computeTimeout(twinNanos, true), 1, 0);
+    long dueNanos = schedule.getRemainingNanos(0, 0);
+    assertThat(schedule.tryStartFallback(dueNanos, (double) fallbackNanos, dueNanos)).isTrue();
+    assertThat(schedule.getDiscardedNanos() + fallbackNanos)
+        .as("the duration of the stalled query")
+        .isLessThanOrEqualTo(3 * twinNanos);
+  }
+
   @Test
   void timeoutCountsOnlyWithoutALaterCompletionAndExpires() {
     var timeouts = new RecentTimeouts();

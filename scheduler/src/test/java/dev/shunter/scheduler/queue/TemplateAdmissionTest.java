@@ -111,6 +111,18 @@ class TemplateAdmissionTest {
     assertThat(tryStartReport(firstConnection)).as("the last client is admitted").isTrue();
   }
 
+  /** A pool of 40 is full but for one connection, and a second pool of its user has 41 idle. */
+  @Test
+  @KnownBug(id = "HIST60", symptom = "the report takes the last connection")
+  void refusesASlowTemplateBesideALargerIdlePool() {
+    openConnections(41);
+    startQueries(REPORT, 39);
+    advanceMillis(2000);
+    assertThat(tryStartReport(firstConnection))
+        .as("the report takes the last connection")
+        .isFalse();
+  }
+
   /** STR881: clients with their own connections each run look-ups and then one of six reports. */
   @Test
   void admitsClientsThatRunDifferentReports() {

@@ -6,7 +6,11 @@
 
 **Cause.** A vote takes two syncs, and Ratis discards one that arrives after the election timeout of 2 to 3.1 s.
 
-**Fix.** `ElectionTimeout` adds twice the slowest recent vote or append to the timeout's upper bound, until the node follows a leader or for 30 s. The lower bound stays, because it sets the leader's heartbeat interval.
+**Fix.** `ElectionTimeout` adds the duration of the slowest recent vote to the timeout's lower bound, and twice that to its upper bound, until the node follows a leader or for 30 s.
+A leader keeps the lower bound, which sets its heartbeat interval, and extends the upper one by its slowest append. While votes are slow, a candidate refuses the pre-vote of one with an equal log and a later name.
+
+The first fix raised only the upper bound, and its test failed on a busy machine: some timeouts stayed too short, and both candidates kept splitting the vote. With votes of 3.2 s, two traced elections took 41 s.
+Ten now took 8 to 13 s.
 A backoff after each failed election was rejected: it would also slow the failover after an ordinary split vote.
 
 **Cost.** On slow disks the first election still fails. The class sets a private field of Ratis, and fails at the start if that is missing.

@@ -28,6 +28,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.impl.ElectionTimeout;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
@@ -80,9 +81,15 @@ final class PeerRpc implements RaftServerRpc {
   private byte[] handleRequestVote(byte[] payload) throws IOException {
     var request = RequestVoteRequestProto.parseFrom(payload);
     checkVote(request);
+    if (request.getPreVote()
+        && log.precedesCandidate(
+            request.getServerRequest().getRequestorId().toStringUtf8(),
+            convertPosition(request.getCandidateLastEntry()))) {
+      throw new IOException(server.getId() + " is the preceding candidate");
+    }
     long startNanos = System.nanoTime();
     RequestVoteReplyProto reply = server.requestVote(request);
-    log.getElectionTimeout().recordLatency(startNanos);
+    log.getElectionTimeout().getVoteLatency().recordRequest(startNanos);
     checkVote(request);
     // Ratis ignores a voter that reports an empty log, and the admission has made that decision.
     return reply.toBuilder().clearLastEntry().build().toByteArray();
@@ -98,7 +105,7 @@ final class PeerRpc implements RaftServerRpc {
         server.appendEntries(request.toBuilder().clearInitializing().build());
     checkAcknowledgement(reply.getServerReply(), request.getLeaderTerm());
     if (reply.getServerReply().getSuccess()) {
-      log.getElectionTimeout().clearLatency();
+      log.getElectionTimeout().clearLatencies();
     }
     return reply.toByteArray();
   }
@@ -240,8 +247,11 @@ final class PeerRpc implements RaftServerRpc {
         calls.startCall(
             peer, service, payload, TIMEOUT.plusSeconds(payload.length / MINIMUM_BYTES_PER_SECOND));
     if (service.equals(REQUEST_VOTE) || service.equals(APPEND_ENTRIES)) {
+      ElectionTimeout timeout = log.getElectionTimeout();
+      var latency =
+          service.equals(REQUEST_VOTE) ? timeout.getVoteLatency() : timeout.getAppendLatency();
       // Ratis interrupts this thread when the election times out.
-      var _ = call.thenRun(() -> log.getElectionTimeout().recordLatency(startNanos));
+      var _ = call.thenRun(() -> latency.recordRequest(startNanos));
     }
     return Calls.waitForResult(call, "the call to " + peer);
   }

@@ -155,6 +155,18 @@ public final class RaftLog<M> implements Closeable {
     return electionTimeout;
   }
 
+  /**
+   * Orders two candidates with equal logs by name, if random timeouts would not. They would grant
+   * each other's pre-votes, and split the vote.
+   */
+  boolean precedesCandidate(String name, LogPosition lastEntry) throws IOException {
+    return electionTimeout.areVotesSlow()
+        && admission.canCampaign()
+        && server.getDivision(GROUP_ID).getInfo().isCandidate()
+        && lastEntry.equals(getLastEntry())
+        && server.getId().toString().compareTo(name) < 0;
+  }
+
   RaftAdmission getAdmission() {
     return admission;
   }

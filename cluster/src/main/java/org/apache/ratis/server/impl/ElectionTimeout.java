@@ -8,10 +8,9 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
 
 /**
- * Widens the range of a Ratis server's election timeout by the latency of recent votes and appends,
- * which wait for a peer's disk. Ratis discards a vote that arrives after the timeout, and a leader
- * steps down after its upper bound. The lower bound stays, since it sets the heartbeat interval.
- * Thread-safe.
+ * Extends a Ratis server's election timeout by the latency of recent votes and appends, which wait
+ * for a peer's disk. Ratis discards a vote that arrives after the timeout, and a leader steps down
+ * after its upper bound. Thread-safe.
  */
 public final class ElectionTimeout implements DivisionProperties {
   /** Outlasts the longest interval between two elections. */
@@ -19,13 +18,40 @@ public final class ElectionTimeout implements DivisionProperties {
 
   private static final Duration MAXIMUM_LATENCY = Duration.ofSeconds(10);
 
+  private final RaftServerImpl server;
   private final DivisionProperties configured;
-  private long latencyNanos;
-  private long expiryNanos;
+  private final Latency voteLatency = new Latency();
+  private final Latency appendLatency = new Latency();
+
+  /** Ratis reads the lower bound first, and fails if the upper one is then below it. */
+  private static final ThreadLocal<Long> LOWER_EXTENSION_MILLIS = ThreadLocal.withInitial(() -> 0L);
+
+  /** The longest duration of the requests within {@link #RETENTION}. */
+  public static final class Latency {
+    private long latencyNanos;
+    private long expiryNanos;
+
+    /** Records a request that began at {@code startNanos}, and has just been answered. */
+    public synchronized void recordRequest(long startNanos) {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - startNanos >= latencyNanos || nowNanos - expiryNanos >= 0) {
+        latencyNanos = Math.min(nowNanos - startNanos, MAXIMUM_LATENCY.toNanos());
+        expiryNanos = nowNanos + RETENTION.toNanos();
+      }
+    }
+
+    private synchronized void clearRequests() {
+      latencyNanos = 0;
+    }
+
+    private synchronized long getMillis() {
+      return expiryNanos - System.nanoTime() > 0 ? TimeUnit.NANOSECONDS.toMillis(latencyNanos) : 0;
+    }
+  }
 
   /** Replaces the timeouts of {@code division}, which Ratis cannot reconfigure. */
   public ElectionTimeout(RaftServer.Division division) {
-    var server = (RaftServerImpl) division;
+    server = (RaftServerImpl) division;
     configured = server.properties();
     // Until then, Ratis reads the timeouts from its configuration.
     server.setFirstElection("the timeouts are replaced");
@@ -38,33 +64,41 @@ public final class ElectionTimeout implements DivisionProperties {
     }
   }
 
-  /** Records a request that began at {@code startNanos}, and has just been answered. */
-  public synchronized void recordLatency(long startNanos) {
-    long nowNanos = System.nanoTime();
-    if (nowNanos - startNanos >= getLatencyNanos()) {
-      latencyNanos = Math.min(nowNanos - startNanos, MAXIMUM_LATENCY.toNanos());
-      expiryNanos = nowNanos + RETENTION.toNanos();
-    }
+  public Latency getVoteLatency() {
+    return voteLatency;
+  }
+
+  public Latency getAppendLatency() {
+    return appendLatency;
   }
 
   /** Restores the configured range, so that a failure of the leader is noticed early. */
-  public synchronized void clearLatency() {
-    latencyNanos = 0;
+  public void clearLatencies() {
+    voteLatency.clearRequests();
+    appendLatency.clearRequests();
   }
 
-  private synchronized long getLatencyNanos() {
-    return expiryNanos - System.nanoTime() > 0 ? latencyNanos : 0;
+  /** Returns whether a vote outlasts the configured range, which then separates no candidates. */
+  public boolean areVotesSlow() {
+    return voteLatency.getMillis() > configured.maxRpcTimeoutMs() - configured.minRpcTimeoutMs();
+  }
+
+  /** A leader keeps the configured bound, which sets its heartbeat interval. */
+  @Override
+  public TimeDuration minRpcTimeout() {
+    long extensionMillis = server.getInfo().isLeader() ? 0 : voteLatency.getMillis();
+    LOWER_EXTENSION_MILLIS.set(extensionMillis);
+    return configured.minRpcTimeout().add(extensionMillis, TimeUnit.MILLISECONDS);
   }
 
   @Override
   public TimeDuration maxRpcTimeout() {
-    long extensionMillis = TimeUnit.NANOSECONDS.toMillis(2 * getLatencyNanos());
+    long latencyMillis =
+        Math.max(
+            voteLatency.getMillis(), server.getInfo().isLeader() ? appendLatency.getMillis() : 0);
+    long extensionMillis = Math.max(2 * latencyMillis, LOWER_EXTENSION_MILLIS.get());
+    LOWER_EXTENSION_MILLIS.remove();
     return configured.maxRpcTimeout().add(extensionMillis, TimeUnit.MILLISECONDS);
-  }
-
-  @Override
-  public TimeDuration minRpcTimeout() {
-    return configured.minRpcTimeout();
   }
 
   @Override

@@ -40,4 +40,4 @@ consumes a batch is not retried, since it may have taken a part of the batch.
 
 **Third fix.** A look-up waited for memory while another had passed the queue. Readers with a `LIMIT` or a key, of up to 1/32 of the heap each, now have a further 1/16 that scans cannot take.
 Wide scans, and larger look-ups, still wait for each other instead of failing, and keep their slots meanwhile. The delays above were not measured again.
-Tests: `ReaderMemoryPoolTest.admitsConcurrentLookUpsBesideAWideScan` and `limitsTheShareOfSmallSelectiveReaders`.
+Tests: `ReaderMemoryPoolTest.admitsConcurrentLookUpsBesideAWideScan` and `limitsTheShareOfSmallSelectiveReaders`. Expected to fail: `admitsConcurrentLargeLookUpsBesideAWideScan`.

@@ -4,10 +4,10 @@
 
 **Cause.** Only the directories' names were compared, and a second export or a backup has the same ones.
 
-**Fix.** Two such partitions are separate values if all their files store the directory's value as text, as those of Polars do. They also are if files in both share a UUID and none are equal:
-Spark and pandas use one id per write, and one write puts each row into one partition. A date with a suffix is never a value.
+**Fix.** Two such partitions are separate values if all their files store the directory's value as text, as those of Polars do. Two spellings also are if files in both share a UUID and none are equal:
+Spark and pandas use one id per write, and one write puts each row into one partition.
 
-**Cost.** A backup `k=8.bak/` passes for a value if each file of `k=8/` has since been edited under its generated name.
+**Failed attempt.** The UUID also excused a suffix, which [counted a backup twice](FILE856-backup-of-a-corrected-partition.md). Among numbers, `8.beta` from pandas or Spark needs a declaration again.
 
 **Still refused, with a declaration.** DuckDB's `data_0` and pyarrow's `part-0` without the stored column: one write leaves the same files as two exports of a month in two spellings.
 So are two partitions with exactly equal rows, as in the finder's script, since `cp -r` leaves the same files.

@@ -14,8 +14,8 @@ Skipping the wait for a new size or footer was rejected, since a second overwrit
 A complete file that its writer keeps open blocks queries, and fails them with 40001 from 30 s after its last write, unless it was [renamed](FILE812-renamed-open-file.md).
 
 **Second fix.** A writer on another machine, in another container or of another user is invisible, and so is one that was killed. What it leaves has the old footer.
-`BoundsCheckingReader` compares each value that a query reads with its chunk's minimum and maximum, and raises XX001 for one outside them. No intact file has such a value. Of the writers that were tried, one had [wrong statistics](FILE813-bounds-of-categoricals.md), which are now ignored.
-The check needs no memory of the earlier version, so it also works after a restart. It applies to local files whose last write was over 2 s after their creation, or that have no birth time, and ends for a chunk once all its rows have passed.
+`BoundsCheckingReader` compares each value that a query reads with its chunk's minimum and maximum, and raises XX001 for one outside them. An intact file has one only if its writer recorded wrong bounds. Those of [fastparquet](FILE813-bounds-of-categoricals.md) and [Polars](FILE855-nan-in-a-polars-file.md) are ignored.
+The check needs no memory of the earlier version, so it also works after a restart. It applies to local files whose last write was over 2 s after their creation, or whose directory shows no birth time distinct from its last change, and ends for a chunk once all its rows have passed.
 
 Refusing a file whose footer is unchanged after a write was rejected: `touch`, and a nightly export of unchanged data, look the same.
 

@@ -8,8 +8,8 @@
 
 **Fix.** A share's label such as `part` ends the version. A second date has 8, 12 or 14 digits, and does not precede the first date's year.
 
-Unlabelled numbers that end a name after two dates are shards if they count up from 0 or 1, which the times of several exports do not.
+**Failed attempt.** Unlabelled counters from 0 or 1 after two dates were read as shards, which [added up two runs of an export](FILE858-numbered-runs-of-an-export.md).
 
-**Still refused, with a declaration.** Such counters with a gap; a time with microseconds from 20:25 on that reads as a date; `orders_2023` beside `orders_20241230_20250105`.
+**Still refused, with a declaration.** Such counters; a time with microseconds from 20:25 on that reads as a date; `orders_2023` beside `orders_20241230_20250105`.
 
 **Test.** `FileNamingTest.ignoresNumbersDatesIdsAndPartitionValues` and `ExportDirectoryTest.servesFilesThatCannotOverlapAsOneTable`.

@@ -71,16 +71,12 @@ final class LakeConformanceTest extends ConnectorConformance {
       configuration.put("endpoint", "http://127.0.0.1:" + proxy.getPort());
       try (ConnectorHarness own = new ConnectorHarness("lake", configuration).discoverTables()) {
         own.readRowsFromCopies("SELECT sum(id), sum(pay) FROM payroll");
-        String limitedQuery = "SELECT pay FROM payroll LIMIT 1";
-        own.readRowsFromCopies(limitedQuery);
-        AtomicInteger requestCount = new AtomicInteger();
-        proxy.setInterceptor(
-            chunk -> {
-              requestCount.addAndGet(chunk.contains(".parquet HTTP") ? 1 : 0);
-              return true;
-            });
-        assertThat(own.readRows(limitedQuery)).hasSize(1);
-        assertThat(requestCount).as("FILE571").hasValueLessThan(5);
+        assertThat(countFileRequests(proxy, own, "SELECT pay FROM payroll LIMIT 1"))
+            .as("FILE571")
+            .isLessThan(5);
+        assertThat(countFileRequests(proxy, own, "SELECT count(*) FROM payroll"))
+            .as("FILE570: at most one request per file")
+            .isLessThanOrEqualTo(40);
         assertThatALookupPassesAStalledCheck(proxy, own);
         for (int id = 1; id <= 3; id++) {
           proxy.setRewriter(UnaryOperator.identity());
@@ -98,6 +94,20 @@ final class LakeConformanceTest extends ConnectorConformance {
         assertThatThrownBy(() -> own.readRows(count)).as("FILE570").hasMessageContaining("403");
       }
     }
+  }
+
+  /** Runs {@code query}, which returns one row, once its rows have been copied. */
+  private static int countFileRequests(CuttingProxy proxy, ConnectorHarness harness, String query)
+      throws Exception {
+    harness.readRowsFromCopies(query);
+    AtomicInteger requestCount = new AtomicInteger();
+    proxy.setInterceptor(
+        chunk -> {
+          requestCount.addAndGet(chunk.contains(".parquet HTTP") ? 1 : 0);
+          return true;
+        });
+    assertThat(harness.readRows(query)).hasSize(1);
+    return requestCount.get();
   }
 
   private static void denyObject(CuttingProxy proxy, int id) {

@@ -19,6 +19,7 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -224,6 +225,11 @@ final class ExportDirectoryTest extends DirectorySuite {
         "orders_jan-mar_2025 orders_feb-apr_2025",
         "2025-01-01_2025-01-31/part-0 2025-01-15_2025-02-15/part-0",
         "orders_20250101_20250201_0200 orders_20250101_20250201_0915",
+        "orders_202501_20250201_1 orders_202501_20250201_2",
+        "orders_2025-01-01_2025-01-02_00 orders_2025-01-01_2025-01-02_01",
+        "orders_2025-01-01_until_2025-01-07 orders_2025-01-02_until_2025-01-08",
+        "month=01/part-0 month=1/part-0 month=unknown/part-0",
+        "month=Jan/part-0 month=January/part-0 month=NULL/part-0",
         "orders_20250101_20250201T00 orders_20250101_20250201T01",
         "orders_20250101_20250201_02_00 orders_20250101_20250201_09_01",
         "2025/01/data_0 2025/part-0",
@@ -280,8 +286,7 @@ final class ExportDirectoryTest extends DirectorySuite {
         "orders_jan-mar_2025 orders_apr-jun_2025",
         "orders_2025-01_2025-06-01 orders_2025-02_2025-06-01",
         "store_1_20250101_20250131 store_2_20250115_20250215",
-        "orders_20250101_20250131_0 orders_20250101_20250131_1 orders_20250201_20250228_0",
-        "orders_2025-01-01_2025-01-31-0001 orders_2025-01-01_2025-01-31-0002",
+        "2025-01-01_2025-01-31/2025-01-01_2025-01-15 2025-01-01_2025-01-31/2025-01-16_2025-01-31",
         "HIVE_UNION_SUBDIR_1/000000_0 HIVE_UNION_SUBDIR_2/000000_0 000000_0",
         "day=1/HIVE_UNION_SUBDIR_1/000000_0 day=1/HIVE_UNION_SUBDIR_2/000000_0 day=2/000000_0",
         "orders_2025_01:id,__index_level_0__ orders_2025_02:id,added",
@@ -301,6 +306,15 @@ final class ExportDirectoryTest extends DirectorySuite {
   void servesFilesThatCannotOverlapAsOneTable(String files) throws Exception {
     List<String> paths = writeFiles(files);
     assertThat(readTables(connector)).containsExactly(Set.copyOf(paths));
+  }
+
+  /** FILE857. Only the meaning of the label distinguishes these names from overlapping ranges. */
+  @Test
+  @KnownBug(id = "FILE857", symptom = "ranges of dates overlap")
+  void servesFilesWithALabelledDateOfExport() throws Exception {
+    writeFiles("orders_2025-01-01_exported_2025-01-03 orders_2025-01-02_exported_2025-01-04");
+    assertThat(findReasons(connector)).isEmpty();
+    assertThat(readRows(connector, createScan(connector, "t"))).hasSize(2);
   }
 
   /** FILE560. These names could be values, so only the files show the copy. */

@@ -18,6 +18,7 @@ import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -85,7 +86,7 @@ final class WriterOutputTest extends DirectorySuite {
 
   /** FILE742. pandas and Spark name all files of one write after one id. */
   @ParameterizedTest
-  @CsvSource({"01, 1", "1.0, 1", "8.beta, 8", "100-XL, 100"})
+  @CsvSource({"01, 1", "1.0, 1"})
   void servesSimilarValuesOfOneWrite(String value, String otherValue) throws Exception {
     Path file = directory.resolve("t/k=" + value + "/" + JOB_FILE_NAME);
     Path otherFile = directory.resolve("t/k=" + otherValue + "/" + JOB_FILE_NAME);
@@ -102,9 +103,55 @@ final class WriterOutputTest extends DirectorySuite {
     assertThat(connector.discoverTables()).as("beside another write").isEmpty();
   }
 
-  /** FILE742. Polars stores the partition column. */
+  /** FILE856. A copy keeps the id in the file's name, and the original is then corrected. */
   @ParameterizedTest
-  @CsvSource({"01, 1", "8.beta, 8", "100-XL, 100"})
+  @ValueSource(strings = {"k=1.old", "k=1.orig", "k=1~", "k=1 - Copy", "k=1_old"})
+  void refusesABackupOfACorrectedPartition(String backupName) throws Exception {
+    for (String columns : List.of("", ", '1' AS k")) {
+      writeQuery(directory.resolve("t/k=1/" + JOB_FILE_NAME), "SELECT 25 AS v" + columns);
+      writeQuery(
+          directory.resolve("t/" + backupName + "/" + JOB_FILE_NAME), "SELECT 20 AS v" + columns);
+      writeQuery(directory.resolve("t/k=__HIVE_DEFAULT_PARTITION__/0.parquet"), "SELECT 1 AS v");
+      assertThat(findReasons(connector).get("t")).contains(backupName, "declare tables:");
+    }
+  }
+
+  /** FILE859. The last value shows that the column holds text. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'Jun', 'June', 'Eva'",
+        "'Jan', 'JAN', 'Eva'",
+        "'500', '500-XL', 'Panda'",
+        "'2000', '2000-123', '3000-456'",
+        "'2024', '2024-25', '2022-23'"
+      })
+  void servesSimilarValuesOfATextColumn(String values) throws Exception {
+    writeQuery(
+        directory.resolve("t"),
+        "SELECT hash(k) AS v, k FROM unnest([%s]) AS t(k)".formatted(values),
+        "PARTITION_BY k");
+    assertThat(readRows(connector, createScan(connector, "t"))).hasSize(3);
+  }
+
+  /** FILE859. */
+  @Test
+  void servesStoredDoublesThatResembleOneMonth() throws Exception {
+    writeQuery(
+        directory.resolve("t"),
+        "SELECT 1 AS v, unnest([2025.1, 2025.01])::DOUBLE AS k",
+        "PARTITION_BY k",
+        "WRITE_PARTITION_COLUMNS");
+    assertThat(readRows(connector, createScan(connector, "t")))
+        .containsExactlyInAnyOrder("1|2025.1", "1|2025.01");
+    writeQuery(directory.resolve("t/k=1/data_0.parquet"), "SELECT 2 AS v, 1::DOUBLE AS k");
+    writeQuery(directory.resolve("t/k=1.0/data_0.parquet"), "SELECT 2 AS v, 1::DOUBLE AS k");
+    assertThat(findReasons(connector).get("t")).contains("two spellings");
+  }
+
+  /** FILE742 and FILE859. Polars stores the partition column. */
+  @ParameterizedTest
+  @CsvSource({"01, 1", "8.beta, 8", "100-XL, 100", "2024-25, 2024", "2024-Q1, 2024"})
   void servesSimilarValuesThatTheFilesStore(String value, String otherValue) throws Exception {
     writeQuery(
         directory.resolve("t"),
@@ -121,12 +168,31 @@ final class WriterOutputTest extends DirectorySuite {
    */
   @Test
   void ignoresTheBoundsOfACategoricalOfFastparquet() throws Exception {
-    Files.write(
-        directory.resolve("t.parquet"),
-        Resources.toByteArray(Resources.getResource("fastparquet-categorical.parquet")));
-    Scan scan = createScan(connector, "t");
+    Scan scan = createResourceScan("fastparquet-categorical.parquet");
     assertThat(readRows(connector, new Filter(scan, LakeFixture.matchKeys(scan, "c", List.of(1L)))))
         .containsExactly("1");
+  }
+
+  /**
+   * FILE855. Polars 1.44.2 wrote {@code [1.0] * 400 + [-7.0, nan]} with {@code
+   * data_page_size=1024}, and recorded 1 as the minimum and the maximum.
+   */
+  @Test
+  void ignoresTheFloatingPointBoundsOfPolars() throws Exception {
+    Scan scan = createResourceScan("polars-nan.parquet");
+    assertThat(readRows(connector, scan)).hasSize(402);
+    assertThat(
+            readRows(connector, new Filter(scan, LakeFixture.matchKeys(scan, "v", List.of(-7.0)))))
+        .hasSize(1);
+  }
+
+  /** The file's times are those of an overwrite, so its values are compared with its bounds. */
+  private Scan createResourceScan(String resourceName) throws Exception {
+    Path file = directory.resolve("t.parquet");
+    Files.createFile(file);
+    Thread.sleep(Duration.ofMillis(2100));
+    Files.write(file, Resources.toByteArray(Resources.getResource(resourceName)));
+    return createScan(connector, "t");
   }
 
   private List<String> readTextMatches(Scan scan) {

@@ -360,7 +360,7 @@ public final class FileColumn {
     int leafIndex = leafIndexes.getFirst();
     List<ColumnOrder> orders = file.getMetadata().columnOrders();
     ColumnOrder order = orders == null || orders.isEmpty() ? null : orders.get(leafIndex);
-    if (file.hasCategoryBounds(getFirstChunk(rowGroupIndex))) {
+    if (file.hasUnreliableBounds(getFirstChunk(rowGroupIndex), type)) {
       order = ColumnOrder.UNKNOWN;
     }
     return new StatisticsDecoder(file.getLeafSchema(leafIndex), decoders.getFirst(), order);

@@ -23,6 +23,7 @@ import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -169,12 +170,16 @@ public final class ParquetFile {
   }
 
   /**
-   * Tests for a categorical of fastparquet, whose bounds follow the order of its categories. It
-   * gives no other column a dictionary.
+   * Tests for a chunk whose writer may have left values outside its bounds. Those of Polars omit
+   * each page that has a NaN. Those of a categorical of fastparquet, which gives no other column a
+   * dictionary, follow the order of its categories.
    */
-  boolean hasCategoryBounds(ColumnChunk chunk) {
-    return metadata.createdBy() != null
-        && metadata.createdBy().startsWith("fastparquet")
+  boolean hasUnreliableBounds(ColumnChunk chunk, Type type) {
+    String writer = Objects.requireNonNullElse(metadata.createdBy(), "");
+    if (writer.startsWith("Polars")) {
+      return type.kind().getStorage() == TypeKind.Storage.DOUBLE;
+    }
+    return writer.startsWith("fastparquet")
         && chunk.metaData().encodings().stream()
             .anyMatch(
                 encoding ->

@@ -17,7 +17,8 @@ final class DateRanges {
   /**
    * Two dates of one precision in the name of a file or its directory, as digits.
    *
-   * @param group the precision and the text before the dates, which can name a share of the dataset
+   * @param group the depth, the precision and the text before the dates, which can name a share of
+   *     the dataset
    */
   private record DateRange(DataFile file, String group, String start, String end) {}
 
@@ -64,9 +65,10 @@ final class DateRanges {
             .anyMatch(date -> Integer.parseInt(date.group(3)) > MONTH_COUNT);
     List<DateRange> ranges = new ArrayList<>();
     for (DataFile file : files) {
-      for (String name : file.object().path().substring(directory.length()).split("/", -1)) {
-        if (!DataPaths.isPartition(name) && canHoldRange(name)) {
-          addRange(file, normalizeDates(name, isMonthFirst), ranges);
+      String[] names = file.object().path().substring(directory.length()).split("/", -1);
+      for (int depth = 0; depth < names.length; depth++) {
+        if (!DataPaths.isPartition(names[depth]) && canHoldRange(names[depth])) {
+          addRange(file, depth, normalizeDates(names[depth], isMonthFirst), ranges);
         }
       }
     }
@@ -88,14 +90,14 @@ final class DateRanges {
     return year.find() && (year.find() || FileStems.CALENDAR_WORD.matcher(name).find());
   }
 
-  private static void addRange(DataFile file, String name, List<DateRange> ranges) {
+  private static void addRange(DataFile file, int depth, String name, List<DateRange> ranges) {
     MatchResult previous = null;
     for (Matcher date = DATE.matcher(name); date.find(); previous = date.toMatchResult()) {
       if (previous != null && DIGIT.matchesNoneOf(name.substring(previous.end(), date.start()))) {
         String start = DIGIT.retainFrom(previous.group());
         String end = DIGIT.retainFrom(date.group());
         if (start.length() == end.length() && start.compareTo(end) <= 0) {
-          String group = start.length() + "/" + name.substring(0, previous.start());
+          String group = depth + "/" + start.length() + "/" + name.substring(0, previous.start());
           ranges.add(new DateRange(file, group, start, end));
           return;
         }

@@ -15,7 +15,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,8 +112,7 @@ final class FileConflicts {
       Matcher copy = PARTITION_COPY.matcher(path);
       if (copy.lookingAt()
           && directories.stream().anyMatch(other -> other.startsWith(copy.group(1) + "/"))
-          && !partitionConflicts.isSeparateValue(
-              new PartitionConflicts.Copy(copy.group(), copy.group(1) + "/"))) {
+          && !partitionConflicts.storesValues(copy.group(), copy.group(1) + "/")) {
         throw createCopyConflict(copy.group(), copy.group(1) + "/", declareAllFiles());
       }
     }
@@ -155,7 +153,7 @@ final class FileConflicts {
           .asMap()
           .values()
           .forEach(namesakes -> rejectOtherPeriods(namesakes, nameOf));
-      rejectRepeatedPositions(removeLaterShards(files, nameOf), nameOf);
+      rejectRepeatedPositions(files, nameOf);
       rejectOverlappingRanges(files);
       rejectOtherColumns(files, nameOf);
     }
@@ -176,38 +174,9 @@ final class FileConflicts {
       throw createConflict(
           overlap.getFirst(),
           overlap.getLast(),
-          "may hold the same rows, since their ranges of dates overlap",
+          "may hold the same rows, since their ranges of dates overlap, unless the second date is that of the export",
           overlap.getLast()::equals);
     }
-  }
-
-  /**
-   * Keeps one file of each export whose names end in consecutive counters from 0 or 1. Other
-   * numbers after a second date may be the times of several exports.
-   */
-  private static List<DataFile> removeLaterShards(
-      Collection<DataFile> files, Function<DataFile, NameParts> nameOf) {
-    Map<Object, Map<String, DataFile>> shardsByExport = new HashMap<>();
-    for (DataFile file : files) {
-      NameParts name = nameOf.apply(file);
-      if (name.findFinalCounter() instanceof String counter) {
-        List<String> versions = name.getVersions();
-        shardsByExport
-            .computeIfAbsent(
-                List.of(name.getPosition(), versions.subList(0, versions.size() - 1)),
-                _ -> new HashMap<>())
-            .putIfAbsent(counter.replaceFirst("^0+(?=\\d)", ""), file);
-      }
-    }
-    Set<DataFile> laterShards = new HashSet<>();
-    for (Map<String, DataFile> shards : shardsByExport.values()) {
-      int counter = shards.containsKey("0") ? 0 : 1;
-      while (shards.containsKey(Integer.toString(counter))
-          && shards.get(Integer.toString(++counter)) instanceof DataFile next) {
-        laterShards.add(next);
-      }
-    }
-    return files.stream().filter(file -> !laterShards.contains(file)).toList();
   }
 
   /** Takes one file of each partition. */

@@ -83,9 +83,6 @@ final class NameParts {
   /** Whether the name has a year and a month, which another name may give without the century. */
   private final boolean hasMonthOfYear;
 
-  /** Whether the last of {@link #versions} is the only number after a second date. */
-  private boolean endsWithCounter;
-
   /**
    * Parses the path of {@code file} below {@code directory}.
    *
@@ -147,11 +144,6 @@ final class NameParts {
   /** Returns the numbers that may denote a version or a quantity. */
   List<String> getVersions() {
     return versions;
-  }
-
-  /** Returns the unlabelled number that ends the name after a second date, or null. */
-  @Nullable String findFinalCounter() {
-    return endsWithCounter ? versions.getLast() : null;
   }
 
   List<String> getIds() {
@@ -239,21 +231,17 @@ final class NameParts {
     boolean followsSecondDate = false;
     String firstYear = "";
     int versionEnd = -1;
-    int secondDateEnd = -1;
     for (Matcher run = RUN.matcher(text); run.find(); ) {
-      endsWithCounter = false;
       if (Character.isDigit(run.group().charAt(0))) {
         // A padded counter keeps one zero, so that it never reads as a date.
         String number =
             run.group().replaceFirst("^0+(?=\\d{4})", "0").replaceFirst("^0+(?=\\d{1,3}$)", "");
         // A second date ends a range, or is that of the export.
         // Neither precedes the first date's year.
-        Matcher date = FULL_DATE.matcher(text).region(run.start(), text.length());
-        if (followsDate && date.lookingAt() && run.group().compareTo(firstYear) >= 0) {
-          followsSecondDate = true;
-          secondDateEnd = date.end();
-        }
-        endsWithCounter = followsSecondDate && label == null && run.start() == secondDateEnd + 1;
+        followsSecondDate |=
+            followsDate
+                && FULL_DATE.matcher(text).region(run.start(), text.length()).lookingAt()
+                && run.group().compareTo(firstYear) >= 0;
         boolean continuesVersion =
             versionEnd >= 0 && run.start() == versionEnd + 1 && text.charAt(versionEnd) == '.';
         if (continuesVersion

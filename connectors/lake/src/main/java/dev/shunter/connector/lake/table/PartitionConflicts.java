@@ -7,6 +7,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Doubles;
 import dev.shunter.connector.lake.table.FileSummaries.Summary;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.type.Type;
@@ -23,6 +24,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds {@code name=value} directories with different names that may hold the same rows. */
@@ -44,7 +46,7 @@ public final class PartitionConflicts {
   /** A year and a month, an optional day, and an optional time that is midnight. */
   private static final Pattern DATE =
       Pattern.compile(
-          "((?:19|20)\\d\\d)[-_./](\\d\\d?)(?:[-_./](\\d\\d?))?(?:[ T]00:00[:.0]*(?:Z|\\+[:0]+)?)?");
+          "((?:19|20)\\d\\d)[-_./](0?[1-9]|1[0-2])(?:[-_./](\\d\\d?))?(?:[ T]00:00[:.0]*(?:Z|\\+[:0]+)?)?");
 
   /** The start of a suffix. Only a writer escapes a character, so {@code %} starts none. */
   private static final Pattern SUFFIX_START = Pattern.compile("[^\\p{L}\\d%]");
@@ -56,8 +58,6 @@ public final class PartitionConflicts {
   /** A number, followed by a slash and a suffix that has a word, a space or a parenthesis. */
   private static final Pattern NUMBER_WITH_SUFFIX = Pattern.compile("\\d+/.*(\\p{L}{2}|[ (]).*");
 
-  private static final Pattern NUMBER_WITH_ANY_SUFFIX = Pattern.compile("\\d+/.+");
-
   private final String directory;
   private final Map<DataFile, Summary> summaries;
   private final BiPredicate<DataFile, DataFile> contentTest;
@@ -65,6 +65,15 @@ public final class PartitionConflicts {
   /** By the path of each partition at any depth, its files by their relative paths. */
   private final Supplier<Map<String, Map<String, DataFile>>> partitionIndex =
       Suppliers.memoize(this::indexPartitions);
+
+  /** The paths, up to the value, of the partitions for which {@link #isPlainText} holds. */
+  private final Supplier<Set<String>> textPrefixes =
+      Suppliers.memoize(
+          () ->
+              partitionIndex.get().keySet().stream()
+                  .filter(this::isPlainText)
+                  .map(path -> path.substring(0, findValueStart(path)))
+                  .collect(Collectors.toSet()));
 
   /**
    * Takes the files of the table in {@code directory}.
@@ -111,8 +120,8 @@ public final class PartitionConflicts {
 
   /**
    * Returns a partition whose name is that of another with a suffix or in another case, or null.
-   * Any text can be a value, so unless the other is a number or a date, both must also have an
-   * equal file.
+   * Any text can be a value, so unless the other is a number or a date without text beside it, both
+   * must also have an equal file.
    */
   @Nullable Copy findCopy() {
     List<String> paths = partitionIndex.get().keySet().stream().sorted().toList();
@@ -125,17 +134,13 @@ public final class PartitionConflicts {
           candidates.add(new Copy(path, other));
         }
       }
-      for (Matcher suffix =
-              SUFFIX_START.matcher(path).region(findValueStart(path), path.length() - 1);
-          suffix.find(); ) {
-        Copy copy = new Copy(path, path.substring(0, suffix.start()) + "/");
-        if (partitionIndex.get().containsKey(copy.originalPath())) {
-          if ((copy.matches(DATE_WITH_SUFFIX) || copy.matches(NUMBER_WITH_SUFFIX))
-              && !isSeparateValue(copy)) {
-            return copy;
-          }
-          candidates.add(copy);
+      for (Copy copy : listExtensions(path)) {
+        if ((copy.matches(DATE_WITH_SUFFIX) || copy.matches(NUMBER_WITH_SUFFIX))
+            && !hasTextSibling(path)
+            && !storesValues(path, copy.originalPath())) {
+          return copy;
         }
+        candidates.add(copy);
       }
       for (Copy copy : candidates) {
         if (hasEqualFile(copy.path(), copy.originalPath())) {
@@ -146,14 +151,32 @@ public final class PartitionConflicts {
     return null;
   }
 
-  /** Tests whether the files show that a number with a suffix is a value, as 8.beta beside 8 is. */
-  boolean isSeparateValue(Copy copy) {
-    return copy.matches(NUMBER_WITH_ANY_SUFFIX)
-        && !copy.matches(DATE_WITH_SUFFIX)
-        && areSeparateValues(copy.path(), copy.originalPath());
+  /** Pairs {@code path} with each partition whose name it extends by a suffix. */
+  private List<Copy> listExtensions(String path) {
+    return SUFFIX_START
+        .matcher(path)
+        .region(findValueStart(path), path.length() - 1)
+        .results()
+        .map(suffix -> new Copy(path, path.substring(0, suffix.start()) + "/"))
+        .filter(copy -> partitionIndex.get().containsKey(copy.originalPath()))
+        .toList();
   }
 
-  /** Tests whether the files show that two spellings of a partition are values, as 01 and 1 are. */
+  private boolean hasTextSibling(String path) {
+    return textPrefixes.get().contains(path.substring(0, findValueStart(path)));
+  }
+
+  /** Tests for a value that is no number, date, month or NULL, and extends no other value. */
+  private boolean isPlainText(String path) {
+    String value = parseValue(path);
+    return Doubles.tryParse(value) == null
+        && !DATE.matcher(value).matches()
+        && !isCalendarWord(path)
+        && !DataFile.isNullValue(value, Type.BIGINT)
+        && listExtensions(path).isEmpty();
+  }
+
+  /** Tests whether two spellings of a partition are evidently values, as 01 and 1 can be. */
   boolean areSeparateValues(DataFile file, DataFile other) {
     String path = file.object().path();
     String otherPath = other.object().path();
@@ -163,25 +186,47 @@ public final class PartitionConflicts {
         otherPath.substring(0, otherPath.indexOf('/', start) + 1));
   }
 
-  /** One write, whose files share an id, puts each row into one partition. */
   private boolean areSeparateValues(String path, String otherPath) {
     return partitionIndex.get().containsKey(path)
         && partitionIndex.get().containsKey(otherPath)
         && parseColumnName(path).equals(parseColumnName(otherPath))
-        && ((storesText(path) && storesText(otherPath))
+        && (storesValues(path, otherPath)
+            || storesDifferentDoubles(path, otherPath)
+            || (isCalendarWord(path) && isCalendarWord(otherPath) && hasTextSibling(path))
+            // One write, whose files share an id, puts each row into one partition.
             || (!Collections.disjoint(collectIds(path), collectIds(otherPath))
                 && !hasEqualFile(path, otherPath)));
   }
 
-  /** Tests whether each file of a partition stores the directory's value as text. */
-  private boolean storesText(String path) {
-    TableColumn column = new TableColumn(parseColumnName(path), Type.TEXT, true);
-    return getFiles(path).values().stream()
-        .map(file -> requireNonNull(summaries.get(file)))
+  /** Tests whether each file of two partitions stores its directory's value as text. */
+  boolean storesValues(String path, String otherPath) {
+    return Stream.of(path, otherPath)
         .allMatch(
-            summary ->
-                summary.columns().contains(column)
-                    && !summary.independentNames().contains(column.name()));
+            partition ->
+                storesColumn(partition, Type.TEXT)
+                    && streamSummaries(partition)
+                        .noneMatch(
+                            summary ->
+                                summary.independentNames().contains(parseColumnName(partition))));
+  }
+
+  /** Tests for numbers such as 2025.1 and 2025.01, which also spell one month. */
+  private boolean storesDifferentDoubles(String path, String otherPath) {
+    return storesColumn(path, Type.DOUBLE)
+        && storesColumn(otherPath, Type.DOUBLE)
+        && Doubles.tryParse(parseValue(path)) instanceof Double value
+        && Doubles.tryParse(parseValue(otherPath)) instanceof Double otherValue
+        && !value.equals(otherValue);
+  }
+
+  private boolean storesColumn(String path, Type type) {
+    TableColumn column = new TableColumn(parseColumnName(path), type, true);
+    return partitionIndex.get().containsKey(path)
+        && streamSummaries(path).allMatch(summary -> summary.columns().contains(column));
+  }
+
+  private Stream<Summary> streamSummaries(String path) {
+    return getFiles(path).values().stream().map(file -> requireNonNull(summaries.get(file)));
   }
 
   private Set<String> collectIds(String path) {
@@ -220,6 +265,14 @@ public final class PartitionConflicts {
       }
     }
     return filesByPartition;
+  }
+
+  private static boolean isCalendarWord(String path) {
+    return FileStems.CALENDAR_WORD.matcher(parseValue(path)).matches();
+  }
+
+  private static String parseValue(String path) {
+    return DataFile.decodeEscapes(path.substring(findValueStart(path), path.length() - 1));
   }
 
   private static String parseColumnName(String path) {

@@ -8,6 +8,7 @@ import dev.shunter.connector.lake.parquet.ReaderMemoryPool.Reservation;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,15 @@ final class ReaderMemoryPoolTest {
     assertThatCode(() -> pool.createReservation(true).addBytes(10))
         .as("the second look-up")
         .doesNotThrowAnyException();
+  }
+
+  /** The second look-up exceeds the size of a small reader. */
+  @Test
+  @KnownBug(id = "FILE44", symptom = "out of memory")
+  void admitsConcurrentLargeLookUpsBesideAWideScan() {
+    Reservation _ = reserveBytes(256);
+    pool.createReservation(true).addBytes(100);
+    assertThatCode(() -> pool.createReservation(true).addBytes(33)).doesNotThrowAnyException();
   }
 
   @Test

@@ -75,8 +75,8 @@ final class LakeConformanceTest extends ConnectorConformance {
             .as("FILE571")
             .isLessThan(5);
         assertThat(countFileRequests(proxy, own, "SELECT count(*) FROM payroll"))
-            .as("FILE570: at most one request per file")
-            .isLessThanOrEqualTo(40);
+            .as("FILE570: one request per file, and those of the barrier")
+            .isLessThan(40 + 5);
         assertThatALookupPassesAStalledCheck(proxy, own);
         for (int id = 1; id <= 3; id++) {
           proxy.setRewriter(UnaryOperator.identity());

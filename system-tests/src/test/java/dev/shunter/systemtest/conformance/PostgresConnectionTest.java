@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.core.concurrent.ParallelTasks;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.SessionOptions;
@@ -47,7 +47,6 @@ final class PostgresConnectionTest {
         CREATE TABLE orders AS SELECT generate_series(1, 100) AS id;
         CREATE TABLE notes AS SELECT repeat('x', 3000000) || id AS note FROM generate_series(1, 20) id;
         CREATE TABLE labels AS SELECT text 'a' AS label;
-        CREATE VIEW delayed AS SELECT 1 AS id FROM pg_sleep(0.2);
         CREATE VIEW process AS SELECT pg_backend_pid() AS id;
         CREATE VIEW worker_limit AS SELECT current_setting('max_parallel_workers') AS value;
         CREATE VIEW connector_processes AS
@@ -166,11 +165,18 @@ final class PostgresConnectionTest {
   void runsStatementsInTurnIfTheServerRefusesAFurtherConnection() throws Exception {
     try (ConnectorHarness harness = createRoleHarness("narrow");
         BackendSession session = harness.openSession(false, 3)) {
-      BoundFragment read = harness.prepareQuery("TABLE delayed");
-      assertThat(read.readRows(session)).containsExactly("1");
+      BoundFragment read = harness.prepareQuery("TABLE labels");
+      assertThat(read.readRows(session)).containsExactly("a");
       List<BackendSession> sessions = occupyConnections(harness, "narrow");
-      ParallelTasks.runTasks(
-          3, 3, () -> {}, _ -> assertThat(read.readRows(session)).containsExactly("1"));
+      var secondRead = new FutureTask<>(() -> read.readRows(session));
+      // The first statement keeps its connection while the second one requests another.
+      read.executeIn(
+          session,
+          1,
+          _ ->
+              Uninterruptibles.joinUninterruptibly(
+                  Thread.startVirtualThread(secondRead), 2, SECONDS));
+      assertThat(secondRead.get()).containsExactly("a");
       sessions.forEach(BackendSession::close);
     }
   }

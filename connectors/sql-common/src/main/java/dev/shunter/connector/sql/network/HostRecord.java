@@ -1,12 +1,18 @@
 package dev.shunter.connector.sql.network;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** The address of the host that a backend's planners read, in the cluster's store. Thread-safe. */
+/**
+ * The address of the host that a backend's planners read, in the cluster's store. It applies only
+ * under the configured {@code host} with which it was recorded. Thread-safe.
+ */
 final class HostRecord {
   /** Moves the planner to a recorded host. */
   interface AddressListener {
@@ -23,6 +29,17 @@ final class HostRecord {
   /** The last state of the record that this planner has applied; null before the first. */
   private volatile @Nullable List<Primary> appliedRecord;
 
+  /** A record of another configured host, which this planner found at its start and removes. */
+  private volatile @Nullable List<Primary> obsoleteRecord;
+
+  /** A digest of the configured host, stored as the record's {@code systemId}. */
+  private final long configurationId;
+
+  HostRecord(Endpoint configuredHost) {
+    configurationId =
+        UUID.nameUUIDFromBytes(configuredHost.toString().getBytes(UTF_8)).getMostSignificantBits();
+  }
+
   void setStore(PrimaryStore newStore) {
     store = newStore;
   }
@@ -34,12 +51,16 @@ final class HostRecord {
     }
     synchronized (this) {
       List<Primary> recorded = current.getPrimaries();
-      if (!recorded.isEmpty() && appliedRecord == null) {
+      boolean isApplicable =
+          !recorded.isEmpty() && recorded.getFirst().systemId() == configurationId;
+      if (isApplicable && appliedRecord == null) {
         // The planner chose that address without the record.
         uncommittedAddress.set(null);
+      } else if (!recorded.isEmpty() && appliedRecord == null) {
+        obsoleteRecord = recorded;
       }
       // Any other change of this planner is later than the record.
-      if (!recorded.isEmpty() && !recorded.equals(appliedRecord) && !hasUncommittedAddress()) {
+      if (isApplicable && !recorded.equals(appliedRecord) && uncommittedAddress.get() == null) {
         listener.applyAddress(recorded.getFirst().host(), appliedRecord == null);
       }
       // An empty record of a store that is not writable may not be loaded yet.
@@ -54,19 +75,28 @@ final class HostRecord {
     uncommittedAddress.set(address);
   }
 
-  boolean hasUncommittedAddress() {
-    return uncommittedAddress.get() != null;
+  boolean hasUncommittedChange() {
+    return uncommittedAddress.get() != null || obsoleteRecord != null;
   }
 
-  /** Commits the proposed address, once the store is writable and its record was applied. */
+  /**
+   * Removes an obsolete record and commits the proposed address, once the store is writable and its
+   * record was applied.
+   */
   void commitAddress() {
     synchronized (commitLock) {
+      if (store instanceof PrimaryStore current
+          && current.isWritable()
+          && obsoleteRecord instanceof List<Primary> obsolete) {
+        var _ = current.replacePrimaries(obsolete, List.of());
+        obsoleteRecord = null;
+      }
       while (store instanceof PrimaryStore current
           && current.isWritable()
           && appliedRecord != null
           && uncommittedAddress.get() instanceof String address) {
         List<Primary> recorded = current.getPrimaries();
-        List<Primary> updated = List.of(new Primary(address, 0, 0, 0));
+        List<Primary> updated = List.of(new Primary(address, configurationId, 0, 0));
         if (recorded.equals(updated) || current.replacePrimaries(recorded, updated)) {
           uncommittedAddress.compareAndSet(address, null);
         }

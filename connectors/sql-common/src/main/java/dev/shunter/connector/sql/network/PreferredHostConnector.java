@@ -42,7 +42,7 @@ public final class PreferredHostConnector extends FailoverConnector
   private CompletableFuture<?> latestFailback = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> latestCommit = CompletableFuture.completedFuture(null);
   private boolean hasPreviousCheckFailed;
-  private final HostRecord hostRecord = new HostRecord();
+  private final HostRecord hostRecord;
 
   private PreferredHostConnector(
       String backendName,
@@ -51,6 +51,7 @@ public final class PreferredHostConnector extends FailoverConnector
       @Nullable FailbackPolicy failbackPolicy) {
     super(backendName, endpoints, connectorFactory);
     this.failbackPolicy = failbackPolicy;
+    hostRecord = new HostRecord(endpoints.getFirst());
   }
 
   /** Creates a connector that never leaves a responding host. */
@@ -142,7 +143,7 @@ public final class PreferredHostConnector extends FailoverConnector
             CompletableFuture.runAsync(
                 () -> returnToFirstHost(policy), createExecutor(FAILBACK_INTERVAL));
       }
-      if (latestCommit.isDone() && hostRecord.hasUncommittedAddress()) {
+      if (latestCommit.isDone() && hostRecord.hasUncommittedChange()) {
         latestCommit =
             CompletableFuture.runAsync(hostRecord::commitAddress, Thread::startVirtualThread);
       }

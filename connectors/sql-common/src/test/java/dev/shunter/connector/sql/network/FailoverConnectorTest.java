@@ -10,7 +10,6 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
-import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -112,6 +111,11 @@ final class FailoverConnectorTest {
   @Test
   void prefersTheRecordedHostToAFailoverThatPrecedesTheCatalog() {
     AtomicReference<Object> record = new AtomicReference<>();
+    AtomicReference<Object> otherRecord = new AtomicReference<>(List.of());
+    firstHostCheck = () -> {};
+    isFirstHostDiscoverable = true;
+    createTrackingConnector(createStore(otherRecord)).resetPrimary();
+    isFirstHostDiscoverable = false;
     PrimaryTrackingConnector connector = createTrackingConnector(createStore(record));
     firstHostCheck =
         () -> {
@@ -122,8 +126,26 @@ final class FailoverConnectorTest {
 
     firstHostCheck = () -> {};
     isFirstHostDiscoverable = true;
-    record.set(List.of(new Primary(FIRST_HOST, 0, 0, 0)));
+    record.set(otherRecord.get());
     assertThat(getCurrentHost(connector)).isEqualTo(FIRST_HOST);
+  }
+
+  /** PUB856. The operator swaps {@code host} and {@code failover_hosts}, and later undoes that. */
+  @Test
+  @Timeout(60)
+  void discardsTheRecordOfAnotherConfiguredHost() {
+    isFirstHostDiscoverable = true;
+    firstHostCheck = () -> {};
+    AtomicReference<Object> record = new AtomicReference<>(List.of());
+    PrimaryStore store = createStore(record);
+    assertThat(createTrackingConnector(store).resetPrimary()).isEqualTo(FIRST_HOST);
+
+    PrimaryTrackingConnector swapped = (PrimaryTrackingConnector) createConnector(2, 1);
+    swapped.setPrimaryStore(store);
+    assertThat(getCurrentHost(swapped)).isEqualTo("localhost:2");
+    while (!record.get().equals(List.of())) {
+      swapped.checkHealth();
+    }
   }
 
   /** Creates a store that is not writable while {@code record} is null. */
@@ -145,9 +167,14 @@ final class FailoverConnectorTest {
   }
 
   private Connector createConnector() {
+    return createConnector(1, 2);
+  }
+
+  private Connector createConnector(int port, int failoverPort) {
     return PreferredHostConnector.createConnector(
         "shop",
-        List.of(new Endpoint("localhost", 1, null), new Endpoint("localhost", 2, null)),
+        List.of(
+            new Endpoint("localhost", port, null), new Endpoint("localhost", failoverPort, null)),
         endpoint -> createProxy(Connector.class, (_, method, _) -> invokeOnHost(endpoint, method)));
   }
 

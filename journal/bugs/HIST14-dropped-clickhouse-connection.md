@@ -24,3 +24,4 @@ The last two cases are now fixed.
 - The discovery notices a proxy that replaces query ids. Statements then start with their id as a comment, which the probe finds in `system.processes`. Without that grant, such a connection still waits.
 
 **Test.** The former expected failure, and `ClickHouseRaceTest.repeatsTheStatementOfADroppedConnectionToAProxyThatAssignsQueryIds`.
+`repeatsTheStatementOfADroppedConnectionToSuchAProxyWithoutAGrantOnProcesses` is an expected failure.

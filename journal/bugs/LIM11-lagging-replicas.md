@@ -17,8 +17,9 @@
 
 None of these was run. clickhouse-local 26.7 has neither a Keeper nor an interserver port, conda-forge offered no server, and Debian's is 18.16. The tests use real shards whose replicas are unreplicated tables with different rows.
 
-**Cost.** A cluster with replicas needs the key, which leaves the accepted lag to the profile. A cluster without them needs `SELECT` on `system.clusters`, and a nested `Distributed` table always needs the key.
+**Cost.** A cluster with replicas needs the key, which leaves the accepted lag to the profile. A cluster without them needs a grant or [a probe](PUB900-clusters-without-a-grant.md), and a nested `Distributed` table always needs the key.
 If the server has a cluster with replicas, each discovery plans the views with unknown inputs. A new replica is noticed at the next discovery.
 Replicas stay unnoticed below a view on a shard, and below an unknown view that reads them in a scalar subquery or through `remote('a|b')`.
 
-**Test.** `ClickHouseReplicaTest.servesReplicasOnlyIfStaleReadsAreAllowed`, `servesShardsWithoutReplicasToAUserWhoMayListClusters` and `expandsAMacroInTheNameOfACluster`.
+**Test.** `ClickHouseReplicaTest.servesReplicasOnlyIfStaleReadsAreAllowed`, `servesShardsWithoutReplicas`, `expandsAMacroInTheNameOfACluster` and `skipsALaggingReplicaIfTheProfileLimitsItsDelay`.
+`noticesReplicasBelowAnUnknownView` is an expected failure.

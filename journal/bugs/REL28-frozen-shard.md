@@ -26,4 +26,4 @@ Each call of `cluster()` or `remote()` in a view now has a probe, which reads `s
 
 **Open.** `remote()` with a password, which ClickHouse hides; a view without the grant for `cluster()`, since the join would evaluate its subqueries ([REL43](REL43-slow-shard-probe.md)); random load balancing; and the 15 s with replicas.
 
-**Test.** `failsWhileTheShardOfAViewsTableFunctionOrOfAnotherEngineIsFrozen` replaces the expected failure. `failsWhileTheShardOfAViewIsFrozenWithoutTheClusterFunction` is a new one.
+**Test.** `failsWhileTheShardOfAViewsTableFunctionOrOfAnotherEngineIsFrozen` replaces the expected failure, with its limit of 5 s and the default configuration. `failsWhileTheShardOfAViewIsFrozenWithoutTheClusterFunction` is a new one, with 15 s.

@@ -61,7 +61,7 @@
     </searching_read_only>
     <with_constant_counters>
       <password/><profile>default</profile>
-      <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query></grants>
+      <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes</query></grants>
       <databases><system>
         <events><filter>event NOT IN ('OtherQueryTimeMicroseconds', 'MutationTotalParts', 'Merge')</filter></events>
         <processes><filter>query_kind = 'Select'</filter></processes>
@@ -73,12 +73,16 @@
     </without_counters>
     <unprivileged>
       <password/><profile>default</profile>
-      <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query></grants>
+      <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes</query></grants>
     </unprivileged>
     <dictionary_reader>
       <password/><profile>default</profile>
-      <grants><query>GRANT SELECT, dictGet ON database*.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query></grants>
+      <grants><query>GRANT SELECT, dictGet ON database*.*, SELECT ON system.events, SELECT ON system.processes</query></grants>
     </dictionary_reader>
+    <dictionary_listing>
+      <password/><profile>default</profile>
+      <grants><query>GRANT SELECT, dictGet ON database*.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.dictionaries</query></grants>
+    </dictionary_listing>
     <without_indexes><password/><profile>without_indexes</profile></without_indexes>
     <constrained><password/><profile>constrained</profile></constrained>
     <nonstandard><password/><profile>nonstandard</profile></nonstandard>
@@ -96,7 +100,7 @@
     </read_only_unlisted_view_policy>
     <unlisted_policy>
       <password/><profile>default</profile>
-      <grants><query>GRANT SELECT ON unlisted.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query><query>GRANT SELECT ON system.parts</query></grants>
+      <grants><query>GRANT SELECT ON unlisted.*, SELECT ON system.events, SELECT ON system.processes</query><query>GRANT SELECT ON system.parts</query></grants>
       <databases>
         <unlisted>
           <t><filter>k IN (SELECT k FROM unlisted.allowed)</filter></t>
@@ -117,7 +121,7 @@
     <ordered><password/><profile>ordered</profile></ordered>
     <tenant>
       <password/><profile>default</profile>
-      <grants><query>GRANT SELECT ON tenants.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query></grants>
+      <grants><query>GRANT SELECT ON tenants.*, SELECT ON system.events, SELECT ON system.processes</query></grants>
       <databases><tenants><t><filter>tenant = 'west'</filter></t></tenants></databases>
     </tenant>
     <merge_join><password/><profile>merge_join</profile></merge_join>
@@ -128,12 +132,12 @@
     </searching>
     <searching_without_parts>
       <password/><profile>default</profile>
-      <grants><query>GRANT SELECT ON searched.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query><query>GRANT SELECT ON system.row_policies</query></grants>
+      <grants><query>GRANT SELECT ON searched.*, SELECT ON system.events, SELECT ON system.processes</query><query>GRANT SELECT ON system.row_policies</query></grants>
       <databases><searched><t><filter>id IN (SELECT id FROM searched.notes WHERE hasAllTokens(body, 'late'))</filter></t></searched></databases>
     </searching_without_parts>
     <searching_without_policies>
       <password/><profile>default</profile>
-      <grants><query>GRANT SELECT ON searched.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query><query>GRANT SELECT ON system.parts</query></grants>
+      <grants><query>GRANT SELECT ON searched.*, SELECT ON system.events, SELECT ON system.processes</query><query>GRANT SELECT ON system.parts</query></grants>
       <databases><searched><t><filter>id IN (SELECT id FROM searched.notes WHERE hasAllTokens(body, 'late'))</filter></t></searched></databases>
     </searching_without_policies>
     <read_only_direct_join><password/><profile>read_only_direct_join</profile></read_only_direct_join>
@@ -145,7 +149,7 @@
     <unlisted_merge_policy>
       <password/>
       <profile>default</profile>
-      <grants><query>GRANT SELECT ON guarded.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query></grants>
+      <grants><query>GRANT SELECT ON guarded.*, SELECT ON system.events, SELECT ON system.processes</query></grants>
       <databases><guarded><merged><filter>k = 2</filter></merged></guarded></databases>
     </unlisted_merge_policy>
     <short_queries><password/><profile>short_queries</profile></short_queries>

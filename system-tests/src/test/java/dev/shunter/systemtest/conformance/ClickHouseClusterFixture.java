@@ -102,10 +102,22 @@ abstract class ClickHouseClusterFixture {
     Map<String, Object> configuration =
         new HashMap<>(
             Map.of("type", "clickhouse", "host", HOST, "port", port, "database", database));
-    // The cluster "main" has replicas.
-    configuration.put("allow_stale_reads", true);
     configuration.putAll(overrides);
     return new ConnectorHarness(ConformanceData.BACKEND, configuration).discoverTables();
+  }
+
+  ConnectorHarness createStaleReadHarness(String user) {
+    return createStaleReadHarness(Map.of("user", user));
+  }
+
+  /**
+   * Sets {@code allow_stale_reads}, which the clusters "main" and "mixed" need. So does any cluster
+   * for a user with {@code readonly = 1} and without a grant on {@code system.clusters}.
+   */
+  ConnectorHarness createStaleReadHarness(Map<String, Object> overrides) {
+    Map<String, Object> configuration = new HashMap<>(overrides);
+    configuration.put("allow_stale_reads", true);
+    return createHarness(configuration);
   }
 
   void executeOnAll(String... statements) throws Exception {

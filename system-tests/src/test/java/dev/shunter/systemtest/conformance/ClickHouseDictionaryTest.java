@@ -7,6 +7,7 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.SpareConnections;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +32,33 @@ final class ClickHouseDictionaryTest extends ClickHouseFixture {
         "default | DIRECT | TABLE 'invoices' | forwarded",
         "default | HASHED | TABLE 'invoices' | dictionary",
         "default | HASHED | QUERY 'SELECT k, v FROM @.invoices' | lookup",
-        "dictionary_reader | HASHED | TABLE 'invoices' | lookup"
+        "default | DIRECT | TABLE 'invoices' WHERE 'v > 0' | lookup",
+        "dictionary_listing | HASHED | DB 'hidden_@' TABLE 'invoices' | lookup",
+        "dictionary_reader | DIRECT | TABLE 'invoices' | lookup"
       })
   void rejectsALaterStateOfTheDictionary(String user, String layout, String source, String relation)
       throws Exception {
+    assertLaterStateIsRejected(user, layout, source, relation);
+  }
+
+  /** The user cannot see the reloads or the table, or only a default expression has the call. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "dictionary_reader | HASHED | TABLE 'invoices' | lookup",
+        "dictionary_listing | DIRECT | DB 'hidden_@' TABLE 'invoices' | lookup",
+        "default | DIRECT | TABLE 'invoices' | computed"
+      })
+  @KnownBug(id = "LIM12", symptom = "Expecting code to raise a throwable")
+  void rejectsALaterStateOfAnUntrackedDictionary(
+      String user, String layout, String source, String relation) throws Exception {
+    assertLaterStateIsRejected(user, layout, source, relation);
+  }
+
+  private void assertLaterStateIsRejected(
+      String user, String layout, String source, String relation) throws Exception {
     createDictionary(layout, source);
     try (ConnectorHarness own = createHarness(Map.of("user", user));
         BackendSession session = openSession(own, relation)) {
@@ -58,7 +82,8 @@ final class ClickHouseDictionaryTest extends ClickHouseFixture {
     "default, HASHED, dictionary, invoices",
     "default, DIRECT, lookup, orders",
     "default, DIRECT, dictionary, orders",
-    "dictionary_reader, HASHED, lookup, orders"
+    "dictionary_reader, HASHED, lookup, orders",
+    "dictionary_reader, HASHED, lookup, invoices"
   })
   void acceptsInsertsThatDoNotChangeTheDictionary(
       String user, String layout, String relation, String changedTable) throws Exception {
@@ -70,6 +95,36 @@ final class ClickHouseDictionaryTest extends ClickHouseFixture {
           "INSERT INTO @.orders VALUES (2, 2)", "INSERT INTO @." + changedTable + " VALUES (3, 3)");
       assertThat(own.prepareQuery("SELECT k FROM " + relation).readRows(session))
           .containsExactly("1");
+      session.verifySnapshot();
+    }
+  }
+
+  /** PUB855. Nothing changes the dictionaries or their tables. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "dictionary_reader | HASHED | DB 'hidden_@' TABLE 'invoices'",
+        "dictionary_reader | HASHED | QUERY 'SELECT k, v FROM @.invoices'",
+        "dictionary_reader | DIRECT | DB 'hidden_@' TABLE 'invoices'",
+        "dictionary_reader | DIRECT | QUERY 'SELECT k, v FROM hidden_@.invoices'",
+        "default | DIRECT | QUERY 'SELECT k, v FROM @.invoices'",
+        "default | DIRECT | TABLE 'invoices' WHERE 'v > 0'"
+      })
+  void readsTwoDictionariesBesideInsertsIntoAnotherTable(String user, String layout, String source)
+      throws Exception {
+    createDictionary(layout, source);
+    executeStatements(
+        formatDictionary("other", layout, source),
+        "CREATE VIEW @.combined AS SELECT k FROM @.lookup WHERE dictHas('@.other', k)");
+    try (ConnectorHarness own = createHarness(Map.of("user", user));
+        BackendSession session = openSession(own, "combined")) {
+      assertThat(own.readRows("SELECT k FROM dictionary JOIN other USING (k)"))
+          .containsExactly("1");
+      assertThat(own.prepareQuery("SELECT k FROM orders").readRows(session)).containsExactly("1");
+      executeStatement("INSERT INTO @.orders VALUES (2, 2)");
+      assertThat(own.prepareQuery("SELECT k FROM combined").readRows(session)).containsExactly("1");
       session.verifySnapshot();
     }
   }
@@ -116,15 +171,24 @@ final class ClickHouseDictionaryTest extends ClickHouseFixture {
     executeStatements(
         "INSERT INTO @.orders VALUES (2, 2)",
         "INSERT INTO @.invoices VALUES (2, 2)",
+        "INSERT INTO hidden_@.invoices VALUES (2, 2)",
         "SYSTEM RELOAD DICTIONARY @.dictionary");
+  }
+
+  private static String formatDictionary(String name, String layout, String source) {
+    return "CREATE DICTIONARY @.%s (k UInt64, v Int32) PRIMARY KEY k SOURCE(CLICKHOUSE(%s)) LAYOUT(%s())%s"
+        .formatted(name, source, layout, layout.equals("DIRECT") ? "" : " LIFETIME(0)");
   }
 
   private void createDictionary(String layout, String source) throws Exception {
     createDatabase(
         "CREATE TABLE @.orders (k UInt64, v Int32) ORDER BY k AS SELECT 1, 1",
         "CREATE TABLE @.invoices (k UInt64, v Int32) ORDER BY k AS SELECT 1, 1",
-        "CREATE DICTIONARY @.dictionary (k UInt64, v Int32) PRIMARY KEY k SOURCE(CLICKHOUSE(%s)) LAYOUT(%s())%s"
-            .formatted(source, layout, layout.equals("DIRECT") ? "" : " LIFETIME(0)"),
+        "CREATE DATABASE hidden_@",
+        "CREATE TABLE hidden_@.invoices ORDER BY k AS SELECT * FROM @.invoices",
+        formatDictionary("dictionary", layout, source),
+        "CREATE TABLE @.computed (n UInt64, k UInt64 ALIAS 1 + dictHas('@.dictionary', n)) ORDER BY n",
+        "INSERT INTO @.computed VALUES (0), (2)",
         "CREATE VIEW @.lookup AS SELECT number AS k FROM numbers(5) WHERE dictGet('@.dictionary', 'v', number) > 0",
         "CREATE VIEW @.called AS SELECT k FROM dictionary('@.dictionary')",
         "CREATE TABLE @.forwarded (k UInt64, v Int32) ENGINE = Dictionary('@.dictionary')",

@@ -115,9 +115,21 @@ final class ClickHouseRaceTest extends ClickHouseFixture {
   /** HIST14. */
   @Test
   void repeatsTheStatementOfADroppedConnectionToAProxyThatAssignsQueryIds() throws Exception {
+    assertRepeatedBehindIdAssigningProxy("default");
+  }
+
+  /** Neither a query id nor {@code system.processes} shows whether the statement runs. */
+  @Test
+  @KnownBug(id = "HIST14", symptom = "^java.util.concurrent.TimeoutException")
+  void repeatsTheStatementOfADroppedConnectionToSuchAProxyWithoutAGrantOnProcesses()
+      throws Exception {
+    assertRepeatedBehindIdAssigningProxy("without_counters");
+  }
+
+  private void assertRepeatedBehindIdAssigningProxy(String user) throws Exception {
     createDatabase("CREATE TABLE @.t ORDER BY k AS SELECT 'marker' AS k");
     try (CuttingProxy proxy = createIdAssigningProxy();
-        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort(), "user", user))) {
       AtomicBoolean isLost = new AtomicBoolean();
       proxy.setInterceptor(chunk -> !chunk.contains("marker") || isLost.getAndSet(true));
       // After 30 seconds, the server would close the connection itself.

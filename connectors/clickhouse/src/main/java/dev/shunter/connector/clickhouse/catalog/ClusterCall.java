@@ -29,10 +29,6 @@ record ClusterCall(String functionName, @Nullable String target, boolean hasPass
         .toList();
   }
 
-  boolean mayHaveReplicas(TableResolver tables) {
-    return target == null || tables.mayHaveReplicas(functionName, target);
-  }
-
   /** Returns null if the shards are unknown, or need the definition's password. */
   @Nullable ShardProbe createProbe(TableResolver tables) {
     if (target == null || (hasPassword && functionName.startsWith("remote"))) {
@@ -41,6 +37,7 @@ record ClusterCall(String functionName, @Nullable String target, boolean hasPass
     String query =
         "SELECT %s FROM %s(%s, system.one)"
             .formatted(Source.ScannedParts.REPLICA, functionName, quoteText(target));
-    return new ShardProbe(target, List.of(query), Set.of(), mayHaveReplicas(tables));
+    return new ShardProbe(
+        target, List.of(query), Set.of(), tables.mayHaveReplicas(functionName, target));
   }
 }

@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A dictionary whose source is the configured server.
  *
- * @param table null if the source has a query or a condition, which can read any table
+ * @param table null if the source has a query
+ * @param query that query, or a SELECT of the condition on {@code table}; null without either
  * @param isLoaded whether the dictionary holds all rows in memory, so that only a reload changes it
  */
-record LocalDictionary(@Nullable TableName table, boolean isLoaded) {
+record LocalDictionary(@Nullable TableName table, @Nullable String query, boolean isLoaded) {
   private static final String LITERAL = "'(?:[^'\\\\]|\\\\.)*+'";
   private static final Pattern SOURCE =
       Pattern.compile(" SOURCE\\(CLICKHOUSE\\(((?:" + LITERAL + "|[^')])*+)");
@@ -39,10 +40,18 @@ record LocalDictionary(@Nullable TableName table, boolean isLoaded) {
       return null;
     }
     TableName table =
-        arguments.get("TABLE") instanceof String name && !arguments.containsKey("WHERE")
+        arguments.get("TABLE") instanceof String name
             ? new TableName(arguments.getOrDefault("DB", relation.name().database()), name)
             : null;
-    return new LocalDictionary(table, !READING_LAYOUT.matcher(statement).find());
+    String query =
+        arguments.get("WHERE") instanceof String condition
+            ? "SELECT " + condition
+            : arguments.get("QUERY");
+    // ClickHouse replaces the placeholder with a condition on the keys.
+    return new LocalDictionary(
+        table,
+        query == null ? null : query.replace("{condition}", "1").replaceFirst(";\\s*$", ""),
+        !READING_LAYOUT.matcher(statement).find());
   }
 
   private static String parseValue(String text) {

@@ -12,6 +12,7 @@ import dev.shunter.connector.clickhouse.snapshot.SourceAccess.Route;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.connector.clickhouse.snapshot.UnlistedPolicies;
 import dev.shunter.connector.sql.RowCollector.Row;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.util.ArrayList;
@@ -182,7 +183,7 @@ final class SourceResolver {
             query -> !client.queryTextsIfGranted(query, 1).isEmpty());
     if (!isListed) {
       dictionaryWarnings.add(
-          "queries of the dictionary %s can get 40001 beside inserts; run in ClickHouse: %s"
+          "the dictionary %s is read outside the snapshot of a query, since its reloads are invisible; run in ClickHouse: %s"
               .formatted(
                   dictionary.name(),
                   client
@@ -320,6 +321,7 @@ final class SourceResolver {
     private final Set<SourceAccess> sources = new LinkedHashSet<>();
     private final Set<List<?>> visited = new HashSet<>();
     private boolean isBelowDefiner;
+    private boolean isBelowDictionary;
 
     Traversal(TableName root, List<TableDefinition> bypassedRelations) {
       this.root = root;
@@ -327,7 +329,7 @@ final class SourceResolver {
     }
 
     void addRelation(TableName name, Route route) {
-      if (!visited.add(List.of(name, route, isBelowDefiner))) {
+      if (!visited.add(List.of(name, route, isBelowDefiner, isBelowDictionary))) {
         return;
       }
       TableDefinition relation = tables.findDefinition(name);
@@ -410,26 +412,46 @@ final class SourceResolver {
       Source.LoadedDictionary loaded = new Source.LoadedDictionary(name);
       if (dictionary.isLoaded() && canListReloads(loaded)) {
         addSource(loaded, route);
-      } else if (dictionary.table() instanceof TableName table) {
-        // A query reads it once, and it then has no later state than an unchanged table.
-        addSource(new Source.External(reader), route);
+        return;
+      }
+      // A query reads it once, and it then has no later state than its unchanged tables.
+      addSource(new Source.External(reader), route);
+      if (!dictionary.isLoaded()) {
         addSource(definition.createSource(Aspect.COLUMNS), route);
-        addDictionaryTable(table, dictionary.isLoaded() || !isCalled);
-      } else {
-        addSource(new Source.Untracked(reader), route);
+        addDictionaryTables(dictionary, !isCalled);
       }
     }
 
     /** A dictionary does not share the storage snapshot of its statement. */
-    private void addDictionaryTable(TableName name, boolean isReadOnce) {
+    private void addDictionaryTables(LocalDictionary dictionary, boolean isReadOnce) {
       boolean wasBelowDefiner = isBelowDefiner;
+      boolean wasBelowDictionary = isBelowDictionary;
       isBelowDefiner = true;
-      boolean isAtomic =
-          isReadOnce
-              && tables.findDefinition(name) instanceof TableDefinition table
-              && table.isMergeTree();
-      addRelation(name, isAtomic ? Route.DICTIONARY : Route.INDIRECT);
+      isBelowDictionary = true;
+      if (dictionary.table() instanceof TableName name) {
+        boolean isAtomic =
+            isReadOnce
+                && tables.findDefinition(name) instanceof TableDefinition table
+                && table.isMergeTree();
+        addRelation(name, isAtomic ? Route.DICTIONARY : Route.INDIRECT);
+      }
+      if (dictionary.query() instanceof String query && isValidSubquery(query)) {
+        addQuery(query, Route.INDIRECT);
+      }
       isBelowDefiner = wasBelowDefiner;
+      isBelowDictionary = wasBelowDictionary;
+    }
+
+    /** Unlike a view's query, that of a dictionary is a string, which nothing has validated. */
+    private boolean isValidSubquery(String query) {
+      try {
+        var _ = tables.parseQuery(query);
+        return true;
+      } catch (BackendUnavailableException exception) {
+        throw exception;
+      } catch (SqlException _) {
+        return false;
+      }
     }
 
     private void addReplicas(TableDefinition versioned) {
@@ -516,6 +538,11 @@ final class SourceResolver {
     }
 
     private void addSource(Source source, Route route) {
+      // The dictionary's own external source covers the inputs whose changes are invisible.
+      if (isBelowDictionary
+          && (source instanceof Source.Untracked || source instanceof Source.External)) {
+        return;
+      }
       boolean isFilterIgnored =
           route == Route.VIEW
               && source.isOnShards()

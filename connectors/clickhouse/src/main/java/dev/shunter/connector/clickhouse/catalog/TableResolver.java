@@ -7,7 +7,9 @@ import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
+import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.error.SqlException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -141,9 +143,41 @@ final class TableResolver {
 
   /** Only the configured server's clusters are known, so a nested table may have replicas. */
   boolean mayHaveReplicas(TableDefinition distributed) {
-    return readShardTables(distributed).listTables().stream().anyMatch(TableDefinition::readsShards)
+    return isNested(distributed)
         || mayHaveReplicas(
             distributed.getFunctionName(), distributed.listEngineArguments().getFirst());
+  }
+
+  /** Tests whether a table on a shard of {@code distributed} reads shards too. */
+  boolean isNested(TableDefinition distributed) {
+    return readShardTables(distributed).listTables().stream()
+        .anyMatch(TableDefinition::readsShards);
+  }
+
+  boolean canListClusters() {
+    return isAcceptedByKey.computeIfAbsent(
+        "SELECT '' FROM system.clusters WHERE 0",
+        query -> client.isAccepted(query, "ACCESS_DENIED"));
+  }
+
+  /**
+   * Tests whether a query of shards returns at least one row, and only the text '1'. An error of
+   * ClickHouse counts as false.
+   */
+  boolean isConfirmedByShards(TableDefinition relation, String query) {
+    return runProbe(
+        relation,
+        query,
+        () -> {
+          try {
+            List<Row> rows = client.queryTexts(query, 1);
+            return !rows.isEmpty() && rows.stream().allMatch(row -> row.getString(0).equals("1"));
+          } catch (BackendUnavailableException exception) {
+            throw exception;
+          } catch (SqlException _) {
+            return false;
+          }
+        });
   }
 
   /**

@@ -158,6 +158,24 @@ public final class ServerSettings {
   private static final Map<String, String> EXACT_HINTS =
       parseSettings("enable_parallel_replicas=0");
 
+  /**
+   * The configured server sends these to the shards, but disables parallel replicas if no shard of
+   * the cluster has a second one. Otherwise it adds the cluster's name. The value 2 forbids other
+   * reasons to disable them, and the unusual limit shows that a shard has accepted the settings.
+   */
+  private static final Map<String, String> REPLICA_PROBE =
+      Map.of(
+          "enable_parallel_replicas", "2",
+          "max_parallel_replicas", "997",
+          "cluster_for_parallel_replicas", "");
+
+  /** On a shard, returns the name '1' if {@link #REPLICA_PROBE} has found no second replica. */
+  public static final String REPLICA_PROBE_QUERY =
+      """
+      SELECT result AS name FROM (SELECT toString(countIf(NOT readonly AND max IS NULL AND (name, value) IN (
+          ('enable_parallel_replicas', '0'), ('max_parallel_replicas', '997'),
+          ('cluster_for_parallel_replicas', ''))) = 3) AS result FROM system.settings)""";
+
   /** For a small scan, these cost more than they save (journal/clickhouse-statements.md). */
   private static final Map<String, String> SMALL_SCAN =
       parseSettings("use_statistics=0 query_plan_remove_unused_columns=0");
@@ -341,6 +359,16 @@ public final class ServerSettings {
    */
   public String formatProbeTimeout() {
     return isChangeable("max_execution_time_leaf") ? ", max_execution_time_leaf = 1" : "";
+  }
+
+  /** Formats the end of a SETTINGS clause for {@link #REPLICA_PROBE_QUERY}; null if forbidden. */
+  public @Nullable String formatReplicaProbeSettings() {
+    return REPLICA_PROBE.keySet().stream().allMatch(this::isChangeable)
+        ? REPLICA_PROBE.entrySet().stream()
+            .map(setting -> ", " + setting.getKey() + " = " + quoteText(setting.getValue()))
+            .sorted()
+            .collect(joining())
+        : null;
   }
 
   /** Tests whether a statement may assign {@code join_algorithm}. */

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 public final class SessionSnapshot {
 
   static final String REMEDY =
-      "insert in larger batches, declare version_columns for append-only tables, or give a ClickHouse user with readonly = 1 the setting readonly = 2";
+      "insert in larger batches, declare version_columns for append-only tables, list a DIRECT or CACHE dictionary in external_tables, or give a ClickHouse user with readonly = 1 the setting readonly = 2";
   static final String OTHER_STATEMENTS =
       "statements other than SELECT and INSERT, mutations or merges";
 

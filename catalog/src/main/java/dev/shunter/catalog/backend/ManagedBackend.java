@@ -8,6 +8,7 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FactRecordingConnector;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
+import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.Backend;
 import java.time.Duration;
@@ -29,6 +30,7 @@ final class ManagedBackend implements AutoCloseable {
   final TableDiscovery discovery;
   final HealthMonitor health;
   private final StagedStores stores = new StagedStores();
+  private final @Nullable Thread hostRecordRemoval;
   private volatile BackendConfiguration configuration;
 
   /**
@@ -50,10 +52,14 @@ final class ManagedBackend implements AutoCloseable {
     if (backend.getConnector() instanceof FactRecordingConnector connector) {
       connector.setFacts(stores.wrapFacts(new BackendFacts(name, catalogStore, cluster)));
     }
+    PrimaryStore primaryStore =
+        stores.wrapPrimaryStore(
+            new CatalogPrimaryStore(catalogStore, name, cluster.createRecoveryTest()));
     if (backend.getConnector() instanceof PrimaryTrackingConnector connector) {
-      connector.setPrimaryStore(
-          stores.wrapPrimaryStore(
-              new CatalogPrimaryStore(catalogStore, name, cluster.createRecoveryTest())));
+      connector.setPrimaryStore(primaryStore);
+      hostRecordRemoval = null;
+    } else {
+      hostRecordRemoval = UnusedHostRecord.startRemoval(primaryStore);
     }
     backend.enableMerging();
     backend.getQueue().recordRecovery();
@@ -187,6 +193,9 @@ final class ManagedBackend implements AutoCloseable {
 
   @Override
   public void close() {
+    if (hostRecordRemoval != null) {
+      hostRecordRemoval.interrupt();
+    }
     health.close();
     discovery.close();
     backend.getCopies().setByteLimit(0);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.configuration.ConfigurationLoader;
+import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import dev.shunter.server.store.InMemoryDefinitionStore;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The background tasks of one backend. */
 class ManagedBackendTest {
   private final MemoryBackend engine = new MemoryBackend();
+  private final CatalogStore catalogStore = new CatalogStore(new InMemoryDefinitionStore());
   @TempDir Path directory;
 
   /** ADM6. */
@@ -72,6 +74,17 @@ class ManagedBackendTest {
     }
   }
 
+  /** PUB856. */
+  @Test
+  void removesTheRecordedHostOfABackendWithoutFailoverHosts() throws Exception {
+    CatalogPrimaryStore store = new CatalogPrimaryStore(catalogStore, "sales", () -> true);
+    assertThat(store.replacePrimaries(List.of(), List.of(new Primary("replica:8123", 7, 0, 0))))
+        .isTrue();
+    try (ManagedBackend _ = createBackend()) {
+      waitUntil(() -> assertThat(store.getPrimaries()).isEmpty());
+    }
+  }
+
   private ManagedBackend createBackend() throws Exception {
     return createBackend(_ -> {});
   }
@@ -82,7 +95,7 @@ class ManagedBackendTest {
         "sales",
         new ConfigurationLoader(file, List.of(engine)).loadConfiguration().backends().get("sales"),
         new ClusterState(() -> true, _ -> Collections.emptySortedSet()),
-        new CatalogStore(new InMemoryDefinitionStore()),
+        catalogStore,
         false,
         onTablesChanged);
   }

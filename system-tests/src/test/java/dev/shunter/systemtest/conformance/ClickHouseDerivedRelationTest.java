@@ -301,7 +301,8 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
         "CREATE TABLE @.t (k Int32, a Int32) ENGINE = SummingMergeTree ORDER BY k",
         "CREATE TABLE @.d AS @.t ENGINE = Distributed(local_shards, @, t)",
         "CREATE TABLE @.above " + definition);
-    try (ConnectorHarness own = createHarness(Map.of("allow_stale_reads", true))) {
+    boolean isNested = definition.endsWith(" d)");
+    try (ConnectorHarness own = createHarness(Map.of("allow_stale_reads", isNested))) {
       executeStatements("ALTER TABLE @.t ADD COLUMN b Int32", "INSERT INTO @.t VALUES (1, 0, 1)");
       String query = "SELECT DISTINCT k FROM above";
       assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("has changed");
@@ -411,7 +412,8 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
         "CREATE TABLE @.complete_merged AS @.t ENGINE = Merge(@, '^t$')",
         "CREATE TABLE @.called (k Int32, a Int32) AS cluster(local_shards, @, t)",
         "CREATE TABLE @.above " + definition);
-    try (ConnectorHarness own = createHarness(Map.of("allow_stale_reads", true))) {
+    boolean isNested = definition.endsWith(" sharded)");
+    try (ConnectorHarness own = createHarness(Map.of("allow_stale_reads", isNested))) {
       assertThat(own.readRows("SELECT DISTINCT k FROM above ORDER BY k")).containsExactly("1", "3");
     }
   }
@@ -451,8 +453,9 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     executeStatements(
         "CREATE TABLE @.complete AS @.t ENGINE = Distributed(local_shards, @, t)",
         "CREATE TABLE @.above " + definition);
+    boolean isNested = definition.endsWith(" complete)");
     try (ConnectorHarness own =
-        createHarness(Map.of("allow_stale_reads", true, "user", "read_only"))) {
+        createHarness(Map.of("allow_stale_reads", isNested, "user", "read_only"))) {
       assertThat(own.readRows("SELECT DISTINCT k FROM above ORDER BY k")).containsExactly("1", "3");
     }
   }

@@ -17,6 +17,25 @@ No measured query failed, and none of about 65,000 checked answers per run was w
 Every run of the fixed build resembles the slow first run of the release: queries read more rows from the backends, so fewer are served from copies after 45 s of warm-up.
 The fixes were not measured one by one. The refusals come from the admission by template, and are a [known issue](../README.md#known-issues).
 
+## Later commits
+
+The same command and kind of machine. Three alternating runs of `23dba7c7` had p50 61 ms (53 to 149), p99 1,750 (1,639 to 2,509), 21.7 ms of CPU per query (21.2 to 22.7) and no refusal.
+Beside it, `95c7bc85` had 33 (27 to 59), 529 (423 to 979) and 17.8 (15.1 to 23.1), and one refusal in a warm-up.
+
+`a0b53600` has further fixes in all areas, among them [pieces by SHA-256](bugs/COPY660-dispatch-mix-is-slower.md). It is no faster than `23dba7c7`, and may be slower; those two never alternated.
+
+| Run | Commit | p50, ms | p99 | Rows read per query | CPU per query, ms | Of that, MongoDB | ClickHouse | S3 | Planners | Errors in the warm-up | Wait for the host's CPUs, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 95c7bc85 | 33 | 811 | 208 | 17.9 | 3.8 | 3.8 | 1.2 | 7.0 | 0 | 55 |
+| 2 | a0b53600 | 97 | 3,530 | 1,846 | 22.8 | 5.2 | 6.5 | 1.8 | 7.4 | 3 | 95 |
+| 3 | 95c7bc85 | 57 | 2,438 | 881 | 23.2 | 8.5 | 3.4 | 1.0 | 7.4 | 355 | 29 |
+| 4 | a0b53600 | 1,529 | 7,964 | 2,574 | 25.9 | 5.7 | 8.2 | 1.9 | 7.9 | 0 | 8 |
+| 5 | 95c7bc85 | 28 | 445 | 196 | 15.9 | 3.0 | 3.6 | 1.3 | 6.1 | 0 | 18 |
+| 6 | a0b53600 | 67 | 2,323 | 1,449 | 22.3 | 4.8 | 6.0 | 2.0 | 7.5 | 0 | 5 |
+
+No measured query failed, and no checked answer was wrong. The warm-up of run 3 collapsed: its median reached 70 s, 317 queries got no response and 38 got 53000.
+A script read the planners' metrics every 2 s in all six runs. [HIST31](bugs/HIST31-refusals-in-a-cold-cluster.md) has the runs without a warm-up.
+
 ## The figures that this replaces
 
 | Dispatch mix | First run, commit `cad4bbc5` | Commit `165b13d7` | `38670cd3`, run alternately |

@@ -10,4 +10,6 @@
 
 **Cost.** Earlier measurements gave over a second for each mutation of a part of 1.5 million rows. Queries of that table send statements meanwhile.
 
+**Later.** That cost was too high, so [COPY660](COPY660-dispatch-mix-is-slower.md) divides parts again, by SHA-256.
+
 **Tests.** `ClickHouseCopyTest.noticesAMutationToAValueWithTheSameHash`. `ClickHousePartTest.loadsAllOfAPartThatAMutationChanges` replaces the test of the pieces.

@@ -1,6 +1,6 @@
 # COPY660: the dispatch mix is slower than in 95c7bc85, and its warm-up has refusals
 
-**State.** Open. Two small causes are fixed; the main cause is inferred, not shown.
+**State.** Open. Three causes are fixed, and one of them was isolated on 4 cores. On 32 cores the mix is [still slower](../cost-of-the-fixes.md#later-commits), and shows no gain from them.
 
 **Found by** alternating runs of `bench peak --engines real --scale 1 --mix dispatch --seed 61 --warm-up 45 --duration 20 --profile 0` on 32 free cores.
 
@@ -42,12 +42,39 @@ Neo4j's further misses are unexplained. The shared cores make these runs too noi
 ## Causes
 
 - **Fixed:** needless repeats after net changes ([COPY661](COPY661-repeat-after-net-changes.md)), and after a garbage collection ([COPY662](COPY662-repeat-after-a-collection.md)).
-- **Probably the main one, and kept:** since [COPY10](COPY10-hash-of-pieces.md), a mutated ClickHouse part is loaded whole. The writers mutate 1.5 million shipments every 5 s, and 5 million charges every 10 s.
-  Three planners that hold both tables would read about 2,000 rows per query for that. The [first run of this mix](../dispatch-mix.md), before parts were divided, looked alike: p50 296 ms, p99 5,468 ms, MongoDB 6.3 ms and ClickHouse 4.8 ms.
-  No run isolated this cause. The division is cheap only with a hash that can collide.
+- **Fixed:** since [COPY10](COPY10-hash-of-pieces.md), a mutated ClickHouse part was loaded whole; see below.
 - **Kept:** a barrier of over 50 ms is repeated for each set of tables (COPY301), also if load is the reason. A limit that follows recent durations was not built:
   a table that is locked repeatedly would raise it, and delay the other tables again.
 - **Kept:** a query's wait for a feed now includes the decoding and application of the changes (COPY306).
-- **The refusals** follow the documented rule for slow templates, which starts 30 s after a planner does. The rule is unchanged.
+- **Kept, and not isolated:** S3 takes 0.6 ms more per query, probably for the checks of rights.
+- **Open:** on 32 cores ClickHouse takes 6.0 to 8.2 ms per query instead of 3.4 to 3.8, and most slow queries wait in its queue. By calculation, the digests take about 0.8 ms of that. The rest is untraced.
+- **The refusals** are those of [HIST31](HIST31-refusals-in-a-cold-cluster.md).
 
-**Test.** None for the rate, which needs 32 free cores.
+## Pieces by SHA-256
+
+The writers mutate 1.5 million shipments every 5 s. While that part was loaded again, queries sent statements. Some best-known plans scan all shipments, so each of those transferred 1.5 million rows.
+That, and not the loads, is the rise in rows per query: the counter omits loads.
+
+One planner, all engines and the driver on 4 cores of a busy host, at scale 1 and 60 queries/s. Statements and reads are ClickHouse's, over 45 s of warm-up and 30 s of measurement. Each cell lists all runs.
+
+| Build | Statements | Reads of copies | Rows per query | p50, ms |
+|---|---|---|---|---|
+| `c60665fa` | 2,209; 1,895 | 1,211; 1,353 | 15,654; 9,410 | 230; 311 |
+| With pieces, and the other fixes of that moment | 383; 281; 655; 823 | 3,007; 3,102; 2,874; 2,773 | 794; 421; 165; 2,690 | 32; 29; 54; 21 |
+| `95c7bc85` | 310; 301; 234; 271 | 3,141; 2,974; 3,424; 3,373 | 583; 182; 377; 487 | 20; 20; 16; 16 |
+
+A fifth run with pieces overloaded in its warm-up and had a p50 of 100 ms.
+
+**Fix.** A mutated part is divided into pieces of 32,768 offsets again. `PieceDigest` encodes each row without ambiguity, and ClickHouse computes one SHA-256 over the rows of each piece in their order. Only pieces with another digest are loaded.
+A piece with a string of over 64 bytes is loaded after every change of its part, which bounds ClickHouse's memory. So is a part with a structured column, or whose digest fails.
+
+| Rejected | Reason |
+|---|---|
+| The extent from `system.mutations` | `KILL MUTATION` and the cleanup remove entries of mutations that were applied |
+| SHA-256 for each row | About 45 µs per call |
+| A sum of rows' hashes | A writer can choose rows whose sums collide |
+| An array and a digest for each column | 1,435 ms against 265 for `cityHash64` |
+
+**Cost.** For each mutation and planner, ClickHouse takes 0.6 to 1.4 s of CPU on a busy host for these tables, which is 2 to 3 times that of `cityHash64`. A statement holds about 64 MB of encoded rows, and copies of them.
+
+**Tests.** `ClickHousePieceTest`. None for the rate, which needs 32 free cores.

@@ -77,6 +77,38 @@ class DroppedDefinitionsTest {
     }
   }
 
+  /** USER874 */
+  @Test
+  void completesAReplacementThatWasRefusedAfterItsRemoval() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3);
+        var admin = connectAdmin(cluster)) {
+      forkDefinitions(cluster, admin);
+      cluster.stopNode(1);
+      cluster.stopNode(2);
+      cluster.repairLinks();
+      for (int index = 3; index < 5; index++) {
+        Member added = cluster.configureMember();
+        cluster.startNode(index, new CountingMachine(), Set.of("node1", "node2"));
+        admin.addMember(added);
+      }
+      cluster.stopNode(4);
+      waitUntil("node4 is unreachable", () -> cluster.getNode(0).listReachablePeers().size() == 1);
+      cluster.startNode(1);
+      cluster.waitForRefusal(1, "is not a member of the cluster of node0");
+      Member returning = cluster.getMembers().get(1);
+      assertThatThrownBy(() -> admin.replaceMember("node4", returning, createCheck(keys)))
+          .hasMessageContainingAll("node4 was removed", "--discard-account-changes");
+
+      admin.replaceMember("node4", returning);
+
+      assertThat(admin.listMembers())
+          .extracting(status -> status.member().name())
+          .containsExactly("node0", "node3", "node1");
+      assertThatThrownBy(() -> admin.replaceMember("node9", returning))
+          .hasMessageContaining("node9 is not among the members");
+    }
+  }
+
   /** OPS623 */
   @Test
   void keepsTheClusterThatHasTheRevocationAlthoughBothHaveChanges() throws Exception {

@@ -91,6 +91,11 @@ final class StagedStores {
       }
 
       @Override
+      public List<Primary> getDismissedPrimaries() {
+        return store.getDismissedPrimaries();
+      }
+
+      @Override
       public boolean isWritable() {
         return store.isWritable();
       }

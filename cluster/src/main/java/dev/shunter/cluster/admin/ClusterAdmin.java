@@ -179,12 +179,26 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Removes a failed member first, so that the majority never depends on the new one. */
   public void replaceMember(String name, Member replacement, DefinitionCheck check)
       throws IOException {
-    State state = requireMember(listMembers(), name).state();
+    List<MemberStatus> members = listMembers();
+    // An earlier command may have removed the failed member, and then failed to add the new one.
+    if (findMember(members, name).isEmpty()
+        && retryAttempt(() -> listLostNames(describeCluster())).contains(name)) {
+      addMember(replacement, check);
+      return;
+    }
+    State state = requireMember(members, name).state();
     if (name.equals(replacement.name())) {
       addMember(replacement, check);
     } else if (state == State.UNREACHABLE) {
       removeMember(name);
-      addMember(replacement, check);
+      try {
+        addMember(replacement, check);
+      } catch (IOException e) {
+        throw new IOException(
+            "node %s was removed, but %s is no ready member: %s"
+                .formatted(name, replacement.name(), e.getMessage()),
+            e);
+      }
     } else {
       addMember(replacement, check);
       removeMember(name);

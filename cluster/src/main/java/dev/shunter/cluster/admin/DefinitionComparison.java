@@ -87,7 +87,9 @@ final class DefinitionComparison {
                 .formatted(name, e.getMessage()),
             e);
       }
-      if (!definitions.revisions().contains(other.revision())) {
+      // A node that has just moved has no definitions, although its last heartbeat had a log.
+      if (other.revision() != Definitions.EMPTY.getRevision()
+          && !definitions.revisions().contains(other.revision())) {
         Set<String> keys = new TreeSet<>(local.keySet());
         keys.addAll(other.checksumsByKey().keySet());
         keys.removeIf(key -> Objects.equals(local.get(key), other.checksumsByKey().get(key)));

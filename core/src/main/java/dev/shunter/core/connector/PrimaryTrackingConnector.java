@@ -33,6 +33,11 @@ public interface PrimaryTrackingConnector extends Connector {
     /** Does no I/O. */
     List<Primary> getPrimaries();
 
+    /** Returns the latest processes against which a conflict or a reset was decided. */
+    default List<Primary> getDismissedPrimaries() {
+      return List.of();
+    }
+
     /** Returns false until this planner has the catalog and all members can read the record. */
     boolean isWritable();
 

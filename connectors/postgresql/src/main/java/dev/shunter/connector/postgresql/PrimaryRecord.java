@@ -40,7 +40,8 @@ final class PrimaryRecord {
     }
     while (true) {
       List<Primary> committed = writableStore.getPrimaries();
-      List<Primary> updated = change.apply(mergeUncommitted(committed));
+      List<Primary> updated =
+          change.apply(mergeUncommitted(committed, writableStore.getDismissedPrimaries()));
       if (updated.equals(committed) || writableStore.replacePrimaries(committed, updated)) {
         uncommittedPrimaries = List.of();
         return updated;
@@ -48,9 +49,15 @@ final class PrimaryRecord {
     }
   }
 
-  /** A single process adds nothing if the cluster has recorded it or its successor. */
-  private List<Primary> mergeUncommitted(List<Primary> committed) {
-    List<Primary> uncommitted = uncommittedPrimaries;
+  /**
+   * A process adds nothing if the cluster has {@code dismissed} it, nor a single one if the cluster
+   * has recorded it or its successor.
+   */
+  private List<Primary> mergeUncommitted(List<Primary> committed, List<Primary> dismissed) {
+    List<Primary> uncommitted =
+        uncommittedPrimaries.stream()
+            .filter(primary -> dismissed.stream().noneMatch(primary::isSameProcess))
+            .toList();
     return HostRoles.listProcesses(uncommitted).size() == 1
             && committed.stream().anyMatch(entry -> entry.canContinue(uncommitted.getFirst()))
         ? committed

@@ -1,12 +1,12 @@
-# LIM11: a ClickHouse shard lacked acknowledged inserts without `allow_stale_reads`
+# LIM11: a ClickHouse shard can lack acknowledged inserts without `allow_stale_reads`
 
 **Found by.** A review of the documented limits.
 
 **Symptom.** With a row on a shard's second replica only, `count(*)` of the `Distributed` table was 0.
 
-**Cause.** The only defense was ClickHouse's own delay, which has whole seconds, and exists only for replicated engines.
+**Cause.** The only defense is ClickHouse's own delay, which has whole seconds, and exists only for replicated engines.
 
-**Fix.** A relation for which ClickHouse may choose among replicas is not served without `allow_stale_reads: true`, as for `failover_hosts`. No exact check was found:
+**Open.** No exact check was found:
 
 | Option | Why it proves nothing |
 |---|---|
@@ -17,9 +17,13 @@
 
 None of these was run. clickhouse-local 26.7 has neither a Keeper nor an interserver port, conda-forge offered no server, and Debian's is 18.16. The tests use real shards whose replicas are unreplicated tables with different rows.
 
-**Cost.** A cluster with replicas needs the key, which leaves the accepted lag to the profile. A cluster without them needs a grant or [a probe](PUB900-clusters-without-a-grant.md), and a nested `Distributed` table always needs the key.
-If the server has a cluster with replicas, each discovery plans the views with unknown inputs. A new replica is noticed at the next discovery.
-Replicas stay unnoticed below a view on a shard, and below an unknown view that reads them in a scalar subquery or through `remote('a|b')`.
+**Failed attempt.** 1fc426f4 served a relation over several replicas only with `allow_stale_reads: true`. That ended the wrong answer, and was undone before a release, because its cost was worse:
 
-**Test.** `ClickHouseReplicaTest.servesReplicasOnlyIfStaleReadsAreAllowed`, `servesShardsWithoutReplicas`, `expandsAMacroInTheNameOfACluster` and `skipsALaggingReplicaIfTheProfileLimitsItsDelay`.
-`noticesReplicasBelowAnUnknownView` is an expected failure.
+- Every replicated cluster lost its tables at the upgrade (42P01), also with equal replicas and no fault.
+- The key that brought them back also ends the refusal of replicas that report a delay, so those users got staler answers than before.
+- Nested tables were always refused, and clusters without replicas needed a new grant on `system.clusters`.
+
+c8fef185 replaced that grant with two probes, which worked on 26.7, also with a stopped replica. Under `enable_parallel_replicas = 2`, the shards receive that setting as 0 only if none has a second replica.
+With the grant for `cluster()`, its `shardCount()` can be compared with that of `clusterAllReplicas()`. A user with `readonly = 1` and the documented grants can run neither.
+
+**Test.** `ClickHouseReplicaTest.readsAnInsertThatOnlyAnotherReplicaHasAcknowledged` is an expected failure.

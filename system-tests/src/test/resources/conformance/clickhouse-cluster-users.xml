@@ -45,14 +45,6 @@
       <password/><profile>default</profile>
       <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes</query></grants>
     </unprivileged>
-    <cluster_calling>
-      <password/><profile>without_indexes</profile>
-      <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes</query><query>GRANT REMOTE ON *.*</query></grants>
-    </cluster_calling>
-    <read_only_cluster_calling>
-      <password/><profile>exact</profile>
-      <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes</query><query>GRANT REMOTE ON *.*</query></grants>
-    </read_only_cluster_calling>
     <without_indexes><password/><profile>without_indexes</profile></without_indexes>
     <skipping><password/><profile>skipping</profile></skipping>
     <shard><password/><profile>shard</profile></shard>

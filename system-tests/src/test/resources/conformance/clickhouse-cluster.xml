@@ -4,7 +4,6 @@
   <access_control_improvements>
     <select_from_system_db_requires_grant>true</select_from_system_db_requires_grant>
   </access_control_improvements>
-  <macros><unreplicated>remote</unreplicated><replicated>main</replicated></macros>
   <remote_servers>
     <main>
       <shard><replica><host>127.0.0.1</host><port>%3$d</port></replica></shard>

@@ -49,11 +49,11 @@
     <default><password/><profile>default</profile></default>
     <read_only>
       <password/><profile>read_only</profile>
-      <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query></grants>
+      <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes</query></grants>
     </read_only>
     <exact_read_only>
       <password/><profile>exact</profile>
-      <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query></grants>
+      <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes</query></grants>
     </exact_read_only>
     <searching_read_only>
       <password/><profile>exact_with_text_indexes</profile>
@@ -90,12 +90,12 @@
     <read_only_cached><password/><profile>read_only_cached</profile></read_only_cached>
     <read_only_view_policy>
       <password/><profile>read_only</profile>
-      <grants><query>GRANT SELECT ON reports.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query><query>GRANT SELECT ON system.row_policies</query></grants>
+      <grants><query>GRANT SELECT ON reports.*, SELECT ON system.events, SELECT ON system.processes</query><query>GRANT SELECT ON system.row_policies</query></grants>
       <databases><reports><viewed><filter>k = 2</filter></viewed></reports></databases>
     </read_only_view_policy>
     <read_only_unlisted_view_policy>
       <password/><profile>read_only</profile>
-      <grants><query>GRANT SELECT ON reports.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query></grants>
+      <grants><query>GRANT SELECT ON reports.*, SELECT ON system.events, SELECT ON system.processes</query></grants>
       <databases><reports><viewed><filter>k = 2</filter></viewed></reports></databases>
     </read_only_unlisted_view_policy>
     <unlisted_policy>
@@ -161,7 +161,7 @@
     <unlisted_view_policy>
       <password/>
       <profile>exact</profile>
-      <grants><query>GRANT SELECT ON indexed.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.clusters</query></grants>
+      <grants><query>GRANT SELECT ON indexed.*, SELECT ON system.events, SELECT ON system.processes</query></grants>
       <databases><indexed><guarded><filter>k = 2</filter></guarded></indexed></databases>
     </unlisted_view_policy>
     <unqualified_policy>

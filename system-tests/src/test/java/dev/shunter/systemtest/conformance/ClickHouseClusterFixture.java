@@ -106,20 +106,6 @@ abstract class ClickHouseClusterFixture {
     return new ConnectorHarness(ConformanceData.BACKEND, configuration).discoverTables();
   }
 
-  ConnectorHarness createStaleReadHarness(String user) {
-    return createStaleReadHarness(Map.of("user", user));
-  }
-
-  /**
-   * Sets {@code allow_stale_reads}, which the clusters "main" and "mixed" need. So does any cluster
-   * for a user with {@code readonly = 1} and without a grant on {@code system.clusters}.
-   */
-  ConnectorHarness createStaleReadHarness(Map<String, Object> overrides) {
-    Map<String, Object> configuration = new HashMap<>(overrides);
-    configuration.put("allow_stale_reads", true);
-    return createHarness(configuration);
-  }
-
   void executeOnAll(String... statements) throws Exception {
     for (int index = 0; index < servers.size(); index++) {
       executeOn(index, statements);

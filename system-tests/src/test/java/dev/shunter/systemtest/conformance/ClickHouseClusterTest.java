@@ -44,7 +44,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
     executeOn(
         0,
         "CREATE TABLE @.skipping AS @.d ENGINE = Distributed(main, @, t) SETTINGS skip_unavailable_shards = 1");
-    try (ConnectorHarness own = createStaleReadHarness(user)) {
+    try (ConnectorHarness own = createHarness(user)) {
       servers.get(1).getProcess().kill();
       servers.get(2).getProcess().kill();
       own.discoverTables();
@@ -58,7 +58,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
   void failsIfTheProfileOfAShardShortensTheResult() throws Exception {
     executeOnAll("INSERT INTO @.t SELECT number, 1 FROM numbers(400000)");
     executeOn(0, "TRUNCATE TABLE @.t");
-    try (ConnectorHarness own = createStaleReadHarness("default")) {
+    try (ConnectorHarness own = createHarness("default")) {
       assertThatThrownBy(() -> own.readRows("SELECT sum(v) FROM d"))
           .hasMessageContaining("TOO_MANY_ROWS");
     }
@@ -68,7 +68,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
   @Test
   void refusesAShardWhoseProfileForcesPartialResults() throws Exception {
     executeOn(0, "CREATE TABLE @.limited AS @.d ENGINE = Distributed(limited, @, t)");
-    try (ConnectorHarness own = createStaleReadHarness("default")) {
+    try (ConnectorHarness own = createHarness("default")) {
       assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
           .singleElement()
           .asString()
@@ -84,7 +84,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
         "CREATE VIEW @.skipping (k Int32) AS SELECT k FROM cluster(main, @, t) SETTINGS skip_unavailable_shards = 1");
     servers.get(1).getProcess().kill();
     servers.get(2).getProcess().kill();
-    try (ConnectorHarness own = createStaleReadHarness("without_indexes")) {
+    try (ConnectorHarness own = createHarness("without_indexes")) {
       assertThatThrownBy(() -> own.readRows("SELECT count(*) FROM skipping"))
           .isInstanceOf(BackendUnavailableException.class);
     }
@@ -100,7 +100,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
           0, "CREATE TABLE @.d%1$d AS @.t ENGINE = Distributed(main, @, t%1$d)".formatted(index));
     }
     try (DroppingProxy proxy = new DroppingProxy(servers.getFirst().getAddress().port());
-        ConnectorHarness own = createStaleReadHarness(Map.of("port", proxy.getPort()))) {
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
       AtomicInteger statementCount = new AtomicInteger();
       var _ =
           proxy.delayRequests(
@@ -148,7 +148,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
         "CREATE VIEW @.report AS " + definition);
     String user =
         definition.matches(".* (WHERE|HAVING) .*") ? "exact_read_only" : "ordered_read_only";
-    try (ConnectorHarness own = createStaleReadHarness(user);
+    try (ConnectorHarness own = createHarness(user);
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment sum = own.prepareQuery("SELECT sum(v) FROM report");
       assertThat(sum.readRows(session)).containsExactly(pinnedSum);
@@ -175,7 +175,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
   void readsOtherViewsOverShardsByNameAsAReadOnlyUser(String definition) throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
     executeOn(0, "CREATE VIEW @.report " + definition);
-    try (ConnectorHarness own = createStaleReadHarness("exact_read_only")) {
+    try (ConnectorHarness own = createHarness("exact_read_only")) {
       assertThat(own.readRows("SELECT sum(v) FROM report")).containsExactly("2");
     }
   }
@@ -188,7 +188,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
         "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(remote, @, t)",
         "CREATE VIEW @.report AS SELECT k, v FROM (SELECT * FROM @.d2)");
     executeOnAll("SYSTEM STOP MERGES @.t", "INSERT INTO @.t VALUES (1, 1)");
-    try (ConnectorHarness own = createStaleReadHarness("read_only");
+    try (ConnectorHarness own = createHarness("read_only");
         BackendSession session = own.openSession(false, 1)) {
       assertThat(own.prepareQuery("SELECT count(*) FROM report").readRows(session))
           .containsExactly("2");
@@ -240,7 +240,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
         "CREATE VIEW @.local AS SELECT k FROM @.t",
         "CREATE TABLE @.merged AS @.d ENGINE = Merge(@, '^d$')",
         "OPTIMIZE TABLE @.t FINAL");
-    try (ConnectorHarness own = createStaleReadHarness(user)) {
+    try (ConnectorHarness own = createHarness(user)) {
       for (String relation : List.of("d", "viewed", "merged")) {
         for (String clause :
             List.of(
@@ -257,9 +257,8 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
 
   /** REL9. */
   @ParameterizedTest
-  @CsvSource({"default, false", "read_only, true", "read_only_cluster_listing, false"})
-  void readsFinalRowsOfAMergeTableOverDifferentEngines(String user, boolean allowsStaleReads)
-      throws Exception {
+  @ValueSource(strings = {"default", "read_only"})
+  void readsFinalRowsOfAMergeTableOverDifferentEngines(String user) throws Exception {
     createReplacedRows();
     executeOnAll("INSERT INTO @.t VALUES (7, 5)");
     executeOn(
@@ -267,8 +266,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
         "CREATE TABLE @.d1 AS @.d ENGINE = Distributed(remote, @, t)",
         "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(remote, @, r)",
         "CREATE TABLE @.merged AS @.d ENGINE = Merge(@, '^d[12]')");
-    try (ConnectorHarness own =
-        createHarness(Map.of("user", user, "allow_stale_reads", allowsStaleReads))) {
+    try (ConnectorHarness own = createHarness(user)) {
       assertThat(own.readRows("SELECT count(*), sum(v) FROM merged")).containsExactly("4|50");
     }
   }
@@ -289,9 +287,8 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
 
   /** REL10, and KA9: a discovery that makes a shard fail ends another one. */
   @ParameterizedTest
-  @CsvSource({"skipping, false", "unprivileged, false", "read_only, true"})
-  void discoversRemoteShardsWithoutAFailingStatement(String user, boolean allowsStaleReads)
-      throws Exception {
+  @ValueSource(strings = {"skipping", "read_only"})
+  void discoversRemoteShardsWithoutAFailingStatement(String user) throws Exception {
     createReplacedRows();
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
     executeOn(
@@ -303,8 +300,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
         "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(remote, @, r, k)",
         "CREATE TABLE @.input AS @.d ENGINE = Null",
         "CREATE MATERIALIZED VIEW @.materialized TO @.d2 AS SELECT * FROM @.input");
-    try (ConnectorHarness own =
-        createHarness(Map.of("user", user, "allow_stale_reads", allowsStaleReads))) {
+    try (ConnectorHarness own = createHarness(user)) {
       for (int index = 0; index < 20; index++) {
         own.discoverTables();
       }
@@ -409,7 +405,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
   void refusesAViewWhoseConditionReachesAReadOnlyShard() throws Exception {
     createReadOnlyShard();
     executeOn(0, "CREATE VIEW @.filtered AS SELECT k FROM @.fixed WHERE v = 1");
-    try (ConnectorHarness own = createStaleReadHarness("default")) {
+    try (ConnectorHarness own = createHarness("default")) {
       assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
           .singleElement()
           .asString()
@@ -463,7 +459,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
   @Test
   void noticesALightweightUpdateOnARemoteShard() throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
-    try (ConnectorHarness own = createStaleReadHarness("default");
+    try (ConnectorHarness own = createHarness("default");
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment sum = own.prepareQuery("SELECT sum(v) FROM d");
       sum.readRows(session);
@@ -483,7 +479,7 @@ final class ClickHouseClusterTest extends ClickHouseClusterFixture {
   @Test
   void hidesAnInsertOnAShardBelowAView() throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
-    try (ConnectorHarness own = createStaleReadHarness("default");
+    try (ConnectorHarness own = createHarness("default");
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM viewed");
       count.readRows(session);

@@ -301,8 +301,7 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
         "CREATE TABLE @.t (k Int32, a Int32) ENGINE = SummingMergeTree ORDER BY k",
         "CREATE TABLE @.d AS @.t ENGINE = Distributed(local_shards, @, t)",
         "CREATE TABLE @.above " + definition);
-    boolean isNested = definition.endsWith(" d)");
-    try (ConnectorHarness own = createHarness(Map.of("allow_stale_reads", isNested))) {
+    try (ConnectorHarness own = createHarness(Map.of())) {
       executeStatements("ALTER TABLE @.t ADD COLUMN b Int32", "INSERT INTO @.t VALUES (1, 0, 1)");
       String query = "SELECT DISTINCT k FROM above";
       assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("has changed");
@@ -412,8 +411,7 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
         "CREATE TABLE @.complete_merged AS @.t ENGINE = Merge(@, '^t$')",
         "CREATE TABLE @.called (k Int32, a Int32) AS cluster(local_shards, @, t)",
         "CREATE TABLE @.above " + definition);
-    boolean isNested = definition.endsWith(" sharded)");
-    try (ConnectorHarness own = createHarness(Map.of("allow_stale_reads", isNested))) {
+    try (ConnectorHarness own = createHarness(Map.of())) {
       assertThat(own.readRows("SELECT DISTINCT k FROM above ORDER BY k")).containsExactly("1", "3");
     }
   }
@@ -453,9 +451,7 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     executeStatements(
         "CREATE TABLE @.complete AS @.t ENGINE = Distributed(local_shards, @, t)",
         "CREATE TABLE @.above " + definition);
-    boolean isNested = definition.endsWith(" complete)");
-    try (ConnectorHarness own =
-        createHarness(Map.of("allow_stale_reads", isNested, "user", "read_only"))) {
+    try (ConnectorHarness own = createHarness(Map.of("user", "read_only"))) {
       assertThat(own.readRows("SELECT DISTINCT k FROM above ORDER BY k")).containsExactly("1", "3");
     }
   }

@@ -18,13 +18,14 @@ import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shards that are frozen, or only slow. */
 final class ClickHouseFrozenShardTest extends ClickHouseClusterFixture {
   /** REL23: the catalog's timeout is 30 seconds. */
   @Test
   void discoversLocalChangesWhileAShardIsFrozen() throws Exception {
-    try (ConnectorHarness own = createStaleReadHarness("default")) {
+    try (ConnectorHarness own = createHarness("default")) {
       servers.get(1).getProcess().signalTree("STOP");
       servers.get(2).getProcess().signalTree("STOP");
       executeOn(0, "CREATE TABLE @.added (k Int32) ORDER BY k AS SELECT 1");
@@ -42,8 +43,7 @@ final class ClickHouseFrozenShardTest extends ClickHouseClusterFixture {
     try {
       servers.get(1).getProcess().signalTree("STOP");
       servers.get(2).getProcess().signalTree("STOP");
-      CompletableFuture.runAsync(() -> createStaleReadHarness("default").close())
-          .get(8, TimeUnit.SECONDS);
+      CompletableFuture.runAsync(() -> createHarness("default").close()).get(8, TimeUnit.SECONDS);
     } finally {
       stopServers();
     }
@@ -90,22 +90,20 @@ final class ClickHouseFrozenShardTest extends ClickHouseClusterFixture {
 
   /** REL28: ClickHouse would wait for 300 seconds. */
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      value = {
-        "cluster(remote, @, t) | false",
-        "remote('127.0.0.1:PORT', @, t) | false",
-        "@.d ENGINE = Distributed(main, @, d2) | true"
+  @ValueSource(
+      strings = {
+        "cluster(remote, @, t)",
+        "remote('127.0.0.1:PORT', @, t)",
+        "@.d ENGINE = Distributed(main, @, d2)"
       })
-  void failsWhileTheShardOfATableFunctionOrANestedTableIsFrozen(
-      String definition, boolean allowsStaleReads) throws Exception {
+  void failsWhileTheShardOfATableFunctionOrANestedTableIsFrozen(String definition)
+      throws Exception {
     executeOnAll(
         "INSERT INTO @.t VALUES (1, 1)",
         "CREATE TABLE @.d2 AS @.t ENGINE = Distributed(remote, @, t)");
     String port = servers.get(2).executeStatement("SELECT tcpPort()").strip();
     executeOn(0, "CREATE TABLE @.called AS " + definition.replace("PORT", port));
-    try (ConnectorHarness own = createHarness(Map.of("allow_stale_reads", allowsStaleReads))) {
+    try (ConnectorHarness own = createHarness("default")) {
       assertThat(own.readRows("SELECT sum(v) FROM called")).hasSize(1);
       servers.get(2).getProcess().signalTree("STOP");
       assertThat(
@@ -133,7 +131,7 @@ final class ClickHouseFrozenShardTest extends ClickHouseClusterFixture {
     executeOnAll("CREATE TABLE @.memory AS @.t ENGINE = Memory");
     String port = servers.get(1).executeStatement("SELECT tcpPort()").strip();
     executeOn(0, "CREATE " + definition.replace("PORT", port));
-    assertUnavailableWhileAShardIsFrozen(Map.of("user", user), 5);
+    assertUnavailableWhileAShardIsFrozen(user, 5);
   }
 
   /** A join with the table would evaluate the view's subqueries, and so cannot be a probe. */
@@ -142,13 +140,12 @@ final class ClickHouseFrozenShardTest extends ClickHouseClusterFixture {
   void failsWhileTheShardOfAViewIsFrozenWithoutTheClusterFunction() throws Exception {
     executeOnAll("CREATE VIEW @.report AS SELECT k, v FROM @.t");
     executeOn(0, "CREATE TABLE @.called AS @.t ENGINE = Distributed(remote, @, report)");
-    assertUnavailableWhileAShardIsFrozen(
-        Map.of("user", "exact_read_only", "allow_stale_reads", true), 15);
+    assertUnavailableWhileAShardIsFrozen("exact_read_only", 15);
   }
 
-  private void assertUnavailableWhileAShardIsFrozen(
-      Map<String, Object> overrides, int timeoutSeconds) throws Exception {
-    try (ConnectorHarness own = createHarness(overrides)) {
+  private void assertUnavailableWhileAShardIsFrozen(String user, int timeoutSeconds)
+      throws Exception {
+    try (ConnectorHarness own = createHarness(user)) {
       assertThat(own.readRows("SELECT v FROM called")).isEmpty();
       servers.get(1).getProcess().signalTree("STOP");
       assertThat(
@@ -166,7 +163,7 @@ final class ClickHouseFrozenShardTest extends ClickHouseClusterFixture {
   void restartsAStatementWhoseReplicaIsFrozen() throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
     executeOn(0, "CREATE VIEW @.slow (v Int32) AS SELECT v FROM @.d WHERE NOT sleepEachRow(3)");
-    try (ConnectorHarness own = createStaleReadHarness("default")) {
+    try (ConnectorHarness own = createHarness("default")) {
       CompletableFuture<Throwable> failure =
           CompletableFuture.supplyAsync(
               () -> catchThrowable(() -> own.readRows("SELECT sum(v) FROM slow")));
@@ -272,7 +269,7 @@ final class ClickHouseFrozenShardTest extends ClickHouseClusterFixture {
   @Test
   void repeatsAShardProbeWhoseSecondConnectionIsDroppedToo() throws Exception {
     try (DroppingProxy proxy = new DroppingProxy(servers.getFirst().getAddress().port());
-        ConnectorHarness own = createStaleReadHarness(Map.of("port", proxy.getPort()));
+        ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()));
         BackendSession session = own.openSession(true, 1)) {
       String probeText = "SELECT concat(hostName()";
       CountDownLatch attempts = new CountDownLatch(3);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
@@ -35,7 +34,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
   void readsEveryShardIfReplicasHaveDifferentParts(String user) throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
     executeOn(2, "OPTIMIZE TABLE @.t FINAL");
-    try (ConnectorHarness own = createStaleReadHarness(user)) {
+    try (ConnectorHarness own = createHarness(user)) {
       for (int index = 0; index < 20; index++) {
         assertThat(own.readRows("SELECT count(*) FROM d")).containsExactly("2");
         assertThat(own.readRows("SELECT count(*) FROM viewed")).containsExactly("2");
@@ -48,7 +47,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
   @ValueSource(strings = {"d", "viewed"})
   void failsAStatementThatReachesAnotherReplica(String relation) throws Exception {
     executeOn(1, "INSERT INTO @.t VALUES (1, 1)");
-    try (ConnectorHarness own = createStaleReadHarness("default");
+    try (ConnectorHarness own = createHarness("default");
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM " + relation);
       assertThat(count.readRows(session)).containsExactly("1");
@@ -71,7 +70,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
         "CREATE TABLE @.d2 AS @.d ENGINE = Distributed(main, @, u)",
         "CREATE VIEW @.slow (v Int32) AS SELECT v FROM @.d WHERE NOT sleepEachRow(1)",
         "CREATE VIEW @.slow2 (v Int32) AS SELECT v FROM @.d2 WHERE NOT sleepEachRow(2)");
-    try (ConnectorHarness own = createStaleReadHarness("default")) {
+    try (ConnectorHarness own = createHarness("default")) {
       assertThat(own.readRows("SELECT sum(v) FROM slow")).containsExactly("2");
       assertThat(own.readRows("SELECT sum(v) FROM slow2")).containsExactly("2");
     }
@@ -85,7 +84,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
     executeOn(0, "DROP VIEW @.viewed", "DROP TABLE @.d");
     try (DroppingProxy proxy = new DroppingProxy(servers.getFirst().getAddress().port());
         ConnectorHarness own =
-            createStaleReadHarness(Map.of("port", proxy.getPort(), "user", "read_only"))) {
+            createHarness(Map.of("port", proxy.getPort(), "user", "read_only"))) {
       int tableCount = 10;
       for (int index = 0; index < tableCount; index++) {
         executeOnAll(
@@ -113,7 +112,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
         "ALTER TABLE @.t ADD INDEX i v TYPE set(100) GRANULARITY 4",
         "INSERT INTO @.t SELECT number, number % 3 FROM numbers(300)");
     executeOn(0, "CREATE TABLE @.mixed AS @.d ENGINE = Distributed(mixed, @, t)");
-    try (ConnectorHarness own = createStaleReadHarness("default")) {
+    try (ConnectorHarness own = createHarness("default")) {
       servers.get(1).getProcess().kill();
       String query = "SELECT count(*) FROM mixed WHERE v IN (1, NULL)";
       assertThatThrownBy(() -> own.readRows(query))
@@ -129,8 +128,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
       throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
     executeOn(1, "INSERT INTO @.t VALUES (2, 2)");
-    try (ConnectorHarness own =
-            createStaleReadHarness(Map.of("version_columns", Map.of(versioned, "v")));
+    try (ConnectorHarness own = createHarness(Map.of("version_columns", Map.of(versioned, "v")));
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM " + relation);
       assertThat(count.readRows(session)).containsExactly("3");
@@ -147,7 +145,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
     executeOn(0, "INSERT INTO @.t VALUES (3, 3)");
     executeOn(1, "INSERT INTO @.t VALUES (2, 2)");
     try (ConnectorHarness own =
-            createStaleReadHarness(
+            createHarness(
                 Map.of("user", "unprivileged", "version_columns", Map.of("viewed", "v")));
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM viewed");
@@ -164,7 +162,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
     executeOn(0, "CREATE VIEW @.nested AS SELECT k, v FROM @.viewed");
     try (ConnectorHarness own =
-            createStaleReadHarness(
+            createHarness(
                 Map.of("user", "ordered_read_only", "version_columns", Map.of("nested", "v")));
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM nested");
@@ -192,7 +190,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
         "CREATE VIEW @.above AS SELECT k, v FROM @.called",
         "CREATE TABLE @.function_table AS cluster(main, @, t)");
     try (ConnectorHarness own =
-            createStaleReadHarness(
+            createHarness(
                 Map.of("user", "without_indexes", "version_columns", Map.of(relation, "v")));
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM " + relation);
@@ -210,7 +208,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
   void hidesAnInsertBelowAVersionedViewOverReplicas(String user) throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
     try (ConnectorHarness own =
-            createStaleReadHarness(Map.of("user", user, "version_columns", Map.of("viewed", "v")));
+            createHarness(Map.of("user", user, "version_columns", Map.of("viewed", "v")));
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM viewed");
       assertThat(count.readRows(session)).containsExactly("2");
@@ -220,147 +218,17 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
     }
   }
 
-  /** LIM11: only the second replica has the row, and nothing on the first one shows that. */
-  @ParameterizedTest
-  @ValueSource(strings = {"d", "viewed", "merged", "called", "hidden", "function_table"})
-  void servesReplicasOnlyIfStaleReadsAreAllowed(String relation) throws Exception {
-    executeOn(2, "INSERT INTO @.t VALUES (1, 1)");
-    createRelationsOverCluster("main");
-    try (ConnectorHarness own = createHarness("without_indexes");
-        ConnectorHarness allowing = createStaleReadHarness("without_indexes")) {
-      assertThat(allowing.readRows("SELECT count(*) FROM " + relation)).containsExactly("0");
-      assertThat(findRefusal(own, relation)).contains("allow_stale_reads: true");
-      assertThat(own.readRows("SELECT count(*) FROM t")).containsExactly("0");
-    }
-  }
-
-  /** LIM11 and PUB900. Only "without_indexes" has a grant on {@code system.clusters}. */
-  @ParameterizedTest
-  @CsvSource({
-    "without_indexes, d viewed merged called function_table",
-    "unprivileged, d viewed merged",
-    "cluster_calling, d viewed merged called function_table",
-    "read_only_cluster_calling, d viewed merged called function_table"
-  })
-  void servesShardsWithoutReplicas(String user, String relations) throws Exception {
-    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
-    createRelationsOverCluster("remote");
-    try (ConnectorHarness own = createHarness(user)) {
-      for (String relation : relations.split(" ")) {
-        assertThat(own.readRows("SELECT count(*) FROM " + relation)).containsExactly("2");
-      }
-    }
-  }
-
-  /** LIM11. The cluster "mixed" has a replica whose user ignores all settings. */
-  @ParameterizedTest
-  @CsvSource({
-    "unprivileged, main, -1",
-    "unprivileged, main, 2",
-    "unprivileged, mixed, 1",
-    "cluster_calling, main, -1",
-    "read_only_cluster_calling, main, -1",
-    "read_only_cluster_calling, main, 2"
-  })
-  void refusesReplicasWithoutAGrantOnClusters(String user, String cluster, int stoppedServerIndex)
-      throws Exception {
-    createRelationsOverCluster(cluster);
-    if (stoppedServerIndex >= 0) {
-      servers.get(stoppedServerIndex).getProcess().kill();
-    }
-    try (ConnectorHarness own = createHarness(user)) {
-      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).tables())
-          .extracting(Table::name)
-          .containsExactly("t");
-      assertThat(findRefusal(own, "d")).contains("allow_stale_reads: true");
-    }
-  }
-
-  /** PUB900. A user with {@code readonly = 1} cannot send the settings that reveal replicas. */
-  @Test
-  void namesTheGrantOnClustersOnlyIfItCanEndTheRefusal() throws Exception {
-    createRelationsOverCluster("remote");
-    executeOnAll("CREATE TABLE @.inner AS @.t ENGINE = Distributed(remote, @, t)");
-    executeOn(0, "CREATE TABLE @.nested AS @.t ENGINE = Distributed(remote, @, inner)");
-    try (ConnectorHarness own = createHarness("ordered_read_only");
-        ConnectorHarness granted = createHarness("read_only_cluster_listing")) {
-      assertThat(findRefusal(own, "d"))
-          .contains("GRANT SELECT ON system.clusters TO `ordered_read_only`");
-      assertThat(granted.readRows("SELECT count(*) FROM d")).containsExactly("0");
-      assertThat(findRefusal(own, "nested"))
-          .contains("allow_stale_reads: true")
-          .doesNotContain("GRANT");
-    }
-  }
-
-  /** Only the second replica has the row. The view "inner" is on a shard, or below merge(). */
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = ';',
-      quoteCharacter = '"',
-      value = {
-        "1; SELECT k, v FROM @.replicated; TABLE @.above AS @.t ENGINE = Distributed(slow_policy, @, inner)",
-        "0; SELECT k, v FROM @.t WHERE 0 UNION ALL SELECT 1, 1 WHERE (SELECT count() FROM @.replicated) > 0; VIEW @.above AS SELECT k, v FROM merge(@, '^inner$')"
-      })
-  @KnownBug(id = "LIM11", symptom = "the rows of a served relation.*\\[\"0\"]")
-  void noticesReplicasBelowAnUnknownView(int serverIndex, String innerQuery, String definition)
-      throws Exception {
-    executeOn(2, "INSERT INTO @.t VALUES (1, 1)");
-    executeOn(
-        serverIndex,
-        "CREATE TABLE @.replicated AS @.t ENGINE = Distributed(main, @, t)",
-        "CREATE VIEW @.inner (k Int32, v Int32) AS " + innerQuery);
-    executeOn(0, "CREATE " + definition);
-    try (ConnectorHarness own = createHarness("without_indexes")) {
-      if (!findRefusal(own, "above").contains("allow_stale_reads: true")) {
-        assertThat(own.readRows("SELECT count(*) FROM above"))
-            .as("the rows of a served relation")
-            .containsExactly("1");
-      }
-    }
-  }
-
-  /** The profile of "exact_read_only" has the settings of the manual's ALTER USER. */
-  @Test
-  void skipsALaggingReplicaIfTheProfileLimitsItsDelay() throws Exception {
-    executeOnAll("INSERT INTO @.t VALUES (1, 1)");
-    attachStaleReplica(1);
-    String query = "SELECT count(*) FROM d";
-    try (ConnectorHarness own = createStaleReadHarness("exact_read_only")) {
-      assertThat(readAfterDiscovery(own, query, 10)).containsExactly("2");
-      attachStaleReplica(2);
-      assertThatThrownBy(() -> readAfterDiscovery(own, query, 10))
-          .isInstanceOf(BackendUnavailableException.class);
-    }
-  }
-
-  /** LIM11. */
-  @Test
-  void expandsAMacroInTheNameOfACluster() throws Exception {
-    executeOn(
-        0,
-        "DROP VIEW @.viewed",
-        "CREATE TABLE @.single AS @.d ENGINE = Distributed('{unreplicated}', @, t)",
-        "CREATE OR REPLACE TABLE @.d AS @.t ENGINE = Distributed('{replicated}', @, t)");
-    try (ConnectorHarness own = createHarness("cluster_listing")) {
-      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
-          .singleElement()
-          .satisfies(relation -> assertThat(relation.name()).isEqualTo("d"));
-      assertThat(own.readRows("SELECT count(*) FROM single")).containsExactly("0");
-    }
-  }
-
   /** Without a Keeper, the attached table reports that it has never caught up. */
   @ParameterizedTest
-  @ValueSource(strings = {"default", "unprivileged", "read_only_cluster_calling"})
+  @ValueSource(strings = {"default", "exact_read_only"})
   void readsAStaleReplicaOnlyIfStaleReadsAreAllowed(String user) throws Exception {
     executeOnAll("INSERT INTO @.t VALUES (1, 1)");
-    createRelationsOverCluster("remote");
+    attachStaleReplica(2);
     String query = "SELECT count(*) FROM d";
     try (ConnectorHarness own = createHarness(user);
-        ConnectorHarness allowing = createStaleReadHarness("default")) {
+        ConnectorHarness allowing = createHarness(Map.of("allow_stale_reads", true))) {
       assertThat(own.readRows(query)).containsExactly("2");
-      attachStaleReplica(2);
+      servers.get(1).getProcess().kill();
       assertThatThrownBy(() -> own.discoverTables().readRows(query))
           .isInstanceOf(BackendUnavailableException.class)
           .hasMessageContaining("allow_stale_reads");
@@ -369,14 +237,20 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
   }
 
   @Test
-  void refusesReplicatedShardsForAReadOnlyUserUnlessStaleReadsAreAllowed() throws Exception {
+  void refusesReplicatedShardsIfTheUserCannotExcludeStaleReplicas() throws Exception {
     attachStaleReplica(1);
     attachStaleReplica(2);
     try (ConnectorHarness own = createHarness("ordered_read_only");
-        ConnectorHarness allowing = createStaleReadHarness("ordered_read_only")) {
+        ConnectorHarness allowing =
+            createHarness(Map.of("user", "ordered_read_only", "allow_stale_reads", true))) {
       assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
           .hasSize(2)
-          .allSatisfy(relation -> assertThat(relation.reason()).contains("allow_stale_reads"));
+          .allSatisfy(
+              relation ->
+                  assertThat(relation.reason())
+                      .contains(
+                          "readonly = 2",
+                          "fallback_to_stale_replicas_for_distributed_queries = 0"));
       assertThat(allowing.readRows("SELECT count(*) FROM d")).containsExactly("0");
     }
   }
@@ -391,7 +265,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
             ServerSocketFactory.getDefault(), servers.getFirst().getAddress().port())) {
       proxy.setRewriter(
           chunk -> chunk.contains("CREATE TABLE") ? chunk.replace(version, replacement) : chunk);
-      try (ConnectorHarness own = createStaleReadHarness(Map.of("port", proxy.getPort()))) {
+      try (ConnectorHarness own = createHarness(Map.of("port", proxy.getPort()))) {
         assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
             .hasSize(2)
             .allSatisfy(
@@ -402,14 +276,16 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
     }
   }
 
-  private void createRelationsOverCluster(String cluster) throws Exception {
-    executeOn(
-        0,
-        "CREATE OR REPLACE TABLE @.d%sENGINE = Distributed(%s, @, t)".formatted(COLUMNS, cluster),
-        "CREATE TABLE @.merged AS @.d ENGINE = Merge(@, '^d$')",
-        "CREATE VIEW @.called AS SELECT k, v FROM cluster(%s, @, t)".formatted(cluster),
-        "CREATE VIEW @.hidden AS SELECT k, v FROM merge(@, '^d$')",
-        "CREATE TABLE @.function_table AS cluster(%s, @, t)".formatted(cluster));
+  /** Only the second replica has the row, and the first one reports no delay. */
+  @Test
+  @KnownBug(id = "LIM11", symptom = "the rows of the shards.*\\[\"0\"]")
+  void readsAnInsertThatOnlyAnotherReplicaHasAcknowledged() throws Exception {
+    executeOn(2, "INSERT INTO @.t VALUES (1, 1)");
+    try (ConnectorHarness own = createHarness("default")) {
+      assertThat(own.readRows("SELECT count(*) FROM d"))
+          .as("the rows of the shards")
+          .containsExactly("1");
+    }
   }
 
   private void attachStaleReplica(int serverIndex) throws Exception {
@@ -418,15 +294,6 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
         "DROP TABLE @.t SYNC",
         "ATTACH TABLE @.t UUID '%s'%sENGINE = ReplicatedMergeTree('/@', 'stale') ORDER BY k"
             .formatted(UUID.randomUUID(), COLUMNS));
-  }
-
-  /** Returns why {@code relation} is not served; empty if it is served. */
-  private static String findRefusal(ConnectorHarness own, String relation) {
-    return own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations().stream()
-        .filter(unserved -> unserved.name().equals(relation))
-        .map(unserved -> unserved.reason())
-        .findAny()
-        .orElse("");
   }
 
   private static String formatWarnings(ConnectorHarness own) {
@@ -441,8 +308,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
         0,
         "CREATE TABLE @.versioned AS @.d ENGINE = Merge(@, '^d$')",
         "CREATE VIEW @.above AS SELECT k FROM @.versioned");
-    try (ConnectorHarness own =
-            createStaleReadHarness(Map.of("version_columns", Map.of("versioned", "v")));
+    try (ConnectorHarness own = createHarness(Map.of("version_columns", Map.of("versioned", "v")));
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment count = own.prepareQuery("SELECT count(*) FROM above");
       assertThat(count.readRows(session)).containsExactly("2");
@@ -458,8 +324,7 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
   void hidesTheRowsThatAReplicaReceivesLate(String relation) throws Exception {
     executeOn(0, "INSERT INTO @.t VALUES (3, 3)");
     executeOn(1, "INSERT INTO @.t VALUES (1, 1)");
-    try (ConnectorHarness own =
-            createStaleReadHarness(Map.of("version_columns", Map.of("d", "v")));
+    try (ConnectorHarness own = createHarness(Map.of("version_columns", Map.of("d", "v")));
         BackendSession session = own.openSession(true, 1)) {
       BoundFragment sum = own.prepareQuery("SELECT sum(k) FROM " + relation);
       assertThat(sum.readRows(session)).containsExactly("4");
@@ -523,8 +388,14 @@ final class ClickHouseReplicaTest extends ClickHouseClusterFixture {
 
   private ConnectorHarness createFailoverHarness() {
     Map<String, Object> standby = Map.of("host", HOST, "port", servers.get(2).getAddress().port());
-    return createStaleReadHarness(
-        Map.of("port", servers.get(1).getAddress().port(), "failover_hosts", List.of(standby)));
+    return createHarness(
+        Map.of(
+            "port",
+            servers.get(1).getAddress().port(),
+            "failover_hosts",
+            List.of(standby),
+            "allow_stale_reads",
+            true));
   }
 
   /** Server 1 is the first host, and server 2 the other. "origin" shows which one answers. */

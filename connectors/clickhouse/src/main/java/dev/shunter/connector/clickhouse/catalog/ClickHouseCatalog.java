@@ -156,9 +156,6 @@ public final class ClickHouseCatalog {
         .getDatabaseChoice()
         .setRelation(definition.name().formatSql(), resolver.needsDefaultDatabase(definition));
     new RequiredSettings(client, resolver).verifyRelation(definition);
-    if (!client.allowsStaleReads()) {
-      new ReplicatedShards(client, resolver).verifyRelation(definition);
-    }
     boolean hasSeparateScans = resolver.needsSeparateScans(definition);
     String name = definition.name().table();
     TableBuilder table =

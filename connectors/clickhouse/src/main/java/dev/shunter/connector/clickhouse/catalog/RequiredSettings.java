@@ -31,6 +31,13 @@ final class RequiredSettings {
     List<TableDefinition> inputs = tables.listKnownDependencies(relation);
     boolean hasUnknownInput = tables.listDependencies(relation) == null;
     verifyViewConditions(inputs, hasUnknownInput, tables.hasUnknownIndexes(relation));
+    Map<String, String> replicaSettings = client.getSettings().getReplicaSettings();
+    if (!client.getSettings().listForbiddenAssignments(replicaSettings).isEmpty()
+        && inputs.stream().anyMatch(this::mayChooseStaleReplica)) {
+      requireSettings(
+          replicaSettings,
+          "ClickHouse could read a stale replica, and allow_stale_reads is not true");
+    }
   }
 
   /** A statement can hide its own conditions from indexes, but not those of a view. */
@@ -113,6 +120,18 @@ final class RequiredSettings {
                 .formatted(input.name()));
       }
     }
+  }
+
+  /** ClickHouse knows the lag only of replicated engines. */
+  private boolean mayChooseStaleReplica(TableDefinition relation) {
+    if (tables.isLocalShardReader(relation)) {
+      return tables.readShardTables(relation).hasReplicatedEngine()
+          && tables.mayHaveReplicas(relation);
+    }
+    return relation.isView()
+        && tables.isLocal(relation)
+        && tables.listDependencies(relation) == null
+        && tables.mayReadOtherServers(relation);
   }
 
   private void requireSettings(Map<String, String> settings, String cause) {

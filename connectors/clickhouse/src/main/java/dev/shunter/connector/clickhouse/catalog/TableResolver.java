@@ -7,9 +7,7 @@ import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
-import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.connector.BackendUnavailableException;
-import dev.shunter.core.error.SqlException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -143,41 +141,9 @@ final class TableResolver {
 
   /** Only the configured server's clusters are known, so a nested table may have replicas. */
   boolean mayHaveReplicas(TableDefinition distributed) {
-    return isNested(distributed)
+    return readShardTables(distributed).listTables().stream().anyMatch(TableDefinition::readsShards)
         || mayHaveReplicas(
             distributed.getFunctionName(), distributed.listEngineArguments().getFirst());
-  }
-
-  /** Tests whether a table on a shard of {@code distributed} reads shards too. */
-  boolean isNested(TableDefinition distributed) {
-    return readShardTables(distributed).listTables().stream()
-        .anyMatch(TableDefinition::readsShards);
-  }
-
-  boolean canListClusters() {
-    return isAcceptedByKey.computeIfAbsent(
-        "SELECT '' FROM system.clusters WHERE 0",
-        query -> client.isAccepted(query, "ACCESS_DENIED"));
-  }
-
-  /**
-   * Tests whether a query of shards returns at least one row, and only the text '1'. An error of
-   * ClickHouse counts as false.
-   */
-  boolean isConfirmedByShards(TableDefinition relation, String query) {
-    return runProbe(
-        relation,
-        query,
-        () -> {
-          try {
-            List<Row> rows = client.queryTexts(query, 1);
-            return !rows.isEmpty() && rows.stream().allMatch(row -> row.getString(0).equals("1"));
-          } catch (BackendUnavailableException exception) {
-            throw exception;
-          } catch (SqlException _) {
-            return false;
-          }
-        });
   }
 
   /**
@@ -188,23 +154,9 @@ final class TableResolver {
     if (functionName.startsWith("remote")) {
       return target.contains("|");
     }
-    String cluster =
-        target.contains("{")
-            ? "replaceOne(%1$s, concat('{', %2$s, '}'), getMacro(%2$s))"
-                .formatted(quoteText(target), quoteText(target.replaceAll("^[^{]*\\{|}.*", "")))
-            : quoteText(target);
-    return mayClustersHaveReplicas("WHERE cluster = " + cluster + " HAVING max(replica_num) = 1");
-  }
-
-  boolean mayAnyClusterHaveReplicas() {
-    return mayClustersHaveReplicas("HAVING max(replica_num) <= 1");
-  }
-
-  /**
-   * @param clauses select a row of {@code system.clusters} only if there is no second replica
-   */
-  private boolean mayClustersHaveReplicas(String clauses) {
-    String query = "SELECT '' FROM system.clusters " + clauses;
+    String query =
+        "SELECT '' FROM system.clusters WHERE cluster = %s HAVING max(replica_num) = 1"
+            .formatted(quoteText(target));
     return mayHaveReplicasByQuery.computeIfAbsent(
         query, _ -> client.queryTextsIfGranted(query, 1).isEmpty());
   }
@@ -511,7 +463,7 @@ final class TableResolver {
   }
 
   /** Tests whether ClickHouse's plan of {@code relation} reads another server, or is late. */
-  boolean hasRemoteStep(TableDefinition relation) {
+  private boolean hasRemoteStep(TableDefinition relation) {
     return hasPlanText(relation, "EXPLAIN", Pattern.compile("ReadFromRemote"), true);
   }
 

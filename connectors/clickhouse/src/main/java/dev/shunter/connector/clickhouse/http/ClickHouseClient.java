@@ -82,10 +82,6 @@ public final class ClickHouseClient implements AutoCloseable {
     return user;
   }
 
-  public boolean allowsStaleReads() {
-    return allowsStaleReads;
-  }
-
   public String getDatabase() {
     return database;
   }

@@ -158,24 +158,6 @@ public final class ServerSettings {
   private static final Map<String, String> EXACT_HINTS =
       parseSettings("enable_parallel_replicas=0");
 
-  /**
-   * The configured server sends these to the shards, but disables parallel replicas if no shard of
-   * the cluster has a second one. Otherwise it adds the cluster's name. The value 2 forbids other
-   * reasons to disable them, and the unusual limit shows that a shard has accepted the settings.
-   */
-  private static final Map<String, String> REPLICA_PROBE =
-      Map.of(
-          "enable_parallel_replicas", "2",
-          "max_parallel_replicas", "997",
-          "cluster_for_parallel_replicas", "");
-
-  /** On a shard, returns the name '1' if {@link #REPLICA_PROBE} has found no second replica. */
-  public static final String REPLICA_PROBE_QUERY =
-      """
-      SELECT result AS name FROM (SELECT toString(countIf(NOT readonly AND max IS NULL AND (name, value) IN (
-          ('enable_parallel_replicas', '0'), ('max_parallel_replicas', '997'),
-          ('cluster_for_parallel_replicas', ''))) = 3) AS result FROM system.settings)""";
-
   /** For a small scan, these cost more than they save (journal/clickhouse-statements.md). */
   private static final Map<String, String> SMALL_SCAN =
       parseSettings("use_statistics=0 query_plan_remove_unused_columns=0");
@@ -187,6 +169,7 @@ public final class ServerSettings {
   record Setting(String value, boolean isChangeable, String minimum, String maximum) {}
 
   private final Map<String, Setting> profile;
+  private final Map<String, String> replicaSettings;
   private final String parameters;
   private final String overrideClause;
   private final List<String> restoredNames;
@@ -196,7 +179,7 @@ public final class ServerSettings {
   /** Throws if {@code profile} can give incomplete results. */
   ServerSettings(Map<String, Setting> profile, boolean allowsStaleReads) {
     this.profile = profile;
-    Map<String, String> replicaSettings = allowsStaleReads ? Map.of() : NO_STALE_REPLICAS;
+    replicaSettings = allowsStaleReads ? Map.of() : NO_STALE_REPLICAS;
     List<Map<String, String>> overrides =
         Stream.concat(OVERRIDES.stream(), Stream.of(replicaSettings)).toList();
     for (String name : listDeviations(MANDATORY)) {
@@ -298,6 +281,11 @@ public final class ServerSettings {
     return canApply(Map.of("final", "1"));
   }
 
+  /** Returns the settings that keep statements from stale replicas; none if those are allowed. */
+  public Map<String, String> getReplicaSettings() {
+    return replicaSettings;
+  }
+
   /**
    * Returns the settings under which a stored query skips no matching row.
    *
@@ -359,16 +347,6 @@ public final class ServerSettings {
    */
   public String formatProbeTimeout() {
     return isChangeable("max_execution_time_leaf") ? ", max_execution_time_leaf = 1" : "";
-  }
-
-  /** Formats the end of a SETTINGS clause for {@link #REPLICA_PROBE_QUERY}; null if forbidden. */
-  public @Nullable String formatReplicaProbeSettings() {
-    return REPLICA_PROBE.keySet().stream().allMatch(this::isChangeable)
-        ? REPLICA_PROBE.entrySet().stream()
-            .map(setting -> ", " + setting.getKey() + " = " + quoteText(setting.getValue()))
-            .sorted()
-            .collect(joining())
-        : null;
   }
 
   /** Tests whether a statement may assign {@code join_algorithm}. */

@@ -4,7 +4,7 @@
 
 **Symptom.** Members alternated between `READY` and `NO_QUORUM`, and queries got 57P03 "has completed no write for 4 seconds". 95c7bc85 answered them.
 
-**Cause.** The probe of [HIST500](HIST500-member-with-a-hung-disk.md.md) waited for the newest batch, which can be queued behind a running sync. So it measured two syncs.
+**Cause.** The probe of [HIST500](HIST500-member-with-a-hung-disk.md) waited for the newest batch, which can be queued behind a running sync. So it measured two syncs.
 
 **Fix.** It waits for the oldest pending batch.
 

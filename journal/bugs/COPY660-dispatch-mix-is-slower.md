@@ -64,6 +64,7 @@ One planner, all engines and the driver on 4 cores of a busy host, at scale 1 an
 | `95c7bc85` | 310; 301; 234; 271 | 3,141; 2,974; 3,424; 3,373 | 583; 182; 377; 487 | 20; 20; 16; 16 |
 
 A fifth run with pieces overloaded in its warm-up and had a p50 of 100 ms.
+A later comparison of `a0b53600` with and without pieces, at 50 queries/s, shows nothing: all three runs collapsed from their start. The engines had just restarted, and the runs overlapped with a build or with each other.
 
 **Fix.** A mutated part is divided into pieces of 32,768 offsets again. `PieceDigest` encodes each row without ambiguity, and ClickHouse computes one SHA-256 over the rows of each piece in their order. Only pieces with another digest are loaded.
 A piece with a string of over 64 bytes is loaded after every change of its part, which bounds ClickHouse's memory. So is a part with a structured column, or whose digest fails.

@@ -31,3 +31,6 @@ temporary views and discoveries of other tables cost no analysis. The first list
 An analysis that runs out of memory after it has itself charged half of `WorkMeter.getByteLimit` marks the view as invalid. The whole limit
 cannot be the test, since the catalog query holds some memory too. An ordinary query keeps its 53200.
 Tests: `ViewAnalysisFailureTest.treatsAViewAboveTheMemoryLimitAsInvalid` and `analyzesAViewAgainOnlyAfterAChangeOfWhatItNames`.
+
+**Still open.** `shunter.views` does not use `ViewColumnCache`, and the cache of templates keeps no errors, so each query of it analyzes every invalid view again.
+`analyzesAnUnchangedInvalidViewOnlyOnce` is an expected failure.

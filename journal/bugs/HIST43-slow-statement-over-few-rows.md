@@ -1,4 +1,4 @@
-# HIST43: a slow statement over few rows always starts in the short lane (partly fixed)
+# HIST43: a slow statement over few rows always starts in the short lane (superseded)
 
 **Found by** independent testing of the queues.
 
@@ -10,7 +10,9 @@ The limit of 32 waiting long statements applied only to queries that were expect
 
 **Fix.** It also applies to a query whose plan has 32 requeued statements waiting. Cost: none known.
 
-**Open.** Each admitted statement still starts in the short lane, and is restarted. Sending a plan to the long lane while its requeued statements wait there
+**What that fix left.** Each admitted statement still started in the short lane, and was restarted. Sending a plan to the long lane while its requeued statements wait there
 was rejected: only statements that complete in the short lane free look-ups that a pause has requeued behind long ones.
 
-**Tests.** `SiteQueueTest.planThatKeepsProvingLongIsRefused`; `planThatKeepsProvingLongStartsInTheLongLane` is expected to fail.
+[One queue rule by size](../size-queue.md) has since replaced the lanes, and the expected failure for the restarts was deleted with them.
+
+**Test.** `SiteQueueTest.planThatKeepsProvingLongIsRefused`.

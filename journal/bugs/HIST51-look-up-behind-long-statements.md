@@ -1,4 +1,4 @@
-# HIST51: a look-up that met a lock waits for long statements (open)
+# HIST51: a look-up that met a lock waits for long statements
 
 **Found by** independent testing of the queues.
 
@@ -7,7 +7,7 @@
 **Cause.** The queue cannot tell a wait for a lock from work. After its quantum, the look-up is restarted in the long lane.
 It starts there beyond the lease only if another statement of its user and plan proves short, and a rare query has none.
 
-**Not fixed.** Two designs were considered, and neither was built. Counting other users' statements of the plan does not help a rare query.
+**Fix.** [One queue rule by size](../size-queue.md) replaced the lanes. Before that, two designs were considered, and neither was built. Counting other users' statements of the plan does not help a rare query.
 Retrying in the short lane after growing delays would also rerun every statement that is really long or stalled, in the lane that has to stay free of them.
 
-**Test.** `SiteQueueTest.lookupThatWaitedForALockDoesNotWaitForLongStatements` is expected to fail.
+**Test.** `SiteQueueTest.lookupThatWaitedForALockDoesNotWaitForLongStatements`.

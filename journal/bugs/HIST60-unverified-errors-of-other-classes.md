@@ -12,3 +12,5 @@ Cancellations, timeouts, exhausted resources and backend failures are still repo
 **Cost.** A real error of these classes waits for the verification, and becomes 40001, 53000 or HV00N if that fails. Not measured.
 
 **Tests.** `BackendTest.verifiesOtherErrorsThatRowValuesCause` and `reportsCancellationsAndRefusalsWithoutAVerification`.
+
+The open HIST60 of the README is another bug with the same id: [slow templates fill a pool](REV1-slow-template-fills-the-pool.md).

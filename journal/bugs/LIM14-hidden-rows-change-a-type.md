@@ -16,4 +16,4 @@
 
 Declared `columns` keep a table's types, and so those of its views.
 
-**Test.** `HiddenEngineValuesTest.keepsAViewsTypeIfAHiddenRowHasAFraction` is an expected failure. The time has no deterministic test.
+**Test.** `HiddenEngineValuesTest.keepsAViewsTypeIfAHiddenRowHasAFraction` is an expected failure. So is `ViewReadCostTest.readsEqualRowCountsForAHiddenAndAnAbsentKey`, which counts transferred rows instead of time.

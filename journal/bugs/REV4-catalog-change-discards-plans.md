@@ -11,4 +11,4 @@ and if its tables are the same instances. Cached plans hold the fragments of one
 
 **Open.** A discovery that changes any table of a backend creates all of that backend's tables anew, so their templates are still compiled again.
 
-**Tests.** `TemplateCacheTest.keepsATemplateAfterAnUnrelatedChangeOfTheCatalog`.
+**Tests.** `TemplateCacheTest.keepsATemplateAfterAnUnrelatedChangeOfTheCatalog`. `CatalogReuseTest` is an expected failure.

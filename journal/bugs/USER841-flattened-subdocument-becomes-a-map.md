@@ -8,6 +8,6 @@
 
 **Fix.** A read of all columns that meets such fields adds the `jsonb` column of their subdocument, beside the flattened ones. Cost: `*` then returns the flattened fields twice.
 
-**Limits.** `*` still omits top-level fields beyond 1,600 columns, and beyond 64 names with a dot or a leading `$`.
+**Open.** `*` still omits top-level fields beyond 1,600 columns, and beyond 64 names with a dot or a leading `$`.
 
-**Test.** `MongoInferredRareFieldTest.returnsTheFieldsOfAFlattenedSubdocumentThatBecomesAMap`.
+**Test.** `MongoInferredRareFieldTest.returnsTheFieldsOfAFlattenedSubdocumentThatBecomesAMap`. `returnsTopLevelFieldsBeyondTheColumnLimits` is an expected failure.

@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.Relation;
 import dev.shunter.catalog.ViewColumnCache;
+import dev.shunter.catalog.ViewColumns;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.WorkMeter;
@@ -15,6 +16,8 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.pgcatalog.SessionContext;
 import dev.shunter.pgcatalog.SystemFunctions;
 import dev.shunter.pgcatalog.node.NodeServices;
+import dev.shunter.sql.analyzer.StatementAnalyzer;
+import dev.shunter.testing.KnownBug;
 import java.lang.reflect.InvocationHandler;
 import java.util.List;
 import java.util.Map;
@@ -171,6 +174,23 @@ class ViewAnalysisFailureTest {
         createCatalog(List.of(outer, middle, new View("reports", "base", "SELECT 1 a, 2 b", null)));
     failingMeter.assertErrorPropagates(() -> assertThat(listing.get()).hasSize(3));
     assertThat(listing.get()).hasSize(3);
+  }
+
+  /** Each row of {@code shunter.views} makes this call. Any analysis fails under the meter. */
+  @Test
+  @KnownBug(id = "CORE101", symptom = "injected failure")
+  void analyzesAnUnchangedInvalidViewOnlyOnce() {
+    View view = new View("reports", "large", LARGE_DEFINITION + " FROM missing", null);
+    catalog = createCatalog(List.of(view));
+    StatementAnalyzer analyzer = new StatementAnalyzer(SystemFunctions.createRegistry());
+    Supplier<Object> check =
+        () ->
+            assertThatThrownBy(() -> ViewColumns.analyzeView(analyzer, catalog, view, true))
+                .hasMessageContaining("missing");
+
+    var _ = check.get();
+
+    var _ = new FailingMeter(SqlState.QUERY_CANCELED).runAction(check);
   }
 
   /** Returns a view that expands to about 200 MB of tokens, and its valid base view. */

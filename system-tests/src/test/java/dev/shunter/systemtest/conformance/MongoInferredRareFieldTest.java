@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -129,6 +130,23 @@ final class MongoInferredRareFieldTest extends MongoInferredFixture {
         readValue("learned", "SELECT to_jsonb(t) FROM store.%s t WHERE _id = 1500".formatted(name));
 
     map.keySet().forEach(key -> assertThat(row).contains(key + "\": \"rare\""));
+  }
+
+  @ParameterizedTest
+  @KnownBug(id = "USER841", symptom = "the number of fields in the whole row")
+  @CsvSource({"host., 65", "key, 1601"})
+  void returnsTopLevelFieldsBeyondTheColumnLimits(String keyPrefix, int keyCount) throws Exception {
+    Document document = new Document();
+    IntStream.range(0, keyCount).forEach(index -> document.append(keyPrefix + index, "present"));
+    String name = createCollection(document.toJson());
+    try {
+      String row = readValue("learned", "SELECT to_jsonb(t) FROM store.%s t".formatted(name));
+      assertThat(document.keySet().stream().filter(key -> row.contains(key + "\": ")).count())
+          .as("the number of fields in the whole row")
+          .isEqualTo(keyCount);
+    } finally {
+      getCollection(name).drop();
+    }
   }
 
   /** DOC93. */

@@ -12,6 +12,7 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
+import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -321,12 +322,24 @@ final class MongoReplicaSetTest {
   /** STR12. The command reaches the server after the first kill. */
   @Test
   void killsACursorThatOpensAfterTheCancellation() throws Exception {
+    assertLateCursorIsKilled(1, Duration.ofSeconds(30));
+  }
+
+  /** The command reaches the server after all three kills. */
+  @Test
+  @KnownBug(id = "STR12", symptom = "no cursor is open")
+  void killsACursorThatOpensAfterTheLastKill() throws Exception {
+    assertLateCursorIsKilled(3, Duration.ofSeconds(10));
+  }
+
+  private void assertLateCursorIsKilled(int earlierKillCount, Duration timeout) throws Exception {
     Server server = deployment.startPrimary("test", PortAllocator.allocateRange(1));
     server.insertSeries("items", 20_000, "{n: %d}");
     try (DroppingProxy proxy = new DroppingProxy(server.port());
         ConnectorHarness harness =
             createHarness("mongodb://127.0.0.1:" + proxy.getPort()).discoverTables();
         BackendSession session = harness.openSession(true, 1)) {
+      server.runCommand("{profile: 2}");
       CompletableFuture<?> delivery =
           proxy.delayRequests(
               "atClusterTime",
@@ -336,8 +349,10 @@ final class MongoReplicaSetTest {
                     .process()
                     .waitUntilReady(
                         () -> {
-                          if (readMetric(server, "commands", "killSessions", "total") == 0) {
-                            throw new IllegalStateException("no session was killed");
+                          if (readMetric(server, "commands", "killSessions", "total")
+                              < earlierKillCount) {
+                            throw new IllegalStateException(
+                                "the kill count is below " + earlierKillCount);
                           }
                         });
               });
@@ -346,11 +361,20 @@ final class MongoReplicaSetTest {
           .hasMessageContaining("canceling statement");
 
       delivery.join();
-      Thread.sleep(Duration.ofSeconds(1));
       waitUntil(
-          "no cursor is open",
-          Duration.ofSeconds(30),
-          () -> readMetric(server, "cursor", "open", "total") == 0);
+          "the late command has ended",
+          TIMEOUT,
+          () ->
+              server
+                      .getDatabase()
+                      .getCollection("system.profile")
+                      .find(
+                          BsonDocument.parse(
+                              "{'command.readConcern.atClusterTime': {$exists: true}}"))
+                      .first()
+                  != null);
+      waitUntil(
+          "no cursor is open", timeout, () -> readMetric(server, "cursor", "open", "total") == 0);
     }
   }
 

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -36,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
@@ -220,8 +222,54 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
+  /**
+   * Commits overlap only the first runs, so one repeat would prove each read, as in {@link
+   * #repeatsALongReadOnce}. Each repeat lasts until all other reads are repeated or have failed.
+   */
+  @Test
+  @KnownBug(id = "KC6", symptom = "longer than the intervals between commits")
+  void repeatsEachOfManyConcurrentReadsOnce() throws Exception {
+    int clientCount = 24;
+    CountDownLatch firstRuns = new CountDownLatch(clientCount);
+    CountDownLatch admissions = new CountDownLatch(clientCount);
+    CountDownLatch commits = new CountDownLatch(clientCount);
+    AtomicInteger runCount = new AtomicInteger();
+    Consumer<ConnectorHarness> delay =
+        proxied -> {
+          if (runCount.incrementAndGet() <= clientCount) {
+            waitForAllClients(firstRuns);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+            // The health checks observe intervals between commits that are shorter than any run.
+            synchronized (commits) {
+              proxied.getConnector().checkHealth();
+              runCypher("CREATE (:other)");
+            }
+            waitForAllClients(commits);
+          } else {
+            waitForAllClients(admissions);
+          }
+        };
+    runLookups(clientCount, delay, admissions::countDown).forEach(CompletableFuture::join);
+  }
+
+  private static void waitForAllClients(CountDownLatch latch) {
+    latch.countDown();
+    assertThat(Uninterruptibles.awaitUninterruptibly(latch, Duration.ofMinutes(1))).isTrue();
+  }
+
   /** Returns the ended look-ups of {@code clientCount} sessions. A commit overlaps each run. */
   private List<CompletableFuture<?>> runOnSlowServer(int clientCount) throws Exception {
+    Consumer<ConnectorHarness> delay =
+        _ -> {
+          runCypher("CREATE (:other)");
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+        };
+    return runLookups(clientCount, delay, () -> {});
+  }
+
+  /** Runs {@code delay} before each run of a look-up, and {@code onEnd} after each look-up. */
+  private List<CompletableFuture<?>> runLookups(
+      int clientCount, Consumer<ConnectorHarness> delay, Runnable onEnd) throws Exception {
     Map<String, Object> configuration = copyConfiguration();
     try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
       configuration.put("port", proxy.getPort());
@@ -231,17 +279,13 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
             proxied
                 .discoverTables()
                 .prepareQuery("SELECT id FROM item WHERE element_id = 'marker'");
-        var _ =
-            proxy.delayRequests(
-                "marker",
-                () -> {
-                  runCypher("CREATE (:other)");
-                  Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
-                });
+        var _ = proxy.delayRequests("marker", () -> delay.accept(proxied));
         Runnable read =
             () -> {
               try (BackendSession session = proxied.openSession(false, 1)) {
                 query.readRows(session);
+              } finally {
+                onEnd.run();
               }
             };
         return Stream.<CompletableFuture<?>>generate(

@@ -34,8 +34,7 @@ class PromisesTest {
 
   @BeforeAll
   static void startSandbox() {
-    // Copies would hide the operators that the tests slow down.
-    sandbox = Sandbox.up(SharedFixtures.createSandboxOptions("promises").copyShare(0.0).build());
+    sandbox = Sandbox.up(SharedFixtures.createSandboxOptions("promises").build());
   }
 
   @AfterAll
@@ -113,8 +112,15 @@ class PromisesTest {
     String servedPlacement =
         "SELECT placement FROM shunter.queries WHERE NOT is_exploration AND placement LIKE '%order_lines%'"
             + " ORDER BY query_id DESC LIMIT 1";
-    try (Connection connection = connect(0)) {
-      sandbox.slow("sales", "transfer", 30);
+    // A copy of the tables would bypass the operators that this test slows down.
+    try (Sandbox slowed =
+            Sandbox.up(
+                SharedFixtures.createSandboxOptions("slowed-join")
+                    .backends("sales")
+                    .copyShare(0.0)
+                    .build());
+        Connection connection = SharedFixtures.openConnection(slowed, 0)) {
+      slowed.slow("sales", "transfer", 30);
       List<List<String>> expected = readRows(connection, JOIN_REPORT);
       waitUntil(
           "the join runs in the backend",
@@ -122,16 +128,14 @@ class PromisesTest {
           () ->
               runRepeatedly(connection, expected)
                   && readValue(connection, servedPlacement).contains("+"));
-      sandbox.slow("sales", "transfer", 1);
-      sandbox.slow("sales", "join", 1000);
+      slowed.slow("sales", "transfer", 1);
+      slowed.slow("sales", "join", 1000);
       waitUntil(
           "the join runs in Shunter",
           TIMEOUT,
           () ->
               runRepeatedly(connection, expected)
                   && !readValue(connection, servedPlacement).contains("+"));
-    } finally {
-      sandbox.slow("sales", "join", 1);
     }
   }
 

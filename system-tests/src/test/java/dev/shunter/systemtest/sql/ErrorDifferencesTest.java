@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.support.LocalFiles;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
@@ -106,6 +107,24 @@ class ErrorDifferencesTest {
   void evaluatesNoOperandIfANestedConstantDecides(String condition, String outcome)
       throws SQLException {
     assertOutcomes("SELECT bool_or(%s) FROM sales.orders".formatted(condition), outcome, outcome);
+  }
+
+  @ParameterizedTest
+  @KnownBug(id = "QRY141", symptom = "the outcome in Shunter.*but was: \"22(012|P02)\"")
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "(SELECT reference::integer > 9) OR (region > 1 OR 2 = 2); t",
+        "60 / quantity > 20 AND CASE WHEN 1 = 2 THEN region > 1 ELSE false END; f",
+        "60 / quantity > 20 OR coalesce(true, region > 1); t"
+      })
+  void evaluatesNoSubqueryOrOperandIfAnyFoldedConstantDecides(String condition, String outcome)
+      throws SQLException {
+    String text = "SELECT bool_or(%s) FROM sales.orders".formatted(condition);
+    assertThat(readOutcome(reference.openConnection(), text)).isEqualTo(outcome);
+    Connection connection = SharedFixtures.openConnection(sandbox, 0);
+    Sql.executeStatement(connection, "SET shunter.policy = pull");
+    assertThat(readOutcome(connection, text)).as("the outcome in Shunter").isEqualTo(outcome);
   }
 
   /** COPY582. One backend can run the join, and only users without a partner overflow. */

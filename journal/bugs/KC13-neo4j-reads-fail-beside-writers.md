@@ -16,4 +16,4 @@ KC6 is the documented limit of 64 waiting repeats, which the backlog after an ou
 The current tests are `Neo4jPluginTest`, `Neo4jWriterTest` and `Neo4jSnapshotTest`.
 
 **What remains of KC6.** No read gets 53000. But concurrent repeats share one allowance of 4 s, so dozens of short reads can get 40001 although one repeat would prove each.
-`Neo4jSnapshotTest.repeatsEachOfManyConcurrentReadsOnce` is an expected failure.
+`Neo4jSnapshotTest.repeatsEachOfManyConcurrentReadsOnce` is an expected failure. It holds 24 reads for 2 s each, so that it does not depend on timing.

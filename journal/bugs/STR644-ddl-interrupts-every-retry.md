@@ -6,4 +6,6 @@
 
 **Cause.** A transaction that has been idle for 1 s yields to waiting DDL, since it cannot tell a wait from a deadlock, and each retry can yield again.
 
-**Why the fix of HIST502 stays.** The deadlock blocked the database's own applications until `statement_timeout`. A retry that reads the other backends first would avoid both; it is not built, and the bug has no test.
+**Why the fix of HIST502 stays.** The deadlock blocked the database's own applications until `statement_timeout`. A retry that reads the other backends first would avoid both; it is not built.
+
+**Test.** `InterruptedRetryTest` is an expected failure. Each read of its second backend lasts until a `REFRESH` in the first has ended.

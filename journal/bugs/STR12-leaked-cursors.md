@@ -12,4 +12,4 @@ more commands for such a cancellation.
 **Test.** `MongoReplicaSetTest.killsACursorThatOpensAfterTheCancellation`.
 
 **Open.** The cursor of a command that arrives after the last kill stays open; `killsACursorThatOpensAfterTheLastKill` is an expected failure.
-Independent testing of 95c7bc85 found open cursors again in two of two runs of the 1,600 scans. It is not shown that they had this cause.
+Independent testing of 95c7bc85 found open cursors again in two of two runs of the 1,600 scans. It is not shown that they had this cause, and one later run left none.

@@ -7,7 +7,7 @@
 **Fix.** An undeclared table is refused if its files with rows have different partition columns, or if one partition has two spellings that differ in padding or order.
 
 **Second fix.** `PartitionConflicts` gives each number and date one spelling, so `day=001`, `day=1.0` and `day=1` conflict, as do `2025-1-2`, `20250102` and `2025-01-02 00:00:00`.
-A partition whose name extends a sibling's is a possible copy. If the sibling is a date, or a number that a word follows, the names suffice, unless [the column holds text](FILE859-similar-values-of-a-text-column.md). Any other text can be a value, as in `York` and `York Beach`,
+A partition whose name extends a sibling's is a possible copy. If the sibling is a date, or a number that a word follows, the names suffice. Any other text can be a value, as in `York` and `York Beach`,
 so both must also hold a file with the same name, size and footer. No list of words such as `copy` or `old` is involved.
 
 **Cost.** A table whose partition columns have changed over time needs a declaration. So do codes such as `007` beside `7` and `100-XL` beside `100`, unless [their files show that they are values](FILE742-similar-partition-values.md), and related values whose files are equal by chance.

@@ -6,7 +6,7 @@
 
 **Fix.** That proof no longer applies to a name with a suffix. Only files that store their directory's value do, which a copy's files do not.
 
-**Cost.** One write by pandas or Spark of `8` and `8.beta` needs a declaration, as in c60665fa. So do `66` and `66 East`, or `2024` and `2024-25`, unless [the column holds other text](FILE859-similar-values-of-a-text-column.md).
+**Cost.** One write by pandas or Spark of `8` and `8.beta` needs a declaration, as in c60665fa. So do `66` and `66 East`, or `2024` and `2024-25`.
 Only the meaning of the suffix distinguishes them from a backup.
 
 **Test.** `WriterOutputTest.refusesABackupOfACorrectedPartition`.

@@ -16,6 +16,8 @@ import dev.shunter.core.expression.Expression.IsNull;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.testing.KnownBug;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -116,21 +118,31 @@ final class WriterOutputTest extends DirectorySuite {
     }
   }
 
-  /** FILE859. The last value shows that the column holds text. */
+  /** COPY930. The last value does not show that the first two hold different rows. */
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "'Jun', 'June', 'Eva'",
-        "'Jan', 'JAN', 'Eva'",
-        "'500', '500-XL', 'Panda'",
+        "'2025-01-02', '2025-01-02-00', '2025-01-03-00'",
+        "'2024', '2024-Q1', '2025-Q1'",
+        "'2025-01-02', '2025-01-02_2', '2025-01-03_2'",
+        "'2025-01', '2025-01-15', 'NaT'",
+        "'Jan', 'January', 'unknown'",
         "'2000', '2000-123', '3000-456'",
         "'2024', '2024-25', '2022-23'"
       })
+  void refusesOverlappingPeriodsBesideOtherText(String values) throws Exception {
+    writeTextPartitions(values);
+    assertThat(findReasons(connector).get("t")).contains("declare tables:");
+  }
+
+  /** FILE859. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"'Jun', 'June', 'Eva'", "'Jan', 'JAN', 'Eva'", "'500', '500-XL', 'Panda'"})
+  @KnownBug(id = "FILE859", symptom = "Expecting empty.*declare tables:")
   void servesSimilarValuesOfATextColumn(String values) throws Exception {
-    writeQuery(
-        directory.resolve("t"),
-        "SELECT hash(k) AS v, k FROM unnest([%s]) AS t(k)".formatted(values),
-        "PARTITION_BY k");
+    writeTextPartitions(values);
+    assertThat(findReasons(connector)).isEmpty();
     assertThat(readRows(connector, createScan(connector, "t"))).hasSize(3);
   }
 
@@ -184,6 +196,29 @@ final class WriterOutputTest extends DirectorySuite {
     assertThat(
             readRows(connector, new Filter(scan, LakeFixture.matchKeys(scan, "v", List.of(-7.0)))))
         .hasSize(1);
+  }
+
+  /**
+   * COPY931. Polars 1.44.2 wrote 300 rows with {@code data_page_size=1024}, and recorded a minimum
+   * above {@code key}. The Decimal(38, 0) has 1 and -7; the others have their type's 150 lowest and
+   * 150 highest values.
+   */
+  @ParameterizedTest
+  @CsvSource({"d, -7, 150", "u32, 0, 1", "u64, 0, 1"})
+  void ignoresTheDecimalAndUnsignedBoundsOfPolars(String columnName, long key, int expectedCount)
+      throws Exception {
+    Scan scan = createResourceScan("polars-signs.parquet");
+    List<?> keys = columnName.equals("u32") ? List.of(key) : List.of(BigDecimal.valueOf(key));
+    assertThat(readRows(connector, new Filter(scan, LakeFixture.matchKeys(scan, columnName, keys))))
+        .hasSize(expectedCount);
+    assertThat(readRows(connector, scan)).hasSize(300);
+  }
+
+  private void writeTextPartitions(String values) throws Exception {
+    writeQuery(
+        directory.resolve("t"),
+        "SELECT hash(k) AS v, k FROM unnest([%s]) AS t(k)".formatted(values),
+        "PARTITION_BY k");
   }
 
   /** The file's times are those of an overwrite, so its values are compared with its bounds. */

@@ -360,7 +360,8 @@ public final class FileColumn {
     int leafIndex = leafIndexes.getFirst();
     List<ColumnOrder> orders = file.getMetadata().columnOrders();
     ColumnOrder order = orders == null || orders.isEmpty() ? null : orders.get(leafIndex);
-    if (file.hasUnreliableBounds(getFirstChunk(rowGroupIndex), type)) {
+    if (file.hasUnreliableBounds(
+        getFirstChunk(rowGroupIndex), file.getLeafSchema(leafIndex), type)) {
       order = ColumnOrder.UNKNOWN;
     }
     return new StatisticsDecoder(file.getLeafSchema(leafIndex), decoders.getFirst(), order);

@@ -9,6 +9,8 @@ import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ConvertedType;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.schema.ColumnSchema;
@@ -171,13 +173,18 @@ public final class ParquetFile {
 
   /**
    * Tests for a chunk whose writer may have left values outside its bounds. Those of Polars omit
-   * each page that has a NaN. Those of a categorical of fastparquet, which gives no other column a
-   * dictionary, follow the order of its categories.
+   * each page that has a NaN, and compare wide decimals as unsigned and unsigned integers as
+   * signed. Those of a categorical of fastparquet, which gives no other column a dictionary, follow
+   * the order of its categories.
    */
-  boolean hasUnreliableBounds(ColumnChunk chunk, Type type) {
+  boolean hasUnreliableBounds(ColumnChunk chunk, ColumnSchema leaf, Type type) {
     String writer = Objects.requireNonNullElse(metadata.createdBy(), "");
     if (writer.startsWith("Polars")) {
-      return type.kind().getStorage() == TypeKind.Storage.DOUBLE;
+      return type.kind().getStorage() == TypeKind.Storage.DOUBLE
+          || leaf.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY
+          || (leaf.logicalType() instanceof LogicalType.IntType integer
+              && !integer.isSigned()
+              && integer.bitWidth() >= Integer.SIZE);
     }
     return writer.startsWith("fastparquet")
         && chunk.metaData().encodings().stream()

@@ -66,15 +66,6 @@ public final class PartitionConflicts {
   private final Supplier<Map<String, Map<String, DataFile>>> partitionIndex =
       Suppliers.memoize(this::indexPartitions);
 
-  /** The paths, up to the value, of the partitions for which {@link #isPlainText} holds. */
-  private final Supplier<Set<String>> textPrefixes =
-      Suppliers.memoize(
-          () ->
-              partitionIndex.get().keySet().stream()
-                  .filter(this::isPlainText)
-                  .map(path -> path.substring(0, findValueStart(path)))
-                  .collect(Collectors.toSet()));
-
   /**
    * Takes the files of the table in {@code directory}.
    *
@@ -120,8 +111,8 @@ public final class PartitionConflicts {
 
   /**
    * Returns a partition whose name is that of another with a suffix or in another case, or null.
-   * Any text can be a value, so unless the other is a number or a date without text beside it, both
-   * must also have an equal file.
+   * Any text can be a value, so unless the other is a number or a date, both must also have an
+   * equal file.
    */
   @Nullable Copy findCopy() {
     List<String> paths = partitionIndex.get().keySet().stream().sorted().toList();
@@ -136,7 +127,6 @@ public final class PartitionConflicts {
       }
       for (Copy copy : listExtensions(path)) {
         if ((copy.matches(DATE_WITH_SUFFIX) || copy.matches(NUMBER_WITH_SUFFIX))
-            && !hasTextSibling(path)
             && !storesValues(path, copy.originalPath())) {
           return copy;
         }
@@ -162,20 +152,6 @@ public final class PartitionConflicts {
         .toList();
   }
 
-  private boolean hasTextSibling(String path) {
-    return textPrefixes.get().contains(path.substring(0, findValueStart(path)));
-  }
-
-  /** Tests for a value that is no number, date, month or NULL, and extends no other value. */
-  private boolean isPlainText(String path) {
-    String value = parseValue(path);
-    return Doubles.tryParse(value) == null
-        && !DATE.matcher(value).matches()
-        && !isCalendarWord(path)
-        && !DataFile.isNullValue(value, Type.BIGINT)
-        && listExtensions(path).isEmpty();
-  }
-
   /** Tests whether two spellings of a partition are evidently values, as 01 and 1 can be. */
   boolean areSeparateValues(DataFile file, DataFile other) {
     String path = file.object().path();
@@ -192,7 +168,6 @@ public final class PartitionConflicts {
         && parseColumnName(path).equals(parseColumnName(otherPath))
         && (storesValues(path, otherPath)
             || storesDifferentDoubles(path, otherPath)
-            || (isCalendarWord(path) && isCalendarWord(otherPath) && hasTextSibling(path))
             // One write, whose files share an id, puts each row into one partition.
             || (!Collections.disjoint(collectIds(path), collectIds(otherPath))
                 && !hasEqualFile(path, otherPath)));
@@ -265,10 +240,6 @@ public final class PartitionConflicts {
       }
     }
     return filesByPartition;
-  }
-
-  private static boolean isCalendarWord(String path) {
-    return FileStems.CALENDAR_WORD.matcher(parseValue(path)).matches();
   }
 
   private static String parseValue(String path) {

@@ -24,6 +24,22 @@ The text above describes 38670cd3. [Since then](../clickhouse-proofs.md): fixed 
 **Open** for a replicated table. It applies another replica's `DROP PARTITION` from its queue, without a local statement, mutation or merge.
 `ClickHouseRaceTest.noticesTablesThatAnotherReplicaEmpties` is an expected failure. It hides the counters by row policies, in place of a second replica.
 
-Two more options were rejected, unbuilt. Refusing several scans with a replicated table would refuse most joins of a production cluster.
-Equal values of `log_pointer` and `queue_size` in `system.replicas` across the cut would show a drop. But every such join would need a new grant, a responding Keeper, and a pause of all inserts and merges for several statements,
-and no available server can test it ([LIM11](LIM11-lagging-replicas.md)). The wrong answer needs an insert and its removal in two tables, within the few milliseconds between two listings.
+## Attempts for replicated tables
+
+No available server can replicate ([LIM11](LIM11-lagging-replicas.md)), so two prototypes treated every MergeTree table as replicated. Neither was kept.
+
+**Refusal.** The changes of such a table count as invisible, so a query may read only one, once. That refuses every join of two replicated tables, also on an idle server, and 22 of the 41 cases of `ClickHouseSnapshotTest` failed.
+
+**Counters of inserts.** A reversal also needs a new part, so the guard compared `InsertQuery`, `InsertedRows`, `InsertQueryTimeMicroseconds` and `ReplicatedPartFetches` too. The expected failure then passed, with local inserts; no fetch could be run.
+But the counters cover the whole server. A join of two one-row tables ran for 10 s per rate beside inserts into an unrelated table, on 4 shared cores:
+
+| Inserts per second | Without: joins, failures, mean | With the counters |
+|---|---|---|
+| 9 | 224, 0, 45 ms | 208, 0, 48 ms |
+| 33 to 34 | 241, 0, 42 ms | 145, 0, 69 ms |
+| 225 to 228 | 237, 0, 42 ms | 6, 4, 1,706 ms |
+
+A busy cluster would lose its joins, and every read of a `Distributed` table needs the same guard. The wrong answer needs an insert and its removal in two tables, within the few milliseconds between two listings.
+
+A third option was not built. Equal values of `log_pointer` and `queue_size` in `system.replicas` across the cut would show a drop, and are specific to a table.
+But every such join would need a new grant, a responding Keeper, and a pause of its tables' inserts and merges for several statements, and no available server can test it.

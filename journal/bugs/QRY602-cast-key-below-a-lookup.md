@@ -1,4 +1,4 @@
-# QRY602: a join on a cast is a cross product if a lookup uses both tables
+# QRY602: a join on a cast is a cross product if a lookup uses both tables (open)
 
 **Found by.** Independent testing of the fixes of queries. 95c7bc85 has it too.
 
@@ -6,9 +6,8 @@
 
 **Cause.** An equality that can fail becomes a join key only if nothing else connects its relations. `FilterPushdown.connectRelations` counts the lookup's equalities as a connection.
 
-**Fix.** `FallibleJoinKeys` adds a plan form in which such an equality is a key, and the planner chooses by cost. The key sees rows that the other joins would remove.
-After a failure, [the template loses that form](USER871-failing-key-in-every-execution.md). The form comes last, because a further normalization lifts the key again; the first attempt missed that.
+**Failed attempt.** A further plan form made such an equality a key, and the planner chose by cost. The form had to come last, because a further normalization lifts the key again.
+Its key sees rows that the other joins would remove, which caused [USER871](USER871-failing-key-in-every-execution.md), [QRY924 and QRY926](QRY924-QRY926-fallible-join-keys.md), so it was deleted.
+A fix must recognize every error of that key, of any class and in any operator or backend.
 
-**Cost.** One more form to plan. After an error the query runs again in the quadratic form. A query with side effects or a view's barrier has only that form.
-
-**Tests.** `PlanRetryTest.joinsOnACastBesideUnselectiveEqualities` and `castsNoKeyThatALookupRemoves`.
+**Tests.** `PlanRetryTest.joinsOnACastBesideUnselectiveEqualities` and `joinsOnACastInAQueryWithASideEffect` are expected failures. `castsNoKeyThatALookupRemoves` guards a later fix.

@@ -6,8 +6,6 @@
 
 **Cause.** A failed run trains nothing, so the form with the cast as a key stayed the best prediction. The lazy plan after it lacks all rewrites, and read a whole table.
 
-**Fix.** After a value's error, the template's other forms run next, and the planner keeps to them for as long as it caches that template.
-
-**Cost.** One failed run per template and planner. Any value's error counts, so that template then has QRY602 again.
+**Fix.** The form is deleted. Disabling it for a template after an error was [not enough](QRY924-QRY926-fallible-join-keys.md). Cost: QRY602 is open again.
 
 **Test.** `PlanRetryTest.triesAKeyThatHasFailedOnlyOnce`.

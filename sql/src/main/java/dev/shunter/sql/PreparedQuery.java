@@ -101,24 +101,6 @@ public final class PreparedQuery {
     return variant == null ? null : new PreparedQuery(variant, text, slots, environment, rowLimit);
   }
 
-  /** Returns this query without the plan forms that {@link #disableFallibleKeys} has disabled. */
-  public PreparedQuery selectEnabledForms() {
-    QueryTemplate enabled = template.getEnabledVariant();
-    return enabled.equals(template)
-        ? this
-        : new PreparedQuery(enabled, text, slots, environment, rowLimit);
-  }
-
-  /**
-   * Disables the forms whose join keys can fail early, for all texts of this template. Returns the
-   * query without them, or null if it has none.
-   */
-  public @Nullable PreparedQuery disableFallibleKeys() {
-    template.disableFallibleKeys();
-    PreparedQuery enabled = selectEnabledForms();
-    return enabled.equals(this) ? null : enabled;
-  }
-
   /** Tests whether the query compares text under a nondeterministic collation. */
   public boolean hasCollatedComparison() {
     return PlanExpressions.getAll(template.getPlan()).stream()

@@ -14,7 +14,6 @@ import dev.shunter.sql.rewrite.PlanForms;
 import dev.shunter.sql.rewrite.ScanSharing;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +33,7 @@ public final class QueryTemplate {
       int columnCount,
       List<Table> tables,
       List<RelationUse> relationUses,
+      List<View> views,
       List<View> nestedViews,
       Map<Table, Set<Integer>> dividedColumnIndexes,
       int relationHash,
@@ -46,7 +46,6 @@ public final class QueryTemplate {
   private final List<Type> outputTypes;
   private final long byteCount;
   private @Nullable QueryTemplate limitedVariant;
-  private volatile @Nullable QueryTemplate totalKeyVariant;
 
   public QueryTemplate(
       Description description, PlanForms forms, long fingerprint, int parameterCount) {
@@ -118,6 +117,11 @@ public final class QueryTemplate {
     return description.relationUses();
   }
 
+  /** Returns all views that the query reads, directly or through others. */
+  public List<View> getViews() {
+    return description.views();
+  }
+
   /** Returns the views that the query reads through other views. */
   public List<View> getNestedViews() {
     return description.nestedViews();
@@ -156,6 +160,7 @@ public final class QueryTemplate {
             sharing.getColumnCount(),
             description.tables(),
             description.relationUses(),
+            description.views(),
             description.nestedViews(),
             description.dividedColumnIndexes(),
             getRelationHash(),
@@ -165,24 +170,6 @@ public final class QueryTemplate {
         PlanForms.createFrom(shared),
         Long.rotateLeft(fingerprint, 1) ^ backend.hashCode(),
         parameterCount);
-  }
-
-  /** Returns this template, or its replacement after {@link #disableFallibleKeys}. */
-  QueryTemplate getEnabledVariant() {
-    return Objects.requireNonNullElse(totalKeyVariant, this);
-  }
-
-  /**
-   * Replaces this template by one without {@link PlanForms#FALLIBLE_JOIN_KEYS}. A failed run trains
-   * nothing, so the planner would choose that form again.
-   */
-  synchronized void disableFallibleKeys() {
-    PlanForms remaining = forms.withoutRewrite(PlanForms.FALLIBLE_JOIN_KEYS);
-    if (totalKeyVariant == null && remaining.plans().size() < forms.plans().size()) {
-      totalKeyVariant =
-          new QueryTemplate(
-              description, remaining, Long.rotateLeft(fingerprint, 2), parameterCount);
-    }
   }
 
   /** Returns the template whose additional last parameter limits the number of rows. */

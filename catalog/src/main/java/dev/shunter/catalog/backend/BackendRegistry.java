@@ -304,23 +304,6 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   }
 
   /**
-   * As {@link #refreshChangedTables}, for a query that may not scan {@code tables}. Columns that
-   * derive from a table's files have no definition to compare, so they need a discovery.
-   */
-  public void refreshUnscannedTables(List<Table> tables) {
-    refreshChangedTables(tables);
-    refreshTables(
-        tables.stream()
-            .filter(
-                table ->
-                    table.handle() instanceof Table.DerivedTypes
-                        && !table.withColumnVerification(true).equals(table))
-            .map(Table::backend)
-            .distinct()
-            .toList());
-  }
-
-  /**
    * Discovers the tables of the backend {@code name}; one that is not configured has none.
    *
    * @throws BackendUnavailableException if they cannot be read

@@ -287,7 +287,8 @@ final class QueryHandle {
   private boolean isInvalidated(QueryTemplate template) {
     QueryTemplate current = query.getTemplate();
     return current.getFingerprint() != template.getFingerprint()
-        && (!createColumns(current).equals(createColumns(template))
+        && (!current.getViews().equals(template.getViews())
+            || !createColumns(current).equals(createColumns(template))
             || !current.getRelationUses().equals(template.getRelationUses())
             || InferredColumnCheck.listChecks(template).stream()
                 .anyMatch(check -> check.invalidatesResult(session.getServices().backends())));
@@ -358,8 +359,7 @@ final class QueryHandle {
         session
             .getServices()
             .analyzer()
-            .findLazyVariant(
-                query.selectEnabledForms(), session.createAnalysisContext(declaredTypes), laziness);
+            .findLazyVariant(query, session.createAnalysisContext(declaredTypes), laziness);
     if (variant != null) {
       requireGrants(variant.getTemplate());
     }

@@ -1,7 +1,5 @@
 package dev.shunter.server.session;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.PinnedSnapshot;
@@ -61,7 +59,6 @@ final class QueryRetries implements RequestSource {
   private final boolean isRepeatable;
   private Map<String, PinnedSnapshot> pinnedSnapshots;
   private @Nullable PreparedQuery variant;
-  private @Nullable PreparedQuery requestedQuery;
   private Laziness laziness = Laziness.NONE;
   private long catalogVersion;
   private long requestNanos;
@@ -96,8 +93,7 @@ final class QueryRetries implements RequestSource {
     session.undoSideEffects();
     SettingValues settings = session.settings.getValues();
     SessionSettings.requirePolicyPrivilege(settings.getPolicy(), session.getUser());
-    PreparedQuery query = variant == null ? handle.getQuery().selectEnabledForms() : variant;
-    requestedQuery = query;
+    PreparedQuery query = variant == null ? handle.getQuery() : variant;
     isBound = false;
     List<Type> types = handle.getParameterTypes();
     for (int index = 0; index < Math.min(types.size(), parameters.size()); index++) {
@@ -113,7 +109,7 @@ final class QueryRetries implements RequestSource {
       hasCheckedDefinitions = true;
       session.unpinCatalog();
       pinnedSnapshots = Map.of();
-      session.getServices().backends().refreshUnscannedTables(query.getTemplate().getTables());
+      session.getServices().backends().refreshChangedTables(query.getTemplate().getTables());
       restartWithCurrentQuery();
       return createRequest();
     }
@@ -241,13 +237,6 @@ final class QueryRetries implements RequestSource {
   private @Nullable PreparedQuery findVariant(SqlException error) {
     if (error instanceof SnapshotChangedException change) {
       return variant == null ? handle.getQuery().findSharedScanVariant(change.getBackend()) : null;
-    }
-    // A lazy plan lacks all rewrites, so the other forms come first.
-    if (isBound
-        && error.getState().canDependOnValue()
-        && requireNonNull(requestedQuery).disableFallibleKeys()
-            instanceof PreparedQuery remaining) {
-      return remaining;
     }
     Laziness needed;
     if (error instanceof RejectedFilterException) {

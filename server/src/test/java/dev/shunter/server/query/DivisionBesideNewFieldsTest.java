@@ -2,6 +2,7 @@ package dev.shunter.server.query;
 
 import static dev.shunter.server.TestNode.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -26,7 +27,9 @@ import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +53,7 @@ class DivisionBesideNewFieldsTest {
           InferredSchema.ColumnSearch {
     private final InferredSchema schema = new InferredSchema(this);
     private final AtomicInteger searchCount = new AtomicInteger();
+    private final AtomicReference<@Nullable Callable<?>> nextScanAction = new AtomicReference<>();
 
     @Override
     public String getType() {
@@ -116,7 +120,11 @@ class DivisionBesideNewFieldsTest {
 
     @Override
     public void executeFragment(
-        PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {}
+        PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
+      if (nextScanAction.getAndSet(null) instanceof Callable<?> action) {
+        assertThatCode(action::call).doesNotThrowAnyException();
+      }
+    }
 
     @Override
     public void checkHealth() {}
@@ -136,6 +144,24 @@ class DivisionBesideNewFieldsTest {
         Connection connection = node.connect("admin")) {
       assertThat(runSql(connection, "SELECT count(n / 2) FROM store.feed")).containsExactly("0");
       assertThat(backend.searchCount).as("the searches before and after the run").hasValue(2);
+    }
+  }
+
+  /** QRY920. */
+  @Test
+  void repeatsADivisionIfAViewIsReplacedDuringTheRun(@TempDir Path directory) throws Exception {
+    FeedBackend backend = new FeedBackend();
+    String configuration = TestNode.BASE_CONFIGURATION + "  store: {type: feed}\n";
+    try (TestNode node = new TestNode(directory, configuration, new MemoryBackend(), backend);
+        Connection reader = node.connect("admin");
+        Connection owner = node.connect("admin")) {
+      runSql(owner, "CREATE VIEW team.rate AS SELECT 100 AS factor");
+      backend.nextScanAction.set(
+          () -> runSql(owner, "CREATE OR REPLACE VIEW team.rate AS SELECT 1 AS factor"));
+      assertThat(
+              runSql(
+                  reader, "SELECT factor + (SELECT count(n / 2) FROM store.feed) FROM team.rate"))
+          .containsExactly("1");
     }
   }
 }

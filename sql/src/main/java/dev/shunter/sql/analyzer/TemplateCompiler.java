@@ -93,6 +93,7 @@ final class TemplateCompiler {
             factory.getColumnCount(),
             binding.getTables(),
             binding.getRelationUses(),
+            binding.getViews(),
             binding.getNestedViews(),
             binding.getTables().stream().anyMatch(InferredSchema::isInferred)
                 ? DivisionOperands.findColumnIndexes(boundPlan, factory)

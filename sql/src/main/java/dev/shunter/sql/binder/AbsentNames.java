@@ -25,6 +25,10 @@ record AbsentNames(BindingContext context, Scope scope) {
     Set<Table> tables = listVisibleTables(level, variable);
     getExpandedTables().addAll(tables);
     context.recordStarTables(tables);
+    // The plan of a subquery lacks an outer query's scans, so no positional use would find them.
+    if (!level.block().equals(scope.block())) {
+      context.verifyStarTables();
+    }
   }
 
   /** Records that the statement refers to the fields of this scope's source by position. */

@@ -101,6 +101,11 @@ public final class BindingContext {
         .forEach(starTables::add);
   }
 
+  /** Makes the statement depend on the column order of all tables that a {@code *} has expanded. */
+  void verifyStarTables() {
+    verifiedTables.addAll(starTables);
+  }
+
   /**
    * Records that the statement refers to the outputs of {@code plan} by position, so that it
    * depends on the order of all columns that a {@code *} in it has expanded.
@@ -113,7 +118,7 @@ public final class BindingContext {
         plan,
         node -> {
           if (node instanceof PlanNode.Reference) {
-            verifiedTables.addAll(starTables);
+            verifyStarTables();
           } else if (node instanceof PlanNode.Scan scan && starTables.contains(scan.table())) {
             verifiedTables.add(scan.table());
           }

@@ -79,6 +79,9 @@ final class CompositeBinder {
     List<Expression> fields = new ArrayList<>();
     for (Term field : row.fields()) {
       List<NamedValue> expanded = expandWildcard(field);
+      if (expanded != null) {
+        terms.context.verifyStarTables();
+      }
       fields.addAll(
           expanded == null
               ? List.of(terms.bindTerm(field))

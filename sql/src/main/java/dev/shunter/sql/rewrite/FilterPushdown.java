@@ -51,7 +51,7 @@ final class FilterPushdown {
   }
 
   /** Returns {@code node} filtered by {@code conjuncts}, which use only its columns. */
-  static PlanNode push(PlanNode node, List<Expression> conjuncts) {
+  private static PlanNode push(PlanNode node, List<Expression> conjuncts) {
     return switch (node) {
       case Filter filter -> pushIntoFilter(filter, conjuncts);
       case Join join ->

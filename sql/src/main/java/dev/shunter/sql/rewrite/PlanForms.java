@@ -29,9 +29,6 @@ public record PlanForms(SortedMap<Integer, PlanNode> plans) {
   /** Each input of a UNION ALL is partially aggregated. */
   public static final int AGGREGATED_BRANCHES = 8;
 
-  /** An equality that can fail is a join key, although others connect its relations. */
-  public static final int FALLIBLE_JOIN_KEYS = 16;
-
   public static PlanForms createFrom(PlanNode plan) {
     return new PlanForms(new TreeMap<>(Map.of(DEFAULT, plan)));
   }
@@ -56,13 +53,6 @@ public record PlanForms(SortedMap<Integer, PlanNode> plans) {
       }
     }
     return extended;
-  }
-
-  /** Returns the forms that lack the rewrite {@code flag}. */
-  public PlanForms withoutRewrite(int flag) {
-    SortedMap<Integer, PlanNode> remaining = new TreeMap<>(plans);
-    remaining.keySet().removeIf(formNumber -> (formNumber & flag) != 0);
-    return new PlanForms(remaining);
   }
 
   public PlanForms mapPlans(UnaryOperator<PlanNode> mapper) {

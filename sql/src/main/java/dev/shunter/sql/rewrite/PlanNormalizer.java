@@ -127,9 +127,7 @@ public final class PlanNormalizer {
                 plan -> CommonFilters.addDisjunctions(HavingFilters.deriveFilters(plan))))
         .mapPlans(
             withNormalization(
-                plan -> TimeRanges.deriveRanges(plan, factory.getParameters(), hasFixedOffset)))
-        // A further normalization would lift these keys again.
-        .withRewrite(PlanForms.FALLIBLE_JOIN_KEYS, FallibleJoinKeys::createKeys);
+                plan -> TimeRanges.deriveRanges(plan, factory.getParameters(), hasFixedOffset)));
   }
 
   /** Extends a rewrite of normalized plans so that its result is normalized too. */

@@ -85,6 +85,27 @@ final class Neo4jInferenceTest extends Neo4jFixture {
         .containsExactly("8|2");
   }
 
+  /** QRY925. A list of points has no SQL type. */
+  @Test
+  void readsALabelWithEmptyListsAndListsOfPoints() {
+    assertReadableWithListsOfPoints("route", "id % 10 = 0");
+  }
+
+  @Test
+  @KnownBug(id = "QRY925", symptom = "does not fit its type text\\[]")
+  void readsALabelWhoseListsOfPointsFollowTheSample() {
+    assertReadableWithListsOfPoints("voyage", "id < 1200");
+  }
+
+  private void assertReadableWithListsOfPoints(String label, String emptyListCondition) {
+    runCypher(
+        "UNWIND range(1, 1200) AS id CREATE (:%s {id: id, waypoints: CASE WHEN %s THEN [] ELSE [point({x: 1, y: 2})] END})"
+            .formatted(label, emptyListCondition));
+    for (int runCount = 0; runCount < 2; runCount++) {
+      assertThat(harness.discoverTables().readRows("SELECT * FROM " + label)).hasSize(1200);
+    }
+  }
+
   /** USER840. The first 1,000 nodes, which samples read, keep their empty lists. */
   @ParameterizedTest
   @CsvSource(

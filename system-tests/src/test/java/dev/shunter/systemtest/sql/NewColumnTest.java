@@ -9,6 +9,7 @@ import dev.shunter.sandbox.engine.ClickHouseServer;
 import dev.shunter.systemtest.support.LakeFiles;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -17,10 +18,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** ANS1, ANS2: a new ClickHouse or lake column changes the meaning of a name in the next query. */
 final class NewColumnTest {
@@ -86,7 +87,7 @@ final class NewColumnTest {
     }
   }
 
-  /** QRY740. The columns (id, quantity, amount) become (id, amount, quantity). */
+  /** QRY740, QRY922. The columns (id, quantity, amount) become (id, amount, quantity). */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -97,6 +98,8 @@ final class NewColumnTest {
           WITH q (id, quantity, amount) AS (TABLE %s) SELECT sum(quantity) FROM q | 3 | 30
           SELECT sum(quantity) FROM (TABLE %s) q (id, quantity, amount) | 3 | 30
           SELECT id FROM (SELECT * FROM %s ORDER BY 2 LIMIT 1) q | 1 | 2
+          SELECT sum((ROW(t.*)).f2) FROM %s t | 3 | 30
+          SELECT sum((SELECT y FROM (SELECT t.*) q (x, y))) FROM %s t | 3 | 30
           """)
   void resolvesAPositionAgain(String text, String formerOutcome, String expectedOutcome)
       throws Exception {
@@ -113,9 +116,19 @@ final class NewColumnTest {
   }
 
   /** QRY741. */
-  @ParameterizedTest
-  @ValueSource(strings = {"warehouse", "lake"})
-  void returnsTheCurrentColumnsWithALimitOfZero(String backend) throws Exception {
+  @Test
+  void returnsTheCurrentColumnsWithALimitOfZero() throws Exception {
+    assertCurrentColumnsWithALimitOfZero("warehouse");
+  }
+
+  /** A periodic discovery can hide the bug. */
+  @Test
+  @KnownBug(id = "QRY741", symptom = "the column count after the change", isIntermittent = true)
+  void returnsTheCurrentLakeColumnsWithALimitOfZero() throws Exception {
+    assertCurrentColumnsWithALimitOfZero("lake");
+  }
+
+  private static void assertCurrentColumnsWithALimitOfZero(String backend) throws Exception {
     String name = createTableName();
     String query = "SELECT * FROM %s.%s LIMIT 0".formatted(backend, name);
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
@@ -123,7 +136,9 @@ final class NewColumnTest {
       replaceTable(backend, name, "1 AS id", "2");
       assertThat(statement.executeQuery(query).getMetaData().getColumnCount()).isEqualTo(1);
       replaceTable(backend, name, "1 AS id, 1 AS added", "2, 2");
-      assertThat(statement.executeQuery(query).getMetaData().getColumnCount()).isEqualTo(2);
+      assertThat(statement.executeQuery(query).getMetaData().getColumnCount())
+          .as("the column count after the change")
+          .isEqualTo(2);
     }
   }
 

@@ -133,7 +133,8 @@ public final class InferredFields {
               }
               int parentEnd = path.lastIndexOf('.');
               if (!listDescendants(path).isEmpty()) {
-                if (shape.isMap()) {
+                if (shape.isMap()
+                    || shape.listPaths().keySet().stream().anyMatch(this::lacksColumn)) {
                   addColumn(path, "jsonb");
                 }
               } else if (parentEnd >= 0 && !Field.isLiteral(path)) {
@@ -196,6 +197,13 @@ public final class InferredFields {
                 .filter(other -> other.lastIndexOf('.') == parentEnd)
                 .count();
     return siblingCount >= Shape.MAXIMUM_FLATTENED_FIELD_COUNT || !listDescendants(path).isEmpty();
+  }
+
+  /** Tests whether no column holds {@code path}, a parent or a child of it. */
+  private boolean lacksColumn(String path) {
+    return !typesByPath.containsKey(path)
+        && !hasTypedParent(path)
+        && listDescendants(path).isEmpty();
   }
 
   private boolean hasTypedParent(String path) {

@@ -78,7 +78,7 @@ public final class GraphTypes {
     if (inferType(values) instanceof Type type) {
       return type.toString();
     }
-    return values.stream().anyMatch(value -> List.of().equals(value.value()))
+    return !values.isEmpty() && values.stream().allMatch(value -> List.of().equals(value.value()))
         ? InferredTypes.EMPTY_LIST
         : null;
   }

@@ -131,14 +131,24 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
   /** Proposes the properties that a query has read; {@code readValues} decide if no sample does. */
   void sampleProperties(GraphTable table, Map<String, List<SampledValue>> readValues) {
     SchemaKey schemaKey = requireNonNull(table.schemaKey());
-    tryAddRows(
-        schemaKey,
-        "MATCH %s WHERE any(name IN $names WHERE entity[name] IS NOT NULL) WITH entity LIMIT %d%s"
-            .formatted(
-                table.declaration().formatPattern("entity", "", ""), SAMPLE_SIZE, SUMMARY_CLAUSES),
-        Map.of("names", List.copyOf(readValues.keySet())),
-        SHORT_TIMEOUT);
-    addSample(schemaKey, readValues);
+    List<List<?>> rows =
+        tryQueryRows(
+            "MATCH %s WHERE any(name IN $names WHERE entity[name] IS NOT NULL) WITH entity LIMIT %d%s"
+                .formatted(
+                    table.declaration().formatPattern("entity", "", ""),
+                    SAMPLE_SIZE,
+                    SUMMARY_CLAUSES),
+            Map.of("names", List.copyOf(readValues.keySet())),
+            SHORT_TIMEOUT);
+    addRows(schemaKey, rows);
+    // An empty list does not overrule sampled lists that have no SQL type.
+    Map<String, List<SampledValue>> decidingValues = new TreeMap<>(readValues);
+    for (List<?> row : rows) {
+      decidingValues.computeIfPresent(
+          (String) row.getFirst(),
+          (_, values) -> GraphTypes.inferType(values) == null ? null : values);
+    }
+    addSample(schemaKey, decidingValues);
   }
 
   /**

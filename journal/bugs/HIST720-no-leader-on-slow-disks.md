@@ -17,7 +17,6 @@ A backoff after each failed election was rejected: it would also slow the failov
 
 **Measured.** With delayed syncs on three planners, the oldest untrained observation was 18 s (1.5 s per sync, leader killed), 20 s (one follower at 2.5 s, leader killed) and 21 s (both followers at 3 s), in one phase of 45 s each.
 
-**Remains (OPS831).** With 2.5 s per sync on every planner, it was 40 s, and with a killed leader nothing was trained within the phase. That was not traced. A commit then takes about as long as the 6 s after which a leader yields,
-and each election takes several writes of the term, at 5 s each. No test delays syncs.
+**Remains.** [OPS831](OPS831-training-lags-on-slow-disks.md).
 
 **Test.** `SlowElectionTest`, which delays the votes on the link.

@@ -480,6 +480,34 @@ final class PostgresStandbyTest {
     }
   }
 
+  /** OPS971. A starting planner reads the roles before it can commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsAFailoverThatHappenedWhileNoPlannerRan(boolean hasFormerPrimaryReturned)
+      throws Exception {
+    try (ConnectorHarness stopped = createHarness(servers.primary, servers.standby)) {
+      assertThat(readBalance(stopped)).isEqualTo("1");
+    }
+    servers.primary.stop();
+    promoteServer(servers.standby);
+    store.isWritable = false;
+    try (ConnectorHarness started = createHarness(servers.primary, servers.standby)) {
+      if (hasFormerPrimaryReturned) {
+        servers.standby.stop();
+        servers.primary.start();
+      }
+
+      store.isWritable = true;
+
+      if (hasFormerPrimaryReturned) {
+        assertConflict(() -> readBalance(started));
+      } else {
+        assertThat(readBalance(started)).isEqualTo("3");
+        assertThat(store.getPrimaries()).extracting(Primary::timeline).containsExactly(2L);
+      }
+    }
+  }
+
   /** HIST10. In a smart shutdown, the connection of the health checks keeps working. */
   @Test
   void failsOverFromAPrimaryThatRefusesNewConnections() throws Exception {

@@ -92,7 +92,7 @@ record HostRoles(Map<String, HostRole> rolesByHost) {
     return findPrimary(entry.host()) instanceof Primary current && current.canContinue(entry);
   }
 
-  private static boolean isSuccessor(Primary candidate, Primary accepted) {
+  static boolean isSuccessor(Primary candidate, Primary accepted) {
     return candidate.canContinue(accepted) && candidate.timeline() > accepted.timeline();
   }
 

@@ -51,17 +51,24 @@ final class PrimaryRecord {
 
   /**
    * A process adds nothing if the cluster has {@code dismissed} it, nor a single one if the cluster
-   * has recorded it or its successor.
+   * has recorded it or its successor. A single successor of the accepted primary replaces that.
    */
   private List<Primary> mergeUncommitted(List<Primary> committed, List<Primary> dismissed) {
     List<Primary> uncommitted =
         uncommittedPrimaries.stream()
             .filter(primary -> dismissed.stream().noneMatch(primary::isSameProcess))
             .toList();
-    return HostRoles.listProcesses(uncommitted).size() == 1
-            && committed.stream().anyMatch(entry -> entry.canContinue(uncommitted.getFirst()))
-        ? committed
-        : Stream.concat(committed.stream(), uncommitted.stream()).distinct().toList();
+    if (HostRoles.listProcesses(uncommitted).size() == 1) {
+      Primary observed = uncommitted.getFirst();
+      if (committed.stream().anyMatch(entry -> entry.canContinue(observed))) {
+        return committed;
+      }
+      if (HostRoles.listProcesses(committed).size() == 1
+          && HostRoles.isSuccessor(observed, committed.getFirst())) {
+        return uncommitted;
+      }
+    }
+    return Stream.concat(committed.stream(), uncommitted.stream()).distinct().toList();
   }
 
   private @Nullable PrimaryStore findWritableStore() {

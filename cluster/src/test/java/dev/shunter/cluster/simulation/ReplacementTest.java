@@ -135,10 +135,10 @@ class ReplacementTest {
     replacement.simulation.runUntilTrue("recovery", replacement.successor::isServing);
   }
 
+  /** Parallel streams in several concurrent tests can block every thread of JUnit's pool. */
   private static List<String> listViolations(
       int memberCount, PlantedBug bug, Consumer<Replacement> schedule) {
     return LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-        .parallel()
         .boxed()
         .flatMap(
             seed -> {

@@ -88,6 +88,8 @@ final class ClickHouseDictionaryTest extends ClickHouseFixture {
   void acceptsInsertsThatDoNotChangeTheDictionary(
       String user, String layout, String relation, String changedTable) throws Exception {
     createDictionary(layout, TABLE_SOURCE);
+    // The time of a reload has whole seconds, so it can cause a retry until its second has ended.
+    Thread.sleep(1_100);
     try (ConnectorHarness own = createHarness(Map.of("user", user));
         BackendSession session = openSession(own, relation)) {
       assertThat(own.prepareQuery("SELECT k FROM orders").readRows(session)).containsExactly("1");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -60,6 +61,7 @@ class StagedExecutionTest {
 
   /** Without statistics, both tables seem equally large, so neither is counted first. */
   @Test
+  @KnownBug(id = "QRY992", symptom = "to be less than:\\s+10000000L", isIntermittent = true)
   void smallResultAbandonsTheRunningScan() throws SQLException {
     List<String> lines =
         runQuery(

@@ -1,9 +1,12 @@
-# QRY992: a needless scan can be abandoned late (open)
+# QRY992: a needless scan ran until its row cap
 
 **Found by.** A full test run, once in four.
 
-**Symptom.** A scan of 400 million rows had read 14.7 million when its plan was abandoned. The test's limit is 10 million.
+**Symptom.** A join read 12 million rows of a large table, although its other input had returned 2 rows at once. The answer was right. It happened in 1 of 150 executions on busy cores.
 
-**Cause.** Not traced. The scan runs beside the small input and the search for another plan, so its rows depend on how soon those get a core.
+**Cause.** `StagedExecution` searched for a faster plan once per finished input, and then stopped only the statements that were pending at that instant.
+If the scan had not started yet, nothing was stopped, and the result of the search was lost.
 
-**Test.** `StagedExecutionTest.smallResultAbandonsTheRunningScan` is an intermittent expected failure for that limit alone. The plan must still be abandoned.
+**Fix.** The monitor keeps that result, and abandons the run at the first check that finds a pending statement. Cost: none.
+
+**Tests.** `StagedExecutionTest.smallResultAbandonsAScanThatStartsLater` starts the scan after a slow subquery, and timed out without the fix. `smallResultAbandonsTheRunningScan` showed the bug first.

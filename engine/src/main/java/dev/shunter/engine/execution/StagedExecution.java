@@ -154,6 +154,7 @@ final class StagedExecution {
       Start start, Restrictions restrictions, Attempt.RunningPlan running, CountDownLatch end) {
     long startNanos = System.nanoTime();
     int checkedCount = 0;
+    boolean hasFasterPlan = false;
     while (!Uninterruptibles.awaitUninterruptibly(
         end,
         SHORTEST_CHECK_INTERVAL_NANOS
@@ -164,18 +165,20 @@ final class StagedExecution {
           new SampleCollector(start.plan, statistics, start.measured.subject().estimation())
               .collectRowSamples();
       samples.removeIf(RowSample::isLowerBound);
-      if (samples.size() > checkedCount) {
+      if (!hasFasterPlan && samples.size() > checkedCount) {
         checkedCount = samples.size();
         PhysicalPlan revised =
             start
                 .measured
                 .addSamples(samples)
                 .revisePlan(start.plan, System.nanoTime() - startNanos, restrictions);
-        if (revised.getPlanId() != start.plan.getPlanId() && end.getCount() > 0) {
-          statistics.fragments().stream()
-              .filter(FragmentStatistics::isPending)
-              .forEach(fragment -> running.execution().abandonRun(fragment.fragmentId()));
-        }
+        hasFasterPlan = revised.getPlanId() != start.plan.getPlanId();
+      }
+      // The needless statement may not have started at the check that found the faster plan.
+      if (hasFasterPlan && end.getCount() > 0) {
+        statistics.fragments().stream()
+            .filter(FragmentStatistics::isPending)
+            .forEach(fragment -> running.execution().abandonRun(fragment.fragmentId()));
       }
     }
   }

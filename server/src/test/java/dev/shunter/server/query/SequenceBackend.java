@@ -34,11 +34,13 @@ import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;
 import dev.shunter.server.MemoryBackend;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -73,6 +75,9 @@ public final class SequenceBackend
   public final Map<String, Long> readCounts = new ConcurrentHashMap<>();
 
   public volatile boolean canSort = true;
+
+  /** The wait before each page of 128 rows. */
+  volatile Duration pageDelay = Duration.ZERO;
 
   public static Table createTable(String name) {
     return new Table("store", "store", name, COLUMNS, List.of(0), List.of(List.of(3)), null);
@@ -192,6 +197,7 @@ public final class SequenceBackend
     var pages =
         Iterators.partition(searchIds(scan, predicate, isDescending, context).iterator(), 128);
     for (boolean isNeeded = true; isNeeded && pages.hasNext(); ) {
+      LockSupport.parkNanos(pageDelay.toNanos());
       List<Long> ids = pages.next();
       readCounts.merge(scan.table().name(), (long) ids.size(), Long::sum);
       List<Vector> vectors =

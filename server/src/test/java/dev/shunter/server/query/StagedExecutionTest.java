@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -61,7 +61,6 @@ class StagedExecutionTest {
 
   /** Without statistics, both tables seem equally large, so neither is counted first. */
   @Test
-  @KnownBug(id = "QRY992", symptom = "to be less than:\\s+10000000L", isIntermittent = true)
   void smallResultAbandonsTheRunningScan() throws SQLException {
     List<String> lines =
         runQuery(
@@ -70,6 +69,30 @@ class StagedExecutionTest {
     assertThat(String.join("\n", lines))
         .contains("Plans abandoned during execution: 1", "charges keys");
     assertThat(BACKEND.readCounts.get("charges")).isLessThan(10_000_000);
+  }
+
+  /**
+   * QRY992. The scan starts after the slow subquery, so no statement runs when the regions have
+   * been read. It is too slow to reach its row cap before the timeout.
+   */
+  @Test
+  void smallResultAbandonsAScanThatStartsLater() throws SQLException {
+    BACKEND.pageDelay = Duration.ofMillis(10);
+    try {
+      List<String> lines =
+          runQuery(
+              "SET shunter.policy = prior",
+              "SET statement_timeout = '60s'",
+              """
+              EXPLAIN ANALYZE WITH r AS (SELECT id FROM store.regions WHERE kind <> 'closed')
+              SELECT max(c.bucket) FROM r JOIN store.charges c ON c.account = r.id
+              WHERE c.bucket < (SELECT count(DISTINCT n) FROM r, generate_series(1, 300 * r.id) n)
+              """);
+      assertThat(String.join("\n", lines))
+          .contains("Plans abandoned during execution: 1", "charges keys");
+    } finally {
+      BACKEND.pageDelay = Duration.ZERO;
+    }
   }
 
   /** QRY130: a challenger of the joins above sends a range of accounts instead of their ids. */

@@ -38,6 +38,11 @@ public interface ReadGuarantees {
    */
   boolean isAlwaysPushed(Expression node);
 
+  /** Returns how many digits a stored value of {@code column} can have beyond its precision. */
+  default int getExcessDigitCount(TableColumn column) {
+    return 0;
+  }
+
   /** Tests whether a scan reads nothing of the rows that a filter on {@code column} rejects. */
   default boolean isPartitionColumn(TableColumn column) {
     return false;

@@ -1,5 +1,6 @@
 package dev.shunter.sql.algebra;
 
+import dev.shunter.core.connector.ReadGuarantees;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Case;
@@ -7,22 +8,46 @@ import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.Coalesce;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Proves from the operands' types that exact arithmetic cannot overflow. */
 public final class NumberBounds {
-  private NumberBounds() {}
+  /** The bounds of values that fit their declared precision. */
+  public static final NumberBounds DECLARED = new NumberBounds(0);
+
+  private final int excessDigitCount;
+
+  private NumberBounds(int excessDigitCount) {
+    this.excessDigitCount = excessDigitCount;
+  }
+
+  /** Returns the bounds in {@code plan}, where any numeric may come from any scanned column. */
+  public static NumberBounds createFor(PlanNode plan) {
+    return new NumberBounds(findExcessDigitCount(plan));
+  }
+
+  private static int findExcessDigitCount(PlanNode plan) {
+    IntStream counts =
+        plan instanceof PlanNode.Scan(var table, var _, var indexes)
+                && ReadGuarantees.findFor(table) instanceof ReadGuarantees guarantees
+            ? indexes.stream().map(table.columns()::get).mapToInt(guarantees::getExcessDigitCount)
+            : Plans.getChildren(plan).stream().mapToInt(NumberBounds::findExcessDigitCount);
+    return counts.max().orElse(0);
+  }
 
   /** Tests for an integer or a numeric that is far from the limits of {@code numeric}. */
   public static boolean isBounded(Expression number) {
-    return Double.isFinite(computeMagnitude(number));
+    return Double.isFinite(DECLARED.computeMagnitude(number));
   }
 
   /** Tests whether {@code operation}, a call or a cast, is exact arithmetic that cannot fail. */
-  public static boolean isTotal(Expression operation) {
+  public boolean isTotal(Expression operation) {
     Type type = operation.type();
     double magnitude = computeResultMagnitude(operation);
     // A numeric can be NaN, which no integer holds. The margin of 1 covers rounding.
@@ -36,15 +61,16 @@ public final class NumberBounds {
   }
 
   /** Returns an upper bound of the absolute value, which is infinite if none is known. */
-  private static double computeMagnitude(Expression number) {
+  private double computeMagnitude(Expression number) {
     Type type = number.type();
+    double factor = Types.isInteger(type) ? 1 : Math.pow(10, excessDigitCount);
     return Types.isInteger(type) || type.kind() == TypeKind.NUMERIC
-        ? Math.min(getMagnitude(type), computeResultMagnitude(number))
+        ? Math.min(factor * getMagnitude(type), computeResultMagnitude(number))
         : Double.POSITIVE_INFINITY;
   }
 
   /** At least 1, so that a product with an unknown bound is infinite. */
-  private static double computeResultMagnitude(Expression number) {
+  private double computeResultMagnitude(Expression number) {
     return switch (number) {
       case Literal(Number value, var _) -> Math.max(1, Math.abs(value.doubleValue()));
       case Literal literal when literal.value() == null -> 1;
@@ -75,8 +101,8 @@ public final class NumberBounds {
         && divisor.doubleValue() >= 2;
   }
 
-  private static double sumMagnitudes(List<Expression> numbers) {
-    return numbers.stream().mapToDouble(NumberBounds::computeMagnitude).sum();
+  private double sumMagnitudes(List<Expression> numbers) {
+    return numbers.stream().mapToDouble(this::computeMagnitude).sum();
   }
 
   private static double getMagnitude(Type type) {

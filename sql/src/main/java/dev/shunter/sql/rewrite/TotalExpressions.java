@@ -50,10 +50,12 @@ final class TotalExpressions {
           TypeKind.TIMESTAMP);
 
   private final Predicate<Call> hasValidPattern;
+  private final NumberBounds bounds;
 
   /** Creates the list for the expressions of {@code plan}. */
   TotalExpressions(PlanNode plan, ParameterTable parameters) {
     hasValidPattern = ViewPatterns.createValidityTest(plan, parameters);
+    bounds = NumberBounds.createFor(plan);
   }
 
   boolean isTotal(Expression expression) {
@@ -67,22 +69,23 @@ final class TotalExpressions {
         return part;
       }
     }
-    return isTotalNode(expression)
+    return isTotalNode(expression, bounds)
             || (expression instanceof Call call && hasValidPattern.test(call))
         ? null
         : expression;
   }
 
-  /** As {@link #isTotal}, but counts every pattern match as able to fail. */
+  /** As {@link #isTotal}, but trusts declared precisions, and no pattern match. */
   static boolean isTotalWithoutPatterns(Expression expression) {
-    return !Expressions.containsMatch(expression, node -> !isTotalNode(node));
+    return !Expressions.containsMatch(
+        expression, node -> !isTotalNode(node, NumberBounds.DECLARED));
   }
 
   /** Tests whether every error of {@code expression} is among {@code Laziness.OVERFLOW_STATES}. */
   static boolean failsOnlyByOverflow(Expression expression) {
     return ExpressionProperties.isSafe(expression)
         && !Expressions.containsMatch(
-            expression, node -> !isTotalNode(node) && !isArithmetic(node));
+            expression, node -> !isTotalNode(node, NumberBounds.DECLARED) && !isArithmetic(node));
   }
 
   private static boolean isArithmetic(Expression node) {
@@ -97,12 +100,12 @@ final class TotalExpressions {
     };
   }
 
-  private static boolean isTotalNode(Expression node) {
+  private static boolean isTotalNode(Expression node, NumberBounds bounds) {
     return switch (node) {
-      case Call call -> isTotalCall(call);
+      case Call call -> isTotalCall(call, bounds);
       case Cast(var operand, var type) ->
           ViewBarriers.isLeakproofNode(node)
-              || NumberBounds.isTotal(node)
+              || bounds.isTotal(node)
               || operand.type().withoutModifiers().equals(type)
               || ((type.kind() == TypeKind.TEXT || type.kind() == TypeKind.VARCHAR)
                   && (Types.isString(operand.type())
@@ -113,7 +116,7 @@ final class TotalExpressions {
     };
   }
 
-  private static boolean isTotalCall(Call call) {
+  private static boolean isTotalCall(Call call, NumberBounds bounds) {
     String name = call.function().getName();
     List<Expression> arguments = call.arguments();
     if (arguments.isEmpty()) {
@@ -130,7 +133,7 @@ final class TotalExpressions {
           Set.of(TypeKind.DATE, TypeKind.TIMESTAMP).contains(arguments.getLast().type().kind())
               && ExpressionProperties.getFailureMode(call) == FailureMode.NEVER;
       case AggregateOverflows.TRIAL_NAME -> call.function().getFailureMode() == FailureMode.NEVER;
-      default -> NumberBounds.isTotal(call);
+      default -> bounds.isTotal(call);
     };
   }
 

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -72,13 +73,20 @@ class HiddenEngineValuesTest {
         "[{id: 1, team: 1, salary: 10, label: 'a'}, {id: 2, team: 1, salary: 20, label: 'b'},"
             + " {id: 9, team: 3, salary: 90, label: %s}]";
     switch (server) {
-      case ClickHouseServer warehouse ->
-          warehouse.executeStatement(
-              "CREATE TABLE warehouse.staff ENGINE = MergeTree ORDER BY id AS"
-                  + " SELECT *, toDecimal64(salary, 2) AS bonus, toDate(id) AS hired_on FROM"
-                  + " values('id Int32, team Int32, salary Int32, label String', "
-                  + rows.formatted("'\\xff'")
-                  + ")");
+      case ClickHouseServer warehouse -> {
+        warehouse.executeStatement(
+            "CREATE TABLE warehouse.totals (id Int32, team Int32, amount Decimal(4, 2))"
+                + " ENGINE = SummingMergeTree(amount) ORDER BY (id, team)");
+        warehouse.executeStatement(
+            "INSERT INTO warehouse.totals SELECT if(number = 0, 1, 9), if(number = 0, 1, 3), 75"
+                + " FROM numbers(201)");
+        warehouse.executeStatement(
+            "CREATE TABLE warehouse.staff ENGINE = MergeTree ORDER BY id AS"
+                + " SELECT *, toDecimal64(salary, 2) AS bonus, toDate(id) AS hired_on FROM"
+                + " values('id Int32, team Int32, salary Int32, label String', "
+                + rows.formatted("'\\xff'")
+                + ")");
+      }
       case MongoDbServer events -> {
         try (var client = events.openClient()) {
           Document parsed = Document.parse("{rows: " + maps.formatted("'\\u0000'") + "}");
@@ -149,6 +157,30 @@ class HiddenEngineValuesTest {
           .isEqualTo("[[open]]");
       assertThat(readOutcome(viewer, "SELECT label FROM reports.probed WHERE salary > 10"))
           .isEqualTo("[[b]]");
+    }
+  }
+
+  /** USER1080. The hidden row 9 has the sum 15000 in a {@code Decimal(4, 2)}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          amount::numeric(6, 2) | closed
+          (amount * 2)::numeric(6, 2) | closed
+          coalesce(amount, amount)::numeric(6, 2) | closed
+          amount::numeric(12, 2) | open
+          amount * 2 | open
+          """)
+  void revealsNoHiddenDecimalBeyondItsPrecision(String operand, String expectedBarrier)
+      throws SQLException {
+    try (Connection viewer = ViewReader.openConnection(sandbox);
+        Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      replaceView(administrator, "id", "warehouse.totals WHERE " + operand + " < 200");
+      String query = "SELECT id FROM reports.probed WHERE id = ";
+      assertThat(readOutcome(viewer, query + 9)).isEqualTo(readOutcome(viewer, query + 8));
+      assertThat(readOutcome(administrator, "SELECT barrier FROM shunter.views"))
+          .isEqualTo("[[" + expectedBarrier + "]]");
     }
   }
 

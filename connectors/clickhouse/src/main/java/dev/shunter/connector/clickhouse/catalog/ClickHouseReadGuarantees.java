@@ -1,11 +1,14 @@
 package dev.shunter.connector.clickhouse.catalog;
 
+import dev.shunter.connector.clickhouse.format.NativeReader;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.ReadGuarantees;
 import dev.shunter.core.connector.ReadGuarantees.FailingRows;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ArrayComparison;
 import dev.shunter.core.expression.Expression.ColumnReference;
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.util.Set;
 
@@ -31,6 +34,18 @@ record ClickHouseReadGuarantees(Set<String> computedColumns, boolean allowsPushd
       // A String need not be UTF-8, but ClickHouse compares its bytes.
       default -> allowsPushdown ? FailingRows.RETURNED : FailingRows.ANY;
     };
+  }
+
+  /** ClickHouse enforces only the width of the integer that stores a decimal. */
+  @Override
+  public int getExcessDigitCount(TableColumn column) {
+    Type type = column.type();
+    type = type.kind() == TypeKind.ARRAY ? type.getElementType() : type;
+    if (type.kind() != TypeKind.NUMERIC || type.precision() == Type.UNCONSTRAINED) {
+      return 0;
+    }
+    int bitCount = Byte.SIZE * NativeReader.getDecimalWidth(type.precision());
+    return Math.max(0, (int) Math.ceil((bitCount - 1) * Math.log10(2)) - type.precision());
   }
 
   @Override

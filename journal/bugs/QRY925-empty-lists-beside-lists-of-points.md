@@ -1,4 +1,4 @@
-# QRY925: empty lists beside lists of points make `SELECT *` fail (partly open)
+# QRY925: empty lists beside lists of points make `SELECT *` fail
 
 **Found by.** Independent testing of the fix of [LIM13](LIM13-property-of-empty-lists.md), which caused it. 95c7bc85 omits the property silently.
 
@@ -6,8 +6,11 @@
 
 **Cause.** Such a list has no SQL type, so a single empty list made the column `text[]`.
 
-**Fix.** That type needs a sample with only empty lists, and an empty list that a query reads does not overrule the sample. Cost: each `*` that reads such a list samples again.
+**Fix.** A list of points is `jsonb[]`, with the coordinates of each point as a JSON array. The `text[]` of empty lists widens to it, as to any other array.
+An earlier fix only kept `text[]` from samples with such lists. It left the error if the first sample had only empty lists, and `*` omitted the property otherwise.
 
-**Open.** If the first sample has only empty lists, the column exists and the error remains; declared `columns` avoid it. Undoing LIM13 would restore a silent omission. A full fix needs a type for lists of points.
+A scalar beside empty lists still raises HV004, as does any value of a second type: no column type holds both.
 
-**Tests.** `Neo4jInferenceTest.readsALabelWithEmptyListsAndListsOfPoints`; `readsALabelWhoseListsOfPointsFollowTheSample` is an expected failure.
+**Cost.** `*` has a new column for such a property. During a rolling upgrade, a planner of an earlier release raises HV004 when it reads a point of that column.
+
+**Tests.** `Neo4jInferenceTest.readsALabelWithEmptyListsAndListsOfPoints`, `readsALabelWhoseListsOfPointsFollowTheSample` and `servesAListOfPointsAsJsonArrays`.

@@ -85,16 +85,27 @@ final class Neo4jInferenceTest extends Neo4jFixture {
         .containsExactly("8|2");
   }
 
-  /** QRY925. A list of points has no SQL type. */
+  /** QRY925. */
   @Test
   void readsALabelWithEmptyListsAndListsOfPoints() {
     assertReadableWithListsOfPoints("route", "id % 10 = 0");
   }
 
   @Test
-  @KnownBug(id = "QRY925", symptom = "does not fit its type text\\[]")
   void readsALabelWhoseListsOfPointsFollowTheSample() {
     assertReadableWithListsOfPoints("voyage", "id < 1200");
+  }
+
+  /** QRY925. */
+  @Test
+  void servesAListOfPointsAsJsonArrays() {
+    runCypher("CREATE (:track {stops: [point({x: 1.5, y: 2e-7}), point({x: 3, y: -4})]})");
+
+    assertThat(
+            harness
+                .discoverTables()
+                .readRows("SELECT stops[1]::text, stops[2] ->> 1, cardinality(stops) FROM track"))
+        .containsExactly("[1.5, 0.0000002]|-4|2");
   }
 
   private void assertReadableWithListsOfPoints(String label, String emptyListCondition) {

@@ -127,9 +127,10 @@ public final class GraphTypes {
       case Map<?, ?> _ -> Type.createArray(Type.DOUBLE);
       case List<?> elements -> {
         Type elementType = inferType(elements.stream().map(SampledValue::createSingle).toList());
-        yield elementType == null || elementType.kind() == TypeKind.ARRAY
+        // Only points are arrays within a list, and SQL arrays have one dimension.
+        yield elementType == null
             ? null
-            : Type.createArray(elementType);
+            : Type.createArray(elementType.kind() == TypeKind.ARRAY ? Type.JSONB : elementType);
       }
       case Structure structure ->
           switch (structure.tag()) {

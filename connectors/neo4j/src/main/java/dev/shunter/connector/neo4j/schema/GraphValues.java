@@ -16,6 +16,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Converts Neo4j's values to boxed SQL values. Only digits below a microsecond are dropped. */
@@ -105,8 +106,11 @@ public final class GraphValues {
                   Math.toIntExact(value.getLong(1)),
                   combineMicros(value.getLong(2), value.getLong(3)))
               : null;
-      case Structure.POINT_2D, Structure.POINT_3D ->
-          convertValue(value.fields().subList(1, value.fields().size()), type);
+      case Structure.POINT_2D, Structure.POINT_3D -> {
+        List<?> coordinates = value.fields().subList(1, value.fields().size());
+        yield convertValue(
+            kind == TypeKind.JSONB ? formatJsonArray(coordinates) : coordinates, type);
+      }
       default -> null;
     };
   }
@@ -122,6 +126,12 @@ public final class GraphValues {
       converted.add(value);
     }
     return converted;
+  }
+
+  private static String formatJsonArray(List<?> numbers) {
+    return numbers.stream()
+        .map(number -> new BigDecimal(number.toString()).stripTrailingZeros().toPlainString())
+        .collect(Collectors.joining(", ", "[", "]"));
   }
 
   /** No SQL type of Shunter holds a time with an offset, so it becomes a JSON string. */

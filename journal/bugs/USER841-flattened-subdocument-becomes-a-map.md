@@ -8,6 +8,12 @@
 
 **Fix.** A read of all columns that meets such fields adds the `jsonb` column of their subdocument, beside the flattened ones. Cost: `*` then returns the flattened fields twice.
 
-**Open.** `*` still omits top-level fields beyond 1,600 columns, and beyond 64 names with a dot or a leading `$`.
+**Top-level fields.** `*` also omitted those beyond 64 names with a dot or a leading `$`, and beyond 1,600 columns. A read of all columns now adds up to 800 such names,
+which leaves half of the columns to ordinary fields ([DOC41](DOC41-dotted-keys.md)). If its documents need more, it adds none of them and gets 54011.
+So does one that meets a field beyond 1,600 columns, which no PostgreSQL table can have.
 
-**Test.** `MongoInferredRareFieldTest.returnsTheFieldsOfAFlattenedSubdocumentThatBecomesAMap`. `returnsTopLevelFieldsBeyondTheColumnLimits` is an expected failure.
+**Cost.** `SELECT *` of such documents is refused, where it returned some of their fields. Queries that name their columns are unchanged.
+
+**Limit.** A top-level name that is empty or has over 1,000 characters is still omitted, since no column can have it.
+
+**Tests.** `MongoInferredRareFieldTest.returnsTheFieldsOfAFlattenedSubdocumentThatBecomesAMap`, `returnsTopLevelFieldsUpToTheColumnLimits` and `refusesAllColumnsOfARowBeyondTheColumnLimits`.

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -27,8 +26,9 @@ import org.postgresql.PGStatement;
 final class MongoInferredRareFieldTest extends MongoInferredFixture {
   /** DOC41. */
   @ParameterizedTest
-  @CsvSource({"3000, 1", "1, 1400"})
-  void servesACollectionWithDottedKeys(int dottedKeyCount, int plainKeyCount) throws Exception {
+  @CsvSource({"3000, 1, false", "800, 1, true", "1, 1400, true"})
+  void servesACollectionWithDottedKeys(int dottedKeyCount, int plainKeyCount, boolean fitsLimits)
+      throws Exception {
     String name = "hosts" + collectionCount++;
     Document document = new Document("_id", 1);
     IntStream.range(0, dottedKeyCount).forEach(index -> document.append("host." + index, index));
@@ -36,8 +36,12 @@ final class MongoInferredRareFieldTest extends MongoInferredFixture {
     getCollection(name).insertOne(document);
     waitUntilServed(() -> readValue("learned", "SELECT _id FROM store." + name));
 
-    assertThat(readValue("learned", "SELECT * FROM store." + name + " WHERE _id = 1"))
-        .isEqualTo("1");
+    String starQuery = "SELECT * FROM store." + name + " WHERE _id = 1";
+    if (fitsLimits) {
+      assertThat(readValue("learned", starQuery)).isEqualTo("1");
+    } else {
+      assertFailure(starQuery, "54011", "more fields");
+    }
     getCollection(name).insertOne(new Document("_id", 2).append("status", "late"));
     assertThat(readValue("learned", "SELECT max(status) FROM store." + name)).isEqualTo("late");
     assertThat(
@@ -133,11 +137,9 @@ final class MongoInferredRareFieldTest extends MongoInferredFixture {
   }
 
   @ParameterizedTest
-  @KnownBug(id = "USER841", symptom = "the number of fields in the whole row")
-  @CsvSource({"host., 65", "key, 1601"})
-  void returnsTopLevelFieldsBeyondTheColumnLimits(String keyPrefix, int keyCount) throws Exception {
-    Document document = new Document();
-    IntStream.range(0, keyCount).forEach(index -> document.append(keyPrefix + index, "present"));
+  @CsvSource({"host., 65", "host., 800", "key, 1599"})
+  void returnsTopLevelFieldsUpToTheColumnLimits(String keyPrefix, int keyCount) throws Exception {
+    Document document = createWideDocument(keyPrefix, keyCount);
     String name = createCollection(document.toJson());
     try {
       String row = readValue("learned", "SELECT to_jsonb(t) FROM store.%s t".formatted(name));
@@ -147,6 +149,28 @@ final class MongoInferredRareFieldTest extends MongoInferredFixture {
     } finally {
       getCollection(name).drop();
     }
+  }
+
+  /** USER841. */
+  @ParameterizedTest
+  @CsvSource({"host., 801", "key, 1600", "key, 1601"})
+  void refusesAllColumnsOfARowBeyondTheColumnLimits(String keyPrefix, int keyCount)
+      throws Exception {
+    String name = createCollection(createWideDocument(keyPrefix, keyCount).toJson());
+    try {
+      assertFailure("SELECT to_jsonb(t) FROM store.%s t".formatted(name), "54011", "more fields");
+      assertFailure("TABLE store." + name, "54011", "Name the columns");
+      assertThat(readValue("learned", "SELECT \"%s0\" FROM store.%s".formatted(keyPrefix, name)))
+          .isEqualTo("present");
+    } finally {
+      getCollection(name).drop();
+    }
+  }
+
+  private static Document createWideDocument(String keyPrefix, int keyCount) {
+    Document document = new Document();
+    IntStream.range(0, keyCount).forEach(index -> document.append(keyPrefix + index, "present"));
+    return document;
   }
 
   /** DOC93. */

@@ -18,10 +18,12 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.inference.SchemaKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -285,16 +287,38 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
       if (sample == null) {
         return;
       }
-      List<String> paths = getFields(handle).listNewPaths(sample);
+      InferredFields fields = getFields(handle);
+      List<String> omittedPaths = fields.listOmittedPaths(sample);
+      if (sample.hasOmittedRootField() || !fields.hasLiteralCapacity(omittedPaths)) {
+        throw createColumnLimitError();
+      }
+      List<String> literalPaths = omittedPaths.stream().filter(Field::isLiteral).toList();
+      Set<String> paths = new LinkedHashSet<>(fields.listNewPaths(sample));
+      paths.addAll(literalPaths);
       if (!paths.isEmpty()) {
         readSample(
             findDocuments(handle.name(), NewDocumentSampler.TIMEOUT)
                 .filter(Filters.or(paths.stream().map(SampleFilters::selectPresence).toList()))
                 .limit(sampleSize),
             sample);
+        getFields(handle).addColumns(sample, literalPaths);
         getFields(handle).addSample(sample);
       }
       getFields(handle).addOverflowingSubdocuments(sample);
+      if (getFields(handle).exceedsColumnLimit(omittedPaths)) {
+        throw createColumnLimitError();
+      }
+    }
+
+    private SqlException createColumnLimitError() {
+      return new SqlException(
+              SqlState.TOO_MANY_COLUMNS,
+              "the documents of collection \"%s\" have more fields than * or a whole row can return: a table has at most %d columns, and %d names with a dot or a leading $"
+                  .formatted(
+                      handle.name(),
+                      Shape.MAXIMUM_COLUMN_COUNT,
+                      Shape.MAXIMUM_LITERAL_COLUMN_COUNT))
+          .withHint("Name the columns instead, or declare the table's columns.");
     }
   }
 

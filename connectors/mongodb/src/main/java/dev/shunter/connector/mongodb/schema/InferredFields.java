@@ -1,5 +1,7 @@
 package dev.shunter.connector.mongodb.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shunter.connector.mongodb.schema.TableDeclaration.ColumnDeclaration;
 import dev.shunter.core.inference.InferredCatalog;
 import dev.shunter.core.inference.InferredColumns;
@@ -111,6 +113,35 @@ public final class InferredFields {
     documents.listPaths().forEach(this::widenColumn);
   }
 
+  /** Returns the leaves of {@code documents} of which no column holds any part. */
+  List<String> listOmittedPaths(Shape documents) {
+    return documents.listLeaves().keySet().stream().filter(this::lacksColumn).toList();
+  }
+
+  /** Tests whether each literal name among {@code omittedPaths} can become a column. */
+  boolean hasLiteralCapacity(List<String> omittedPaths) {
+    long newCount = omittedPaths.stream().filter(Field::isLiteral).count();
+    return newCount == 0
+        || (countLiteralColumns() + newCount <= Shape.MAXIMUM_LITERAL_COLUMN_COUNT
+            && typesByPath.size() + newCount <= Shape.MAXIMUM_COLUMN_COUNT);
+  }
+
+  /** Adds a column for each of {@code paths}, which are among those of {@code documents}. */
+  void addColumns(Shape documents, List<String> paths) {
+    Map<String, Shape> shapes = documents.listPaths();
+    paths.forEach(path -> addColumn(path, requireNonNull(shapes.get(path)).inferTypeName()));
+  }
+
+  /** Tests whether the column limit has left one of {@code paths} without a column. */
+  boolean exceedsColumnLimit(List<String> paths) {
+    return typesByPath.size() >= Shape.MAXIMUM_COLUMN_COUNT
+        && paths.stream().anyMatch(this::lacksColumn);
+  }
+
+  private long countLiteralColumns() {
+    return typesByPath.keySet().stream().filter(Field::isLiteral).count();
+  }
+
   /** Returns the paths for which {@link #addSample} would add a column. */
   List<String> listNewPaths(Shape documents) {
     return documents.listLeaves().keySet().stream()
@@ -183,8 +214,7 @@ public final class InferredFields {
    */
   private boolean isCovered(String path) {
     if (Field.isLiteral(path)) {
-      return typesByPath.keySet().stream().filter(Field::isLiteral).count()
-          >= Shape.MAXIMUM_FLATTENED_FIELD_COUNT;
+      return countLiteralColumns() >= Shape.MAXIMUM_FLATTENED_FIELD_COUNT;
     }
     if (hasTypedParent(path)) {
       return true;

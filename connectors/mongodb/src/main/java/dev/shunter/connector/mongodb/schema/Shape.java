@@ -31,6 +31,9 @@ final class Shape {
   /** PostgreSQL's limit. */
   static final int MAXIMUM_COLUMN_COUNT = 1600;
 
+  /** The literal names that reads of all columns can add. The other half is for ordinary names. */
+  static final int MAXIMUM_LITERAL_COLUMN_COUNT = MAXIMUM_COLUMN_COUNT / 2;
+
   /** Bounds the memory of a sample. A subdocument that needs further shapes becomes a map. */
   private static final int MAXIMUM_SHAPE_COUNT = 20_000;
 
@@ -42,6 +45,7 @@ final class Shape {
     final NavigableSet<String> retainedPaths;
     int shapeCount;
     int literalFieldCount;
+    boolean hasOmittedRootField;
 
     Tree(Collection<String> retainedPaths) {
       this.retainedPaths = new TreeSet<>(retainedPaths);
@@ -143,6 +147,11 @@ final class Shape {
     return isMap;
   }
 
+  /** Tests whether the documents have more top-level names than can become columns. */
+  boolean hasOmittedRootField() {
+    return tree.hasOmittedRootField;
+  }
+
   /** Returns the shapes that become columns, by path and in order of first occurrence. */
   Map<String, Shape> listLeaves() {
     Map<String, Shape> leaves = new LinkedHashMap<>();
@@ -227,6 +236,7 @@ final class Shape {
       convertToMap();
     }
     if (!isRecorded && !(hasPath && tree.isRetained(fieldPath))) {
+      tree.hasOmittedRootField |= isRoot && !hasRootCapacity(isLiteral);
       return null;
     }
     Shape field = new Shape(tree, fieldPath);
@@ -238,7 +248,7 @@ final class Shape {
 
   private boolean hasRootCapacity(boolean isLiteral) {
     return isLiteral
-        ? tree.literalFieldCount < MAXIMUM_FLATTENED_FIELD_COUNT
+        ? tree.literalFieldCount < MAXIMUM_LITERAL_COLUMN_COUNT
         : fields.size() - tree.literalFieldCount < MAXIMUM_COLUMN_COUNT;
   }
 

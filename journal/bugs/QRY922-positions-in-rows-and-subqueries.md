@@ -8,6 +8,6 @@
 
 **Fix.** Both request the verification of all tables that a `*` has expanded so far. Cost: that of QRY740, also for an outer query's whole row.
 
-**Open.** `LATERAL (VALUES (t.*)) q (x, y)` gets 42P10, because `VALUES` does not expand `t.*`.
+`VALUES (t.*)` was one record, so `(VALUES (t.*))` gave `(1)` instead of `1`, and an alias list got 42P10. Its rows are now bound like those of `ROW`.
 
-**Test.** `NewColumnTest.resolvesAPositionAgain`.
+**Tests.** `NewColumnTest.resolvesAPositionAgain` and `ErrorDifferencesTest.expandsAWildcardInValues`.

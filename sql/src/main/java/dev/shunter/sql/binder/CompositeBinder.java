@@ -76,8 +76,13 @@ final class CompositeBinder {
 
   /** Binds the fields of a row constructor; untyped literals stay untyped. */
   List<Expression> bindRowFields(Term.RowConstructor row) {
+    return bindExpandedTerms(row.fields());
+  }
+
+  /** Binds {@code items}, with one value for each field of a wildcard. */
+  List<Expression> bindExpandedTerms(List<Term> items) {
     List<Expression> fields = new ArrayList<>();
-    for (Term field : row.fields()) {
+    for (Term field : items) {
       List<NamedValue> expanded = expandWildcard(field);
       if (expanded != null) {
         terms.context.verifyStarTables();

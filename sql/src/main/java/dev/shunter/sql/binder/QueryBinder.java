@@ -93,15 +93,19 @@ public final class QueryBinder {
     TermBinder terms = new TermBinder(context, outer.enterBlock(block, Source.EMPTY));
     List<List<Expression>> rows = new ArrayList<>();
     for (List<Term> row : termRows) {
-      if (row.size() != termRows.getFirst().size()) {
+      rows.add(
+          block.bindInClause(
+              Clause.VALUES, () -> new CompositeBinder(terms).bindExpandedTerms(row)));
+      if (rows.getLast().size() != rows.getFirst().size()) {
         throw createSyntaxError(
             row.getFirst().offset(), "VALUES lists must all be the same length");
       }
-      SqlLimit.OUTPUT_COLUMNS.checkCount(row.size());
-      rows.add(block.bindInClause(Clause.VALUES, () -> terms.bindTerms(row)));
+      SqlLimit.OUTPUT_COLUMNS.checkCount(rows.getLast().size());
     }
     List<Column> columns = new ArrayList<>();
-    for (Term first : termRows.getFirst()) {
+    List<Term> firstTerms = termRows.getFirst();
+    while (columns.size() < rows.getFirst().size()) {
+      Term first = firstTerms.get(Math.min(columns.size(), firstTerms.size() - 1));
       List<Type> candidates = rows.stream().map(row -> row.get(columns.size()).type()).toList();
       Type type = locateErrors(first.offset(), () -> Types.findCommonType(candidates, "VALUES"));
       columns.add(context.getFactory().createColumn("column" + (columns.size() + 1), type));

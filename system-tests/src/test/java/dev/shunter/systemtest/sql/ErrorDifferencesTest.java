@@ -47,6 +47,23 @@ class ErrorDifferencesTest {
         "22012");
   }
 
+  /** QRY922. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT x + y FROM (SELECT 1 AS a, 2 AS b) t, LATERAL (VALUES (t.*)) q (x, y) | 3
+          SELECT sum(column3) FROM (SELECT 1 AS a, 2 AS b) t, LATERAL (VALUES (0, t.*), (3, 4, 5)) q | 7
+          SELECT column2 FROM (VALUES ((ROW(1, 2)).*)) q | 2
+          SELECT column1 FROM (SELECT 1 AS a, 2 AS b) t, LATERAL (VALUES (t)) q | (1,2)
+          SELECT (VALUES (t.*)) FROM (SELECT 1 AS a) t | 1
+          SELECT 1 FROM (SELECT 1 AS a, 2 AS b) t, LATERAL (VALUES (t.*), (3)) q | 42601
+          """)
+  void expandsAWildcardInValues(String text, String expectedOutcome) throws SQLException {
+    assertOutcomes(text, expectedOutcome, expectedOutcome);
+  }
+
   /** QRY103. */
   @Test
   void refusesTheMaximumOfOneRowWithConflictingCollations() throws SQLException {

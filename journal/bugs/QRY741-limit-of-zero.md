@@ -6,9 +6,9 @@
 
 **Cause.** Scans verify their tables, and `LimitOperator` does not run its input for a count of 0.
 
-**Fix.** Such a query first makes the check of a [first Describe](USER13-description-before-execution.md). It is open for plain Parquet tables, whose discovery was [too slow](QRY923-limit-of-zero-lists-the-lake.md).
+**Fix.** Such a query first makes the check of a [first Describe](USER13-description-before-execution.md). For a plain Parquet table, it lists that table and compares its columns; a discovery of the backend was [too slow](QRY923-limit-of-zero-lists-the-lake.md).
 Running the input until its first row was rejected: tools wrap whole reports in `LIMIT 0`. Inferred tables have only the sample that precedes every `*`.
 
-**Cost.** One request per backend. Not measured.
+**Cost.** One request per backend, or one listing per plain table, which other checks of that backend wait for. After 3 s, the cached columns are returned. Not measured.
 
-**Tests.** `NewColumnTest.returnsTheCurrentColumnsWithALimitOfZero`, `StaleCatalogTest.findsADroppedTableWithALimitOfZero`.
+**Tests.** `NewColumnTest.returnsTheCurrentColumnsWithALimitOfZero` and `returnsTheCurrentLakeColumnsWithALimitOfZero`, `StaleCatalogTest.findsADroppedTableWithALimitOfZero`.

@@ -6,6 +6,6 @@
 
 **Cause.** A plain Parquet table has no definition to compare, so the query started a discovery of its backend.
 
-**Fix.** That part is undone, since tools send such a query for each table. QRY741 is open again for plain Parquet tables.
+**Fix.** That part is undone, since tools send such a query for each table. The check now lists only the tables of the query.
 
-**Test.** None for the time. `NewColumnTest.returnsTheCurrentLakeColumnsWithALimitOfZero` is an expected failure, unless a periodic discovery intervenes.
+**Test.** None for the time.

@@ -37,5 +37,9 @@ After DDL it took 0.8 to 1.4 s, for a discovery of 5,001 tables. ClickHouse and 
 Tests: `StaleCatalogTest.describesANewStatementWithTheCurrentColumns`, `PostgresSetupTest.findsTheTablesWhoseDefinitionHasChanged`,
 `ClickHouseDerivedRelationTest.findsTheTablesWhoseColumnsHaveChanged` and `DeltaTest.followsARenamedColumn`.
 
-**Open** for columns that come from the data (MongoDB, Neo4j, plain Parquet): the first execution after such a Describe gets 0A000.
+**Plain Parquet.** A first Describe lists a table if the statement reads all its columns, or if its scans list all its files anyway. Cost: one more listing; not measured.
+Test: `NewColumnTest.describesTheCurrentColumnsOfAPlainParquetTable`.
+
+**Open** for a wider type in a large partitioned table, and for a MongoDB or Neo4j field or type that the sample before the Describe misses: the first execution gets 0A000.
+Which rows that execution reads depends on parameters that arrive after the Describe, so only a read of the whole table would find them, and a write can still follow it.
 `Neo4jInferenceTest.findsATableThatHasGainedAProperty` is an expected failure.

@@ -58,9 +58,9 @@ public interface Connector extends AutoCloseable {
   }
 
   /**
-   * Returns the entries of {@code tables} whose declared columns may have changed since their
-   * discovery. A client's first Describe waits for it, so it should read only those tables'
-   * metadata. It can run during a discovery, and a false positive costs one.
+   * Returns the entries of {@code tables} whose columns may have changed since their discovery. A
+   * client's first Describe waits for it, so it should read only those tables' metadata. It can run
+   * during a discovery, and a false positive costs one.
    */
   default Set<Table> findChangedTables(Set<Table> tables) {
     return Set.of();

@@ -96,7 +96,10 @@ final class QueryHandle {
           }
           updateQuery();
           if (publishedColumns == null && !wasExecuted) {
-            session.getServices().backends().refreshChangedTables(query.getTemplate().getTables());
+            session
+                .getServices()
+                .backends()
+                .refreshChangedTables(DefinitionChecks.listDescribedTables(query.getTemplate()));
             updateQuery();
           }
           if (publishedColumns == null) {

@@ -109,7 +109,10 @@ final class QueryRetries implements RequestSource {
       hasCheckedDefinitions = true;
       session.unpinCatalog();
       pinnedSnapshots = Map.of();
-      session.getServices().backends().refreshChangedTables(query.getTemplate().getTables());
+      session
+          .getServices()
+          .backends()
+          .refreshChangedTables(DefinitionChecks.listUnscannedTables(query.getTemplate()));
       restartWithCurrentQuery();
       return createRequest();
     }

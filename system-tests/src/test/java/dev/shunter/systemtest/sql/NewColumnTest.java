@@ -9,9 +9,9 @@ import dev.shunter.sandbox.engine.ClickHouseServer;
 import dev.shunter.systemtest.support.LakeFiles;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -99,6 +99,7 @@ final class NewColumnTest {
           SELECT sum(quantity) FROM (TABLE %s) q (id, quantity, amount) | 3 | 30
           SELECT id FROM (SELECT * FROM %s ORDER BY 2 LIMIT 1) q | 1 | 2
           SELECT sum((ROW(t.*)).f2) FROM %s t | 3 | 30
+          SELECT sum(column2) FROM %s t, LATERAL (VALUES (t.*)) q | 3 | 30
           SELECT sum((SELECT y FROM (SELECT t.*) q (x, y))) FROM %s t | 3 | 30
           """)
   void resolvesAPositionAgain(String text, String formerOutcome, String expectedOutcome)
@@ -121,9 +122,22 @@ final class NewColumnTest {
     assertCurrentColumnsWithALimitOfZero("warehouse");
   }
 
-  /** A periodic discovery can hide the bug. */
+  /** USER13. */
   @Test
-  @KnownBug(id = "QRY741", symptom = "the column count after the change", isIntermittent = true)
+  void describesTheCurrentColumnsOfAPlainParquetTable() throws Exception {
+    String name = createTableName();
+    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      replaceTable("lake", name, "1 AS id", "2");
+      assertThat(readOutcome(connection, "SELECT sum(id) FROM lake." + name)).isEqualTo("3");
+      replaceTable("lake", name, "1 AS id, 1 AS added", "2, 2");
+      try (PreparedStatement statement = connection.prepareStatement("TABLE lake." + name)) {
+        assertThat(statement.getMetaData().getColumnCount()).isEqualTo(2);
+      }
+    }
+  }
+
+  /** QRY741. */
+  @Test
   void returnsTheCurrentLakeColumnsWithALimitOfZero() throws Exception {
     assertCurrentColumnsWithALimitOfZero("lake");
   }

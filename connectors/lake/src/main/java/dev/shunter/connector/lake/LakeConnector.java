@@ -103,16 +103,20 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
 
   @Override
   public Set<Table> findChangedTables(Set<Table> tables) {
-    return tables.stream().filter(this::hasChangedLogSchema).collect(Collectors.toSet());
+    return tables.stream().filter(this::hasChangedColumns).collect(Collectors.toSet());
   }
 
-  /** A table without a log declares no columns in the store. */
-  private boolean hasChangedLogSchema(Table table) {
-    if (!(table.handle() instanceof TableHandle handle) || handle.log() == null) {
+  /** Omits a plain table whose scans would list only some of its partitions. */
+  private boolean hasChangedColumns(Table table) {
+    if (!(table.handle() instanceof TableHandle handle)
+        || (handle.log() == null && !handle.verifiesAllFiles())) {
       return false;
     }
     ReadScope scope = ReadScope.createWithDeadline(System.nanoTime() + HEALTH_TIMEOUT.toNanos());
     try {
+      if (handle.log() == null) {
+        return !resources.tableFiles().readCurrentColumns(table, scope).equals(table.columns());
+      }
       new LakeSnapshot(resources.backendName(), resources.listings(), Set.of(), scope)
           .pinListings(List.of(new ListingKey.Log(handle.prefix(), handle.log())))
           .getFirst()

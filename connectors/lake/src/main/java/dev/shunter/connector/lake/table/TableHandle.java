@@ -51,6 +51,12 @@ public record TableHandle(
         >= 2 * MINIMUM_SPLIT_BYTE_COUNT;
   }
 
+  /** Tests whether the files determine the columns, and each scan lists all of them. */
+  public boolean verifiesAllFiles() {
+    return columnOrigin == ColumnOrigin.ALL_FILES
+        || (columnOrigin == ColumnOrigin.LISTED_FILES && listingNames.isEmpty());
+  }
+
   @Override
   public TableHandle withTypeVerification() {
     return listingNames.isEmpty() ? this : withColumnVerification(true);

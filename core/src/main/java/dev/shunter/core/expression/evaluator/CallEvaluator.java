@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a kernel if there is one and it accepts the arguments, or else a body to each boxed row.
+ *
+ * @param isSliced whether the call is below a {@link SlicingEvaluator}
  */
 record CallEvaluator(
     List<Evaluator> arguments,
@@ -20,7 +22,8 @@ record CallEvaluator(
     @Nullable Kernel kernel,
     FunctionDefinitions.Body body,
     boolean isStrict,
-    boolean isVolatile)
+    boolean isVolatile,
+    boolean isSliced)
     implements Evaluator {
 
   @Override
@@ -66,6 +69,11 @@ record CallEvaluator(
         selection.budget().charge(result);
       }
       results.appendValue(result);
+      if (isSliced
+          && count > 1
+          && results.getBoxedByteCount() > SlicingEvaluator.RESULT_BYTE_LIMIT) {
+        throw new SlicingEvaluator.LargeSliceException();
+      }
     }
     return results.build();
   }

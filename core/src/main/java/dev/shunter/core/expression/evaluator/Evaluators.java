@@ -19,6 +19,7 @@ import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Or;
 import dev.shunter.core.expression.Expression.Parameter;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.expression.ValueBudget;
 import dev.shunter.core.function.EvaluationContext;
@@ -35,21 +36,38 @@ import java.util.List;
 /** Builds the evaluator tree of an expression. */
 public final class Evaluators {
   private final List<Column> inputColumns;
+  private final boolean isSliced;
 
-  private Evaluators(List<Column> inputColumns) {
+  private Evaluators(List<Column> inputColumns, boolean isSliced) {
     this.inputColumns = inputColumns;
+    this.isSliced = isSliced;
   }
 
   /** Implements {@link ExpressionCompiler#compile}. */
   public static CompiledExpression compile(Expression expression, List<Column> inputColumns) {
-    Evaluators compiler = new Evaluators(inputColumns);
     if (expression instanceof And) {
-      List<Evaluator> conjuncts = compiler.compileAll(Expressions.splitConjuncts(expression));
+      List<Evaluator> conjuncts =
+          Expressions.splitConjuncts(expression).stream()
+              .map(conjunct -> compileRoot(conjunct, inputColumns))
+              .toList();
       return new Root(
           Type.BOOLEAN, ConditionalEvaluators.createConnective(conjuncts, false), conjuncts);
     }
-    Evaluator evaluator = compiler.compileNode(expression);
+    Evaluator evaluator = compileRoot(expression, inputColumns);
     return new Root(expression.type(), evaluator, List.of(evaluator));
+  }
+
+  private static Evaluator compileRoot(Expression expression, List<Column> inputColumns) {
+    boolean hasIntermediateValues =
+        Expressions.getChildren(expression).stream()
+            .anyMatch(child -> Expressions.containsMatch(child, Evaluators::computesBoxedValue));
+    boolean isSliced = hasIntermediateValues && !ExpressionProperties.isVolatile(expression);
+    Evaluator evaluator = new Evaluators(inputColumns, isSliced).compileNode(expression);
+    return isSliced ? new SlicingEvaluator(evaluator, expression.type()) : evaluator;
+  }
+
+  private static boolean computesBoxedValue(Expression expression) {
+    return isBoxed(expression) && !Expressions.getChildren(expression).isEmpty();
   }
 
   private List<Evaluator> compileAll(List<Expression> expressions) {
@@ -99,7 +117,8 @@ public final class Evaluators {
               CallKernels.find((Call) expression),
               function::apply,
               function.isStrict(),
-              function.getVolatility() == Volatility.VOLATILE);
+              function.getVolatility() == Volatility.VOLATILE,
+              isSliced);
       case Cast(var operand, var type) -> {
         Type source = operand.type();
         yield new CallEvaluator(
@@ -108,7 +127,8 @@ public final class Evaluators {
             CastKernels.find(source, type),
             (values, context) -> Casts.cast(values[0], source, type, context),
             true,
-            false);
+            false,
+            isSliced);
       }
       case Constructor(var elements, var type) ->
           new CallEvaluator(
@@ -117,7 +137,8 @@ public final class Evaluators {
               null,
               (values, _) -> Arrays.asList(values.clone()),
               false,
-              false);
+              false,
+              isSliced);
       case Comparison(var operator, var left, var right) ->
           new ComparisonEvaluator(operator, left.type(), compileNode(left), compileNode(right));
       case ArrayComparison comparison ->

@@ -52,7 +52,13 @@ final class QueryLifecycle {
   private final long startNanos = System.nanoTime();
   private final QueryAdmission admission;
   private VersionedModel<Model> model;
+
+  /** The phases are contiguous, so that a delay of this thread is part of one of them. */
+  private long phaseStartNanos = startNanos;
+
   private long planningNanos;
+  private long executionNanos;
+  private long durabilityNanos;
 
   /** The runs of all requests so far, which a further request discards. */
   private DiscardedRuns finishedRuns = DiscardedRuns.NONE;
@@ -83,15 +89,14 @@ final class QueryLifecycle {
   /** Returns null if a model that was published meanwhile forbids the plan that answered. */
   private @Nullable Answer runRequest(QueryRequest request) {
     requests.getProgress().startPlanning(request.template().getTables());
-    long planningStartNanos = System.nanoTime();
     Decision decision = services.choosePlan(request, model.model());
-    planningNanos += System.nanoTime() - planningStartNanos;
     if (!readsBackend(decision.plan())) {
       return runUnobserved(request, decision);
     }
     services.probes().markUsed(decision.subject().query().tables());
     ResultSizeCheck.refuseIfKnownTooLarge(
         decision.subject(), services.runner().getResultByteLimit());
+    planningNanos += finishPhase();
     RunOutcome outcome =
         services
             .queries()
@@ -103,11 +108,13 @@ final class QueryLifecycle {
                   attempt.setPinnedSnapshots(request.pinnedSnapshots());
                   requests.getProgress().startAttempt(attempt);
                 });
+    executionNanos += finishPhase() - outcome.trace().getConnectionWaitNanos();
     discardedRuns = finishedRuns.addRuns(outcome.trace().getDiscardedRuns());
     finishedRuns = discardedRuns.addRun(outcome.trace().getLastRun());
     if (outcome.failure() instanceof SqlException error) {
       verifyAccessAfter(error);
-      logQuery(request, decision, outcome, null, 0, error.getState());
+      durabilityNanos += finishPhase();
+      logQuery(request, decision, outcome, null, error.getState());
     }
     return commitResult(request, decision, outcome);
   }
@@ -115,12 +122,12 @@ final class QueryLifecycle {
   private @Nullable Answer commitResult(
       QueryRequest request, Decision decision, RunOutcome outcome) {
     BatchSource rows = outcome.getRowsOrThrow();
-    long commitStartNanos = System.nanoTime();
     Observation observation =
         outcome.trace().createObservation(decision.reason() == Reason.FORCED, outcome.samples());
     byte[] record =
         ObservationCodec.encodeObservation(observation, services.cluster().getWriteFormat());
     CommitResult<Model> commit = confirmRun(rows, () -> ticket.commit(record));
+    durabilityNanos += finishPhase();
     PhysicalPlan plan = outcome.sequence().getStep().plan();
     boolean wasValid = isValidPlan(decision, plan);
     model = commit.model();
@@ -128,12 +135,18 @@ final class QueryLifecycle {
       rows.close();
       return null;
     }
-    logQuery(
-        request, decision, outcome, commit.recordId(), System.nanoTime() - commitStartNanos, null);
+    logQuery(request, decision, outcome, commit.recordId(), null);
     return new Answer(
         new QueryResult(rows, model.version(), commit.recordId(), outcome.trace().getSnapshotIds()),
         decision,
         outcome.trace());
+  }
+
+  /** Starts the next phase, and returns the duration of the previous one. */
+  private long finishPhase() {
+    long previousStartNanos = phaseStartNanos;
+    phaseStartNanos = System.nanoTime();
+    return phaseStartNanos - previousStartNanos;
   }
 
   /** Tests whether the model permits a plan, which decides whether its version may be reported. */
@@ -211,7 +224,6 @@ final class QueryLifecycle {
       Decision decision,
       RunOutcome outcome,
       @Nullable String observationId,
-      long durabilityNanos,
       @Nullable SqlState error) {
 
     QueryLog.Completion completion =
@@ -221,8 +233,9 @@ final class QueryLifecycle {
                 : decision.reason().name().toLowerCase(Locale.ROOT),
             model.version(),
             observationId,
-            System.nanoTime() - startNanos,
+            phaseStartNanos - startNanos,
             planningNanos,
+            executionNanos,
             durabilityNanos,
             outcome.rows() == null ? 0 : outcome.rows().getRowCount(),
             error,

@@ -55,6 +55,7 @@ public final class RunTrace {
   private DiscardedRuns discardedRuns = DiscardedRuns.NONE;
   private int runCount;
   private long elapsedNanos;
+  private long connectionWaitNanos;
   private double pricedWorkNanos;
 
   public RunTrace(PhysicalPlan plan) {
@@ -115,6 +116,7 @@ public final class RunTrace {
             runWorkNanos);
     runCount++;
     elapsedNanos += activeNanos;
+    connectionWaitNanos += runNanos - activeNanos;
     return newRowSamples;
   }
 
@@ -171,6 +173,11 @@ public final class RunTrace {
 
   public long getElapsedNanos() {
     return elapsedNanos;
+  }
+
+  /** Returns the time in which the runs did nothing but wait for connections. */
+  public long getConnectionWaitNanos() {
+    return connectionWaitNanos;
   }
 
   /** Adds time that the attempt spent between runs. */

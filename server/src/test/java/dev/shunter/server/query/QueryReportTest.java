@@ -3,6 +3,7 @@ package dev.shunter.server.query;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -68,15 +69,33 @@ class QueryReportTest {
     assertThat(statementMs).isPositive();
     assertThat(detail.at("/times/discardedMs").asDouble()).isGreaterThanOrEqualTo(statementMs);
     assertThat(
-            Stream.of(
-                    "/query/planningMs",
-                    "/times/discardedMs",
-                    "/times/queueMs",
-                    "/times/executionMs",
-                    "/query/durabilityMs")
-                .mapToDouble(pointer -> detail.requiredAt(pointer).asDouble())
-                .sum())
+            sumTimes(
+                detail,
+                "/query/planningMs",
+                "/times/discardedMs",
+                "/times/queueMs",
+                "/times/executionMs",
+                "/query/durabilityMs"))
         .isLessThanOrEqualTo(detail.at("/summary/elapsedMs").asDouble());
+  }
+
+  /** STR990. The check of P3 takes the time outside the three phases for a wait in a queue. */
+  @Test
+  void attributesAllTimeButWaitsForConnectionsToAPhase() throws Exception {
+    runQuery("SELECT id FROM store.a WHERE id = 5");
+    String queryId =
+        runQuery("SELECT query_id FROM shunter.queries WHERE text LIKE '%id = 5'").getFirst();
+
+    JsonNode detail = readResource("queries/" + queryId);
+
+    assertThat(
+            sumTimes(
+                detail,
+                "/query/planningMs",
+                "/times/queueMs",
+                "/query/executionMs",
+                "/query/durabilityMs"))
+        .isCloseTo(sumTimes(detail, "/query/elapsedMs"), within(1e-6));
   }
 
   /** WEB302. A volatile query gets no fallback. */
@@ -123,6 +142,10 @@ class QueryReportTest {
             "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid()");
       }
     }
+  }
+
+  private static double sumTimes(JsonNode detail, String... pointers) {
+    return Stream.of(pointers).mapToDouble(pointer -> detail.requiredAt(pointer).asDouble()).sum();
   }
 
   private List<String> runQuery(String text) throws SQLException {

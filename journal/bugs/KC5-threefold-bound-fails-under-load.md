@@ -22,11 +22,13 @@ An overdue fallback must end before the query's age is twice its lower bound, an
 |---|---|---|
 | Its check ran on a virtual thread, behind all queries that wanted a carrier | It runs on a platform thread | `FallbackTest.overdueFallbackIsStoppedWhileAllCarrierThreadsAreBusy` |
 | The margin ignored how late the timer is | It includes twice the longest delay of the last one to two seconds. A fallback without enough time does not start | `FallbackScheduleTest.lateTimerDiscardsAtMostTwiceTheLowerBound` |
+| A fallback that followed other queries' timeouts ignored that delay if it was the query's first run, and started even if it had no time left | `trySkipPrimaryRun` applies the same margin. Found by reading, and shown only in simulated time | `FallbackScheduleTest.earlyFallbackDiscardsAtMostTwiceTheLowerBound`, `PlanSimulationTest.lateTimerPreventsAStartWithAFallback` |
 
 **Cost.** On a machine without free CPU, a stalled plan runs longer before its fallback. The violations on real processes are too rare to show the gain.
 
 **Open.** The first pause of a responsive process still exceeds the margin: `FallbackScheduleTest.unforeseenPauseDiscardsAtMostTwiceTheLowerBound` is expected to fail.
 `FaultHistoryTest` tolerates that check.
+No margin can exclude it: for any margin, a pause that begins just before the fallback is due and outlasts the margin breaks the bound. Only a planner without fallbacks discards nothing, and it waits out every stall.
 
 ## Bursts (KC5)
 
@@ -42,6 +44,9 @@ An independent record once had a query that took 12 times as long as its pinned 
 The factor matches the timeout: a stall that hits only one execution lasts for 12 times the expected time before a fallback starts.
 `FallbackScheduleTest.isolatedStallTakesAtMostThreeTimesThePinnedTwin` shows that in simulated time, and is expected to fail.
 
+No timeout meets the bound for every query. If the plan and its fallback both take T, the fallback must start by 2T, which is impossible if 2T is below the timer's delay or the time of a cancellation.
+For longer queries, a timeout of 2T would also restart every run that load has slowed by a factor of two, and so add work to an overloaded backend.
+
 ## Three seeds (KC17)
 
 None is a run above three times a measured plan under equal conditions.
@@ -52,3 +57,11 @@ None is a run above three times a measured plan under equal conditions.
 - Seed 8, a burst: its long statements need more than the 30 s for which the test waits.
 
 These and the bursts are expected failures of `PlanSimulationTest`.
+
+## Stricter forms of the tests (LIM32, LIM33, LIM3)
+
+`PlanSimulationTest` compares twins for each seed again: 13 seeds pass, and 1, 4 and 11 are expected failures. These earlier assertions are deterministic expected failures beside it:
+
+- a twin without the allowance of 200 ms, also with an equal plan;
+- three times the fastest plan on an idle system, and three times the median. The latter was a check of `FaultHistoryTest`, where its outcome depends on the machine;
+- an experiment for a long first run (LIM3).

@@ -43,7 +43,12 @@ public final class QueryRunner implements AutoCloseable {
             && !recorder.runner().compilePlan(decision.plan()).isVolatile();
     var sequence =
         new PlanSequence(
-            decision, isRepeatable, findLongestRoundTrip(decision), timeouts, System::nanoTime);
+            decision,
+            isRepeatable,
+            findLongestRoundTrip(decision),
+            monitor.getTickDelayNanos(),
+            timeouts,
+            System::nanoTime);
     var attempt =
         new Attempt(
             recorder.runner(),

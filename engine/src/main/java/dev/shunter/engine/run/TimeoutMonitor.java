@@ -119,6 +119,11 @@ final class TimeoutMonitor implements AutoCloseable {
     return registration;
   }
 
+  /** Returns the longest recent delay of a tick. */
+  long getTickDelayNanos() {
+    return tickDelayNanos;
+  }
+
   @Override
   public void close() {
     ticker.shutdownNow();

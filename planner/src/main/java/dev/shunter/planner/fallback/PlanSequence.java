@@ -85,11 +85,13 @@ public final class PlanSequence {
    * @param mayUseFallback false for a query that must not run twice, or has a forced plan
    * @param roundTripNanos the least time in which the plan's backends now answer this node, which
    *     the model of the whole cluster need not reflect
+   * @param timerDelayNanos see {@link FallbackSchedule#setTimerDelay}
    */
   public PlanSequence(
       Decision decision,
       boolean mayUseFallback,
       long roundTripNanos,
+      long timerDelayNanos,
       StatementTimeouts timeouts,
       LongSupplier nanoClock) {
     this.decision = decision;
@@ -104,10 +106,11 @@ public final class PlanSequence {
             FallbackSchedule.computeTimeout(incumbentNanos, history != null),
             history == null ? 1 : history.getLatencyRatio(),
             startNanos);
+    schedule.setTimerDelay(timerDelayNanos);
     if (mayUseFallback
         && findEarlyFallback(decision.plan().getStatements(), startNanos)
-            instanceof Fallback fallback) {
-      schedule.skipPrimaryRun(startNanos);
+            instanceof Fallback fallback
+        && schedule.trySkipPrimaryRun(fallback.expectedNanos(), startNanos)) {
       firstStep = createFallbackStep(fallback);
     } else {
       firstStep = new Step(primaryPlan, StallSet.EMPTY, false);
@@ -370,12 +373,11 @@ public final class PlanSequence {
   }
 
   private synchronized void scheduleEarlyFallback(Progress progress, Fallback fallback) {
-    if (!hasEnded) {
+    if (!hasEnded && schedule.trySkipPrimaryRun(fallback.expectedNanos(), clock.getAsLong())) {
       // Only the minimum timeout has kept such a run from timing out itself, so its class learns
       // too.
       ownTimeoutCount +=
           progress.executionNanos > FallbackSchedule.TIMEOUT_RATIO * incumbentNanos ? 1 : 0;
-      schedule.skipPrimaryRun(clock.getAsLong());
       nextStep = createFallbackStep(fallback);
     }
   }

@@ -1,8 +1,13 @@
 package dev.shunter.planner.simulation;
 
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.math.Quantiles;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.SiteCosts;
@@ -28,6 +33,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -106,25 +112,88 @@ class PlanSimulationTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listSeeds")
+  @MethodSource("listBacklogSeeds")
   void noFallbackInABurstTakesThreeTimesItsPinnedTwin(long seed) {
     assertThat(listSlowQueriesOfBurst(seed).stream().filter(query -> query.hasUsedFallback).count())
         .isZero();
   }
 
-  @Test
-  @KnownBug(id = "KC5", symptom = "queries above the bound")
-  void noQueryOfABurstTakesThreeTimesItsPinnedTwin() {
-    listSeeds()
-        .forEach(
-            seed ->
-                assertThat(listSlowQueriesOfBurst(seed).size())
-                    .as("queries above the bound")
-                    .isZero());
+  static LongStream listBacklogSeeds() {
+    return LongStream.of(1, 4, 11);
   }
 
-  /** Twins with the same plan differ only by chance, as does any statement by up to 200 ms. */
-  private List<SimulatedQuery> listSlowQueriesOfBurst(long seed) {
+  static LongStream listTwinSeeds() {
+    return listSeeds().filter(seed -> listBacklogSeeds().noneMatch(other -> other == seed));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTwinSeeds")
+  void noQueryOfABurstTakesThreeTimesItsPinnedTwin(long seed) {
+    assertThat(listSlowQueriesOfBurst(seed).size()).as("queries above the bound").isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBacklogSeeds")
+  @KnownBug(id = "KC5", symptom = "queries above the bound")
+  void noQueryBehindItsPlansBacklogTakesThreeTimesItsPinnedTwin(long seed) {
+    noQueryOfABurstTakesThreeTimesItsPinnedTwin(seed);
+  }
+
+  /** LIM33. Also compares twins with equal plans, and has no allowance. */
+  @Test
+  @KnownBug(id = "KC5", symptom = "queries above the bound")
+  void noQueryOfABurstTakesThreeTimesItsPinnedTwinWithoutAnAllowance() {
+    assertThat(
+            runPairsInBurst(2).stream()
+                .filter(pair -> pair.getFirst().latencyNanos > 3 * pair.getLast().latencyNanos)
+                .count())
+        .as("queries above the bound")
+        .isZero();
+  }
+
+  /** LIM33. The bound refers to the plan's time on an idle system. */
+  @Test
+  @KnownBug(id = "KC5", symptom = "queries above the bound")
+  void noQueryOfABurstTakesThreeTimesItsFastestPlan() {
+    simulation = new Simulation(FIXTURE, 1);
+    runMix(60);
+    Map<String, Double> fastestNanos = new HashMap<>();
+    MIX.forEach(traffic -> fastestNanos.put(traffic.text(), computeFastestNanos(traffic.text())));
+    assertBurstWithinBound(fastestNanos);
+  }
+
+  /** LIM32. The bound refers to the median of the same query's runs before the burst. */
+  @Test
+  @KnownBug(id = "KC5", symptom = "queries above the bound")
+  void noQueryOfABurstTakesThreeTimesItsMedian() {
+    simulation = new Simulation(FIXTURE, 1);
+    runMix(60);
+    List<SimulatedQuery> queries = runMix(20);
+    runMix(10);
+    assertBurstWithinBound(
+        queries.stream()
+            .collect(
+                groupingBy(
+                    query -> query.text,
+                    mapping(
+                        query -> query.latencyNanos,
+                        collectingAndThen(toList(), nanos -> Quantiles.median().compute(nanos))))));
+  }
+
+  private void assertBurstWithinBound(Map<String, Double> bestKnownNanos) {
+    List<SimulatedQuery> queries = runBurst();
+    runMix(30);
+    assertThat(queries).allMatch(query -> query.isAnswered);
+    assertThat(
+            queries.stream()
+                .filter(query -> query.latencyNanos > 3 * bestKnownNanos.get(query.text))
+                .count())
+        .as("queries above the bound")
+        .isZero();
+  }
+
+  /** Returns pairs of a query and its pinned twin. */
+  private List<List<SimulatedQuery>> runPairsInBurst(long seed) {
     simulation = new Simulation(FIXTURE, seed);
     runMix(60);
     List<List<SimulatedQuery>> pairs = new ArrayList<>();
@@ -138,7 +207,12 @@ class PlanSimulationTest {
     // The pairs add two thirds to the burst's long queries.
     runMix(30);
     assertThat(pairs).allMatch(pair -> pair.getFirst().isAnswered && pair.getLast().isAnswered);
-    return pairs.stream()
+    return pairs;
+  }
+
+  /** Twins with the same plan differ only by chance, as does any statement by up to 200 ms. */
+  private List<SimulatedQuery> listSlowQueriesOfBurst(long seed) {
+    return runPairsInBurst(seed).stream()
         .filter(
             pair ->
                 pair.getFirst().hasUsedFallback
@@ -198,6 +272,22 @@ class PlanSimulationTest {
               1e9 + 3 * fastestNanos.computeIfAbsent(query.text, this::computeFastestNanos));
     }
     assertThat(computeRegret(laterQueries)).as("regret").isLessThan(3);
+  }
+
+  /** KC4. A timer that is 300 ms late cannot end a fallback before twice the timeout of 250 ms. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "300, false"})
+  void lateTimerPreventsAStartWithAFallback(long delayMillis, boolean startsWithFallback) {
+    simulation = new Simulation(FIXTURE, 1);
+    runMix(60);
+    simulation.timerDelayNanos = Duration.ofMillis(delayMillis).toNanos();
+    simulation.getBackend("rows").multiplyUnitCost(WorkFeature.JOINED_ROW, 1e6);
+    boolean hasStartedWithFallback = false;
+    for (int index = 0; index < 100; index++) {
+      hasStartedWithFallback |= simulation.startQuery(MIX.get(1).text()).hasUsedFallback;
+      simulation.runTraffic(List.of(), Duration.ofMillis(10));
+    }
+    assertThat(hasStartedWithFallback).isEqualTo(startsWithFallback);
   }
 
   /** KC1: the planners have 63 connections to 12 workers. These seeds push the joins down. */
@@ -282,6 +372,19 @@ class PlanSimulationTest {
     simulation = new Simulation(FIXTURE, seed);
     SimulatedQuery volatileQuery = runDaily(text.replace(" FROM", ", random() FROM"), 2);
     assertThat(volatileQuery.experimentBusyNanos).as("with a volatile function").isZero();
+  }
+
+  /** LIM33. */
+  @Test
+  @KnownBug(id = "LIM3", symptom = "the experiment of a first run")
+  void firstRunThatIsPredictedToBeLongGetsAnExperiment() {
+    simulation = new Simulation(FIXTURE, 1);
+    SimulatedQuery query =
+        runDaily(
+            "SELECT s.kind, sum(s.amount) FROM rows.orders o JOIN cols.shipments s ON s.parent = o.id GROUP BY 1",
+            1);
+    assertThat(query.decision.getExpectedNanos()).isGreaterThan(1e9);
+    assertThat(query.experimentBusyNanos).as("the experiment of a first run").isPositive();
   }
 
   /** Returns the last of {@code runCount} daily runs. */

@@ -51,7 +51,13 @@ final class SimulatedQuery {
     isPlanFixed =
         decision.queryClass() == null || PlanProperties.isVolatile(decision.plan().getRoot());
     sequence =
-        new PlanSequence(decision, !isPlanFixed, 0, node.timeouts(), simulation.loop::getNanoTime);
+        new PlanSequence(
+            decision,
+            !isPlanFixed,
+            0,
+            simulation.timerDelayNanos,
+            node.timeouts(),
+            simulation.loop::getNanoTime);
     startStep(sequence.getStep());
     if (!isPlanFixed) {
       checkTimeout();
@@ -81,12 +87,14 @@ final class SimulatedQuery {
 
   private void checkTimeout() {
     if (!isAnswered) {
+      sequence.setTimerDelay(simulation.timerDelayNanos);
       sequence.checkTimeout(attempt.getProgress());
       if (sequence.hasNextStep()) {
         simulation.loop.scheduleTask(ABORT_NANOS, attempt::cancelAttempt);
       }
       simulation.loop.scheduleTask(
-          Math.max(TICK_NANOS, sequence.getCheckDelayNanos(attempt.getProgress())),
+          Math.max(TICK_NANOS, sequence.getCheckDelayNanos(attempt.getProgress()))
+              + simulation.timerDelayNanos,
           this::checkTimeout);
     }
   }

@@ -46,6 +46,10 @@ final class Simulation {
       Map<String, SiteQueue> queues) {}
 
   final EventLoop loop = new EventLoop();
+
+  /** The delay of every check of a timeout. */
+  long timerDelayNanos;
+
   private final PlannerFixture fixture;
   private final long seed;
   private final int workerCount;

@@ -120,12 +120,16 @@ public final class FallbackSchedule {
 
   /**
    * Replaces the first run by a fallback, because other queries have measured its plan's timeout.
+   * Returns false if the fallback would be due before {@code fallbackNanos}, its expected duration.
    */
-  public void skipPrimaryRun(long nowNanos) {
+  public boolean trySkipPrimaryRun(double fallbackNanos, long nowNanos) {
     checkState(lowerBoundNanos == 0, "a run of the query has already timed out");
-    lowerBoundNanos = (long) (Math.max(timeoutNanos, nowNanos - startNanos) / latencyRatio);
-    runStartNanos = nowNanos;
-    isFallbackRunning = true;
+    long boundNanos = (long) (Math.max(timeoutNanos, nowNanos - startNanos) / latencyRatio);
+    if (fallbackNanos > computeAllowance(boundNanos, nowNanos)) {
+      return false;
+    }
+    startFallback(boundNanos, nowNanos);
+    return true;
   }
 
   /**
@@ -144,6 +148,11 @@ public final class FallbackSchedule {
                   FALLBACK_RATIO * fallbackNanos, 1.25 * executionNanos, 3.0 * executionNanos);
       return false;
     }
+    startFallback(boundNanos, nowNanos);
+    return true;
+  }
+
+  private void startFallback(long boundNanos, long nowNanos) {
     lowerBoundNanos = boundNanos;
     runStartNanos = nowNanos;
     isFallbackRunning = true;
@@ -152,7 +161,6 @@ public final class FallbackSchedule {
         "the discarded time of %s ns exceeds twice the lower bound of %s ns",
         getDiscardedNanos(),
         lowerBoundNanos);
-    return true;
   }
 
   /** Records other evidence that the best-known plan would take over {@code ageNanos}. */

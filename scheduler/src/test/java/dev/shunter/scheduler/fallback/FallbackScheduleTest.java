@@ -86,6 +86,22 @@ class FallbackScheduleTest {
     assertThat(schedule.getDiscardedNanos()).isLessThanOrEqualTo(2 * schedule.getLowerBoundNanos());
   }
 
+  /** KC4: other queries have timed out, so the fallback replaces a run before its own timeout. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, true", "0, 150, true", "0, 300, false", "200, 80, true", "200, 200, false"})
+  void earlyFallbackDiscardsAtMostTwiceTheLowerBound(
+      long ageMillis, long delayMillis, boolean startsFallback) {
+    long ageNanos = ageMillis * MILLISECOND_NANOS;
+    var schedule = new FallbackSchedule(250 * MILLISECOND_NANOS, 1, 0);
+    schedule.setTimerDelay(delayMillis * MILLISECOND_NANOS);
+    if (schedule.trySkipPrimaryRun(10e6, ageNanos)) {
+      long dueNanos = ageNanos + Math.max(0, schedule.getRemainingNanos(0, ageNanos));
+      schedule.startRetry(dueNanos + 2 * delayMillis * MILLISECOND_NANOS);
+    }
+    assertThat(schedule.getDiscardedNanos()).isLessThanOrEqualTo(2 * schedule.getLowerBoundNanos());
+    assertThat(schedule.getLowerBoundNanos() > 0).isEqualTo(startsFallback);
+  }
+
   /** The first pause of a process that was responsive until then. */
   @Test
   @KnownBug(id = "KC4", symptom = "the discarded time")

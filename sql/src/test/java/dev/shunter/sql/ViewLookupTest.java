@@ -162,6 +162,14 @@ class ViewLookupTest {
     assertThat(prepareLookup(definition).getBarrierVerdicts().hazards()).isNotEmpty();
   }
 
+  /** LIM38. A refusal prevents the leak of USER106, although the views are valid in every zone. */
+  @ParameterizedTest
+  @ValueSource(strings = {"due + interval '5 years' > now()", "current_date - due < 9000"})
+  @KnownBug(id = "USER106", symptom = "permission denied.*SET TimeZone = 'UTC'")
+  void servesAClosedViewInTheReadersTimeZone(String condition) {
+    assertThat(prepareLookup("select id from orders where " + condition).getTables()).isNotEmpty();
+  }
+
   @Test
   @KnownBug(id = "USER90", symptom = "the filter stays above the barrier")
   void admitsAFilterAboveADifferenceOfDatesInACondition() {

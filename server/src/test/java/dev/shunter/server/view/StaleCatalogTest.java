@@ -151,6 +151,25 @@ class StaleCatalogTest {
     }
   }
 
+  /** The table of the query is unchanged, so the discovery of the others cannot avoid the error. */
+  @Test
+  @KnownBug(id = "SCALE1141", symptom = "the error during a discovery.*but was: \"57014\"")
+  void reportsAGroupingErrorDuringADiscovery() throws SQLException {
+    runSql(connection, "TABLE sales.orders");
+    blockDiscovery();
+    try {
+      assertThat(
+              catchState(
+                  connection,
+                  "SET statement_timeout = '5s'",
+                  "SELECT id, count(*) FROM sales.orders"))
+          .as("the error during a discovery")
+          .isEqualTo("42803");
+    } finally {
+      node.backend.discoveryStart.complete(true);
+    }
+  }
+
   /** SCALE3. */
   @Test
   void reportsTheOutageInsteadOfAnUnknownTable() throws SQLException {

@@ -211,6 +211,21 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     runOnSlowServer(1).forEach(CompletableFuture::join);
   }
 
+  /** LIM37. A commit overlaps each of the first 30 runs, which take over a second together. */
+  @Test
+  @KnownBug(id = "HIST7", symptom = "longer than the intervals between commits")
+  void repeatsAShortReadThirtyTimes() throws Exception {
+    AtomicInteger runCount = new AtomicInteger();
+    Consumer<ConnectorHarness> delay =
+        _ -> {
+          if (runCount.incrementAndGet() <= 30) {
+            runCypher("CREATE (:other)");
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(75));
+          }
+        };
+    runLookups(1, delay, () -> {}).forEach(CompletableFuture::join);
+  }
+
   /** KC6. Each read may be answered or get 40001, but none may be refused. */
   @Test
   void refusesNoReadOfTheBacklogAfterAnOutage() throws Exception {
@@ -296,25 +311,35 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
-  /**
-   * KA16. Takes the steps of a query that divides {@code weight}, with a search before and after
-   * it.
-   */
+  /** KA16. */
   @Test
   void dividesByTheCommittedTypeBesideATransientFraction() {
-    runCypher("CREATE (:parcel {id: 1, weight: 1}), (:parcel {id: 2, weight: 7})");
-    Table table = harness.discoverTables().getTable("parcel");
+    assertThat(isWidenedByATransientFraction("parcel")).isFalse();
+  }
+
+  /** LIM38. */
+  @Test
+  @KnownBug(id = "LIM12", symptom = "the column has widened")
+  void findsAFractionThatOnlyTheQuerysStateHas() {
+    assertThat(isWidenedByATransientFraction("pallet")).as("the column has widened").isTrue();
+  }
+
+  /** Takes the steps of a query that divides {@code weight}, with a search before and after it. */
+  private boolean isWidenedByATransientFraction(String label) {
+    runCypher("CREATE (:%1$s {id: 1, weight: 1}), (:%1$s {id: 2, weight: 7})".formatted(label));
+    Table table = harness.discoverTables().getTable(label);
     Set<Integer> columnIndexes =
         Set.of(table.columns().stream().map(TableColumn::name).toList().indexOf("weight"));
     ColumnSearch search = harness.getConnector().findInferredSchema().getColumnSearch();
 
     assertThat(search.searchFractions(table, columnIndexes, Duration.ofMinutes(1))).isTrue();
-    runCypher("MATCH (p:parcel {id: 1}) SET p.weight = 0.5");
-    assertThat(harness.readRows("SELECT weight / 2 FROM parcel WHERE id = 2")).containsExactly("3");
-    runCypher("MATCH (p:parcel {id: 1}) SET p.weight = 1");
+    runCypher("MATCH (p:%s {id: 1}) SET p.weight = 0.5".formatted(label));
+    assertThat(harness.readRows("SELECT weight / 2 FROM %s WHERE id = 2".formatted(label)))
+        .containsExactly("3");
+    runCypher("MATCH (p:%s {id: 1}) SET p.weight = 1".formatted(label));
     assertThat(search.searchFractions(table, columnIndexes, Duration.ofMinutes(1))).isTrue();
 
-    assertThat(harness.getConnector().findInferredSchema().isOutdated(table)).isFalse();
+    return harness.getConnector().findInferredSchema().isOutdated(table);
   }
 
   @Test

@@ -78,7 +78,7 @@ public final class AdminService<M> {
     recoveryService = new RecoveryService<>(localName, supervisor, machine);
     supervisor
         .getCalls()
-        .registerService(AdminRequest.SERVICE, supervisor.getExecutor(), this::handleRequest);
+        .registerDirectService(AdminRequest.SERVICE, supervisor.getExecutor(), this::handleRequest);
   }
 
   public void setDrainHandler(Runnable handler) {

@@ -79,7 +79,7 @@ final class RecoveryService<M> {
     comparison = new DefinitionComparison(supervisor);
     supervisor
         .getCalls()
-        .registerService(MOVE_SERVICE, supervisor.getExecutor(), this::handleMoveRequest);
+        .registerDirectService(MOVE_SERVICE, supervisor.getExecutor(), this::handleMoveRequest);
   }
 
   /** Passes the request on, unless this node is the coordinator. */

@@ -39,9 +39,10 @@ public final class Calls {
     byte[] handleRequest(byte[] payload) throws IOException;
   }
 
-  private record Registration(Service service, Executor executor) {}
+  private record Registration(Service service, Executor executor, boolean isDirect) {}
 
-  private record PendingCall(String peer, String nextHop, CompletableFuture<byte[]> response) {}
+  private record PendingCall(
+      String peer, String service, String nextHop, CompletableFuture<byte[]> response) {}
 
   public Calls(Transport transport) {
     this.transport = transport;
@@ -53,12 +54,28 @@ public final class Calls {
   }
 
   public void registerService(String name, Executor executor, Service service) {
-    services.put(name, new Registration(service, executor));
+    services.put(name, new Registration(service, executor, false));
+  }
+
+  /**
+   * Like {@link #registerService}, but this node's requests and responses of service {@code name}
+   * use the direct connection. Such a call survives the restart of either end's incarnation, which
+   * interrupts relayed calls and briefly changes the router's paths.
+   */
+  public void registerDirectService(String name, Executor executor, Service service) {
+    services.put(name, new Registration(service, executor, true));
+  }
+
+  /** Returns null if the messages of {@code service} use the direct connection. */
+  private @Nullable Router findRouter(String service) {
+    return services.get(service) instanceof Registration registration && registration.isDirect()
+        ? null
+        : router;
   }
 
   /** Sends a request whose response is discarded. */
   public void notifyService(String peer, String service, byte[] payload) {
-    sendMessage(peer, new CallRequest(0, service, payload));
+    sendMessage(peer, service, new CallRequest(0, service, payload));
   }
 
   public CompletableFuture<byte[]> startCall(
@@ -73,11 +90,13 @@ public final class Calls {
   }
 
   private void sendRequest(String peer, CallRequest request, CompletableFuture<byte[]> response) {
-    String nextHop = router instanceof Router current ? current.findNextHop(peer) : peer;
-    pendingCalls.put(request.callId(), new PendingCall(peer, nextHop, response));
+    String service = request.service();
+    String nextHop =
+        findRouter(service) instanceof Router current ? current.findNextHop(peer) : peer;
+    pendingCalls.put(request.callId(), new PendingCall(peer, service, nextHop, response));
     response.whenComplete((_, _) -> pendingCalls.remove(request.callId()));
     if (transport.isWritable(nextHop)) {
-      routeMessage(peer, request);
+      routeMessage(peer, service, request);
     } else if (transport.isConnected(nextHop)) {
       response.completeExceptionally(new IOException("the send queue to " + nextHop + " is full"));
     } else {
@@ -134,9 +153,10 @@ public final class Calls {
 
   /** Fails the calls whose request or response may be lost, so that a retry takes another path. */
   public void failInterruptedCalls() {
-    if (router instanceof Router current) {
-      failCalls(call -> !current.isPathIntact(call.nextHop(), call.peer()));
-    }
+    failCalls(
+        call ->
+            findRouter(call.service()) instanceof Router current
+                && !current.isPathIntact(call.nextHop(), call.peer()));
   }
 
   private void failCalls(Predicate<PendingCall> condition) {
@@ -151,7 +171,7 @@ public final class Calls {
     try {
       byte[] payload = service.handleRequest(request.payload());
       if (request.callId() != 0) {
-        sendMessage(sender, new CallResponse(request.callId(), payload, null));
+        sendMessage(sender, request.service(), new CallResponse(request.callId(), payload, null));
       }
     } catch (IOException e) {
       sendFailure(sender, request, String.valueOf(e.getMessage()));
@@ -163,16 +183,17 @@ public final class Calls {
 
   private void sendFailure(String sender, CallRequest request, String error) {
     if (request.callId() != 0) {
-      sendMessage(sender, new CallResponse(request.callId(), new byte[0], error));
+      sendMessage(
+          sender, request.service(), new CallResponse(request.callId(), new byte[0], error));
     }
   }
 
-  private void sendMessage(String peer, Message message) {
-    transport.executeTask(() -> routeMessage(peer, message));
+  private void sendMessage(String peer, String service, Message message) {
+    transport.executeTask(() -> routeMessage(peer, service, message));
   }
 
-  private void routeMessage(String peer, Message message) {
-    if (router instanceof Router current) {
+  private void routeMessage(String peer, String service, Message message) {
+    if (findRouter(service) instanceof Router current) {
       current.sendTo(peer, message);
     } else {
       transport.sendMessage(List.of(peer), message);

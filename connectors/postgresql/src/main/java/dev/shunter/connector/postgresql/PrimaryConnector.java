@@ -215,7 +215,7 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
         recorded =
             findUnchangedRecord() instanceof List<Primary> current
                 ? current
-                : primaryRecord.changePrimaries(previous -> refreshRoles().updateRecord(previous));
+                : primaryRecord.applyRoles(this::refreshRoles);
       }
     }
     List<Primary> primaries = getLatestRoles().selectConfigured(recorded);
@@ -227,10 +227,7 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
   }
 
   private @Nullable List<Primary> findUnchangedRecord() {
-    List<Primary> recorded = primaryRecord.findPrimaries();
-    return recorded != null && getLatestRoles().updateRecord(recorded).equals(recorded)
-        ? recorded
-        : null;
+    return primaryRecord.findUnchangedPrimaries(getLatestRoles());
   }
 
   private HostRoles readAllRoles() {

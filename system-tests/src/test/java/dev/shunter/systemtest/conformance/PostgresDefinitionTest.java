@@ -11,7 +11,6 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
-import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -347,9 +346,8 @@ final class PostgresDefinitionTest {
     }
   }
 
-  /** The proxy passes nothing on, as if the planner were paused. */
+  /** HIST506. The proxy passes nothing on, as if the planner were paused. */
   @Test
-  @KnownBug(id = "HIST506", symptom = "canceling statement due to lock timeout")
   void releasesTheLocksOfASilentPlanner() throws Exception {
     String name = createHierarchy();
     try (CuttingProxy proxy = new CuttingProxy(ServerSocketFactory.getDefault(), server.getPort());

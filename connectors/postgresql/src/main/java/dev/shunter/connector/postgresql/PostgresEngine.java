@@ -1,6 +1,7 @@
 package dev.shunter.connector.postgresql;
 
 import dev.shunter.connector.postgresql.wire.ServerErrorException;
+import dev.shunter.connector.postgresql.wire.TransactionHeartbeat;
 import dev.shunter.connector.postgresql.wire.WireEngine;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -29,13 +30,14 @@ final class PostgresEngine implements WireEngine {
   /** The statement timeout neither ends an idle transaction nor a write to a paused client. */
   @Override
   public List<String> formatTimeoutSettings(int timeoutMillis, int serverMajorVersion) {
-    String setting =
-        serverMajorVersion >= FIRST_VERSION_WITH_TRANSACTION_TIMEOUT
-            ? "transaction_timeout"
-            : "idle_in_transaction_session_timeout";
-    return List.of(
-        "statement_timeout = " + timeoutMillis,
-        setting + " = " + (timeoutMillis + TERMINATION_DELAY_MILLIS));
+    int terminationMillis = timeoutMillis + TERMINATION_DELAY_MILLIS;
+    String statementSetting = "statement_timeout = " + timeoutMillis;
+    String idleSetting =
+        "idle_in_transaction_session_timeout = "
+            + Math.min(terminationMillis, TransactionHeartbeat.IDLE_TIMEOUT_MILLIS);
+    return serverMajorVersion >= FIRST_VERSION_WITH_TRANSACTION_TIMEOUT
+        ? List.of(statementSetting, idleSetting, "transaction_timeout = " + terminationMillis)
+        : List.of(statementSetting, idleSetting);
   }
 
   @Override

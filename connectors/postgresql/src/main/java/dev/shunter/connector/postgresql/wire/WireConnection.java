@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,11 +106,15 @@ final class WireConnection extends BackendConnection {
   private final SequencedMap<String, Object> verifiedVersions =
       new LinkedHashMap<>(16, 0.75f, true);
 
+  private final AtomicInteger pendingSyncCount = new AtomicInteger();
+
+  /** Keeps {@link #sendSyncIf} from splitting a pipeline. */
+  private final Object outputLock = new Object();
+
   private MessageReader reader = new MessageReader(InputStream.nullInputStream());
   private OutputStream output = OutputStream.nullOutputStream();
   private volatile byte @Nullable [] cancelKey;
   private int serverMajorVersion;
-  private int pendingSyncCount;
   private int statementCount;
   private int timeoutMillis;
   private String timeZone = "";
@@ -241,7 +247,7 @@ final class WireConnection extends BackendConnection {
   /** A pooler discards its server connection if the client leaves before the last response. */
   @Override
   protected void closeGracefully() {
-    if (!isPooler || pendingSyncCount == 0) {
+    if (!isPooler || pendingSyncCount.get() == 0) {
       close();
       return;
     }
@@ -435,11 +441,24 @@ final class WireConnection extends BackendConnection {
   void sendPipeline() throws IOException {
     queueSync();
     requestByteCount = writer.getByteCount();
-    writer.flushTo(output);
+    synchronized (outputLock) {
+      writer.flushTo(output);
+    }
+  }
+
+  /** Sends a Sync between two pipelines, if {@code condition} holds. Callable from any thread. */
+  void sendSyncIf(BooleanSupplier condition) throws IOException {
+    synchronized (outputLock) {
+      if (condition.getAsBoolean()) {
+        MessageWriter sync = new MessageWriter();
+        writeSync(sync);
+        sync.flushTo(output);
+      }
+    }
   }
 
   void readResults() throws IOException {
-    while (pendingSyncCount > 0) {
+    while (pendingSyncCount.get() > 0) {
       switch (reader.readMessage()) {
         case 'D' -> {
           if (isPooler) {
@@ -452,7 +471,7 @@ final class WireConnection extends BackendConnection {
         }
         case 'T' -> pendingResults.getFirst().orElseThrow().checkDescription(reader);
         case 'C' -> pendingResults.removeFirst().ifPresent(ResultReader::finishResult);
-        case 'Z' -> pendingSyncCount--;
+        case 'Z' -> pendingSyncCount.decrementAndGet();
         case 'E' -> {
           ServerErrorException error = reader.readError();
           if (isPreemption(error)) {
@@ -490,7 +509,7 @@ final class WireConnection extends BackendConnection {
     if (isCancelling && !isResultComplete() && findCanceller() instanceof Canceller canceller) {
       canceller.sendRequest();
     }
-    while (pendingSyncCount > 0) {
+    while (pendingSyncCount.get() > 0) {
       char type = reader.readMessage();
       if (type == 'E' && !isCancelling) {
         throw reader.readError();
@@ -498,7 +517,9 @@ final class WireConnection extends BackendConnection {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new SocketTimeoutException("the statement is still running");
       }
-      pendingSyncCount -= type == 'Z' ? 1 : 0;
+      if (type == 'Z') {
+        pendingSyncCount.decrementAndGet();
+      }
     }
     pendingResults.clear();
     setReadTimeout(0);
@@ -523,8 +544,12 @@ final class WireConnection extends BackendConnection {
   }
 
   private void queueSync() {
-    writer.beginMessage('S').endMessage();
-    pendingSyncCount++;
+    writeSync(writer);
+  }
+
+  private void writeSync(MessageWriter target) {
+    target.beginMessage('S').endMessage();
+    pendingSyncCount.incrementAndGet();
   }
 
   private String registerStatement(StatementKey key) {

@@ -81,6 +81,7 @@ public final class WireSession implements BackendSession {
     boolean isInTransaction;
     boolean hasSavepoint;
     boolean isSnapshotImported;
+    @Nullable TransactionHeartbeat heartbeat;
 
     Member(WireConnection connection) {
       this.connection = connection;
@@ -225,6 +226,9 @@ public final class WireSession implements BackendSession {
   public synchronized void close() {
     cancel();
     for (Member member : idleMembers) {
+      if (member.heartbeat != null) {
+        member.heartbeat.stop();
+      }
       try {
         if (member.isInTransaction) {
           member.connection.queueStatement(
@@ -244,7 +248,7 @@ public final class WireSession implements BackendSession {
     if (member.connection.isPreemption(exception)) {
       return SnapshotChangedException.createPreemption(backend.getName());
     }
-    if (member.connection.isDropped()) {
+    if (member.connection.isDropped() || isIdleTimeout(member, exception)) {
       return new SnapshotChangedException(backend.getName());
     }
     if (snapshotId != null
@@ -254,6 +258,14 @@ public final class WireSession implements BackendSession {
       return new SnapshotChangedException(backend.getName());
     }
     return backend.translateFailure(exception);
+  }
+
+  /** A write after the server's timeout resets the connection, which can discard its error. */
+  private boolean isIdleTimeout(Member member, IOException exception) {
+    return System.nanoTime() - options.deadlineNanos() < 0
+        && (exception instanceof ServerErrorException error
+            ? error.getCode().equals(SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT.getCode())
+            : member.heartbeat != null && member.heartbeat.wasLate());
   }
 
   private void runPipeline(
@@ -284,6 +296,9 @@ public final class WireSession implements BackendSession {
     if (isBeginning) {
       member.isInTransaction = true;
       queueSnapshotImport(member);
+    } else if (member.heartbeat != null) {
+      // Any complete message stops the server's idle timer, and the statement may be large.
+      connection.queueFlush();
     }
     if (transactionCheck != null && (isBeginning || !isTransactional)) {
       transactionCheck.queueChecks(new CheckQueue(connection, member.getSnapshotSource(), null));
@@ -313,6 +328,9 @@ public final class WireSession implements BackendSession {
       connection.queueStatement(WireStatement.createPrepared(engine.getEndCommand()), null);
     }
     connection.sendPipeline();
+    if (isBeginning && engine.isPostgres()) {
+      member.heartbeat = new TransactionHeartbeat(connection, options.deadlineNanos());
+    }
     connection.readResults();
   }
 
@@ -489,6 +507,7 @@ public final class WireSession implements BackendSession {
     member.connection = backend.getPool().createConnection();
     member.isInTransaction = false;
     member.hasSavepoint = false;
+    member.heartbeat = null;
     return true;
   }
 

@@ -1,0 +1,106 @@
+package dev.shunter.systemtest.conformance;
+
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.shunter.connector.postgresql.wire.TransactionHeartbeat;
+import dev.shunter.core.connector.BackendSession;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
+import dev.shunter.testing.KnownBug;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ServerSocketFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** HIST506: the server ends the transaction of a silent planner, but not that of a slow one. */
+final class PostgresSilentPlannerTest {
+  private static final Duration PAST_IDLE_TIMEOUT =
+      Duration.ofMillis(TransactionHeartbeat.IDLE_TIMEOUT_MILLIS).plusSeconds(2);
+
+  private static PostgresFixture server;
+
+  @BeforeAll
+  static void startServer() throws SQLException {
+    server = new PostgresFixture();
+    server.executeStatement(
+        """
+        CREATE TABLE small AS SELECT 1 AS id;
+        CREATE TABLE large AS SELECT repeat('x', 100000) AS content FROM generate_series(1, 1000)
+        """);
+  }
+
+  @AfterAll
+  static void stopServer() throws SQLException {
+    server.close();
+  }
+
+  @Test
+  void keepsTheSnapshotOfASlowConsumer() throws Exception {
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables();
+        BackendSession session = harness.openSession(true, 1)) {
+      BoundFragment query = harness.prepareQuery("SELECT id FROM small");
+
+      query.executeIn(session, 1, _ -> Uninterruptibles.sleepUninterruptibly(PAST_IDLE_TIMEOUT));
+
+      assertThat(query.readRows(session)).containsExactly("1");
+    }
+  }
+
+  @Test
+  void repeatsAQueryWhoseTransactionTheServerHasEnded() throws Exception {
+    try (CuttingProxy proxy = createProxy();
+        ConnectorHarness harness =
+            server.createHarness(Map.of("port", proxy.getPort())).discoverTables();
+        BackendSession session = harness.openSession(true, 1)) {
+      BoundFragment query = harness.prepareQuery("SELECT id FROM small");
+      query.readRows(session);
+
+      // Each request ends with a Sync. Only the server's error passes.
+      proxy.setInterceptor(chunk -> !chunk.contains("S\0\0\0\4"));
+
+      assertThatThrownBy(() -> query.readRows(session))
+          .isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** The result exceeds the sockets' buffers, so the server is not idle but blocked in a write. */
+  @Test
+  @KnownBug(id = "HIST506", symptom = "canceling statement due to lock timeout")
+  void releasesTheLocksOfAPlannerThatFallsSilentDuringALargeResult() throws Exception {
+    try (CuttingProxy proxy = createProxy();
+        ConnectorHarness harness =
+            server.createHarness(Map.of("port", proxy.getPort())).discoverTables();
+        BackendSession session = harness.openSession(true, 1)) {
+      var silence = new CompletableFuture<Boolean>();
+      var resumption = new CompletableFuture<Boolean>();
+      proxy.setInterceptor(
+          chunk -> {
+            if (chunk.contains("x".repeat(100))) {
+              silence.complete(true);
+            }
+            return !silence.isDone() || resumption.join();
+          });
+      BoundFragment query = harness.prepareQuery("SELECT content FROM large");
+      var _ = CompletableFuture.runAsync(() -> query.executeIn(session, 1, _ -> {}));
+      try {
+        waitUntil("the result has begun", Duration.ofSeconds(60), silence::isDone);
+        server.executeIn(
+            "postgres",
+            "SET lock_timeout = %d; TRUNCATE large".formatted(PAST_IDLE_TIMEOUT.toMillis()));
+      } finally {
+        resumption.complete(true);
+      }
+    }
+  }
+
+  private static CuttingProxy createProxy() throws Exception {
+    return new CuttingProxy(ServerSocketFactory.getDefault(), server.getPort());
+  }
+}

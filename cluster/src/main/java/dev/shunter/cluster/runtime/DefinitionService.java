@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,44 +106,33 @@ public final class DefinitionService implements DefinitionStore {
       throw new IllegalStateException("a member cannot read definitions");
     }
     long revision = ThreadLocalRandom.current().nextLong();
-    proposeUntilDecided(new ChangeDefinitions(baseRevision, revision, changes));
-    List<Long> revisions = getDefinitions().revisions();
-    if (revisions.contains(revision)) {
-      versionBarrier.run();
-      long barrierEndNanos = System.nanoTime();
-      if (!activateOnPeers()) {
-        long expiryNanos = barrierEndNanos + READ_LEASE_EXPIRY.toNanos();
-        while (System.nanoTime() - expiryNanos < 0) {
-          LockSupport.parkNanos(expiryNanos - System.nanoTime());
-        }
+    if (!proposeUntilDecided(new ChangeDefinitions(baseRevision, revision, changes))) {
+      return false;
+    }
+    versionBarrier.run();
+    long barrierEndNanos = System.nanoTime();
+    if (!activateOnPeers()) {
+      long expiryNanos = barrierEndNanos + READ_LEASE_EXPIRY.toNanos();
+      while (System.nanoTime() - expiryNanos < 0) {
+        LockSupport.parkNanos(expiryNanos - System.nanoTime());
       }
-      return true;
     }
-    if (!revisions.contains(baseRevision)) {
-      throw new NoQuorumException("this node missed too many changes of the definitions");
-    }
-    return false;
+    return true;
   }
 
-  private void proposeUntilDecided(ChangeDefinitions change) {
+  private boolean proposeUntilDecided(ChangeDefinitions change) {
     byte[] payload = CODEC.encode(change);
-    BooleanSupplier isDecided = () -> getDefinitions().getRevision() != change.baseRevision();
     // Each repetition is another Raft entry of this size.
     Duration transferTime = Duration.ofSeconds(payload.length / EXPECTED_BYTES_PER_SECOND);
-    long deadlineNanos = System.nanoTime() + COMMIT_TIMEOUT.plus(transferTime).toNanos();
-    try {
-      while (!isDecided.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
-        if (!sendToLeader(payload)) {
-          forwardThroughPeer(payload);
-        }
-        Polling.waitUntil(isDecided, CALL_TIMEOUT.plus(transferTime));
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
-    if (!isDecided.getAsBoolean()) {
-      throw new NoQuorumException("no majority confirmed the change");
-    }
+    return new DefinitionProposal(change, this::getDefinitions)
+        .proposeUntilDecided(
+            () -> {
+              if (!sendToLeader(payload)) {
+                forwardThroughPeer(payload);
+              }
+            },
+            CALL_TIMEOUT.plus(transferTime),
+            COMMIT_TIMEOUT.plus(transferTime));
   }
 
   /** Returns false if this node reaches no leader. */

@@ -4,6 +4,7 @@ import static dev.shunter.cluster.LocalCluster.TIMEOUT;
 import static dev.shunter.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.cluster.admin.ClusterAdmin;
 import dev.shunter.cluster.admin.ClusterAdmin.DefinitionCheck;
@@ -65,12 +66,7 @@ class ClusterConflictTest {
     try (var cluster = new LocalCluster(directory, 5);
         var admin = connectAdmin(cluster, 0, TIMEOUT);
         var shortAdmin = connectAdmin(cluster, 0, Duration.ofSeconds(5))) {
-      cluster.createProxies();
-      cluster.startAndWait(0, 1, 2, 3, 4);
-      cluster.partitionNodes(Set.of(0, 1));
-      cluster.waitForRefusal(0, "waits for node2, node3, node4");
-      cluster.waitForRefusal(1, "waits for node2, node3, node4");
-      admin.forceRecovery(Set.of("node2", "node3", "node4"), 0);
+      recoverFirstTwoNodes(cluster, admin);
       cluster.repairLinks();
       for (int index = 0; index < 2; index++) {
         cluster.waitForRefusal(index, "one with node2, node3, node4;");
@@ -86,6 +82,43 @@ class ClusterConflictTest {
       cluster.repairLinks();
       admin.keepCluster("node0");
       cluster.commitRecords(0, 1);
+    }
+  }
+
+  /** OPS1120: `keep` advises `add`, so `add` must not just advise `keep`. */
+  @Test
+  void namesTheStepsThatKeepAClusterThatRestartedBesideAServingOne() throws Exception {
+    Set<String> lostNames = Set.of("node2", "node3", "node4");
+    try (var cluster = new LocalCluster(directory, 5);
+        var admin = connectAdmin(cluster, 0, TIMEOUT)) {
+      recoverFirstTwoNodes(cluster, admin);
+      cluster.stopNode(0);
+      cluster.stopNode(1);
+      cluster.repairLinks();
+      cluster.cutLink(0, 1);
+      for (int index = 0; index < 2; index++) {
+        cluster.startNode(index, new CountingMachine(), lostNames);
+        cluster.waitForRefusal(index, "is not a member of the cluster of node2, node3, node4");
+      }
+      cluster.repairLinks();
+      waitForLeader(cluster, 0, 1);
+
+      assertThatThrownBy(() -> admin.addMember(cluster.getMembers().get(2)))
+          .hasMessageContaining("to keep it, stop node2");
+
+      for (int index = 2; index < 5; index++) {
+        cluster.stopNode(index);
+      }
+      // The command is refused until the leader has noticed those stops.
+      waitUntil(
+          "the kept cluster serves",
+          () ->
+              catchThrowable(
+                      () -> {
+                        admin.keepCluster("node0");
+                        cluster.getNode(0).beginStatement().finish();
+                      })
+                  == null);
     }
   }
 
@@ -165,6 +198,16 @@ class ClusterConflictTest {
     cluster.startAndWait(0, 1, 2);
     SplitBrainTest.isolateNewNode(cluster, 0, 1);
     cluster.waitForRefusal(0, "waits for node1, node2");
+  }
+
+  private static void recoverFirstTwoNodes(LocalCluster cluster, ClusterAdmin admin)
+      throws Exception {
+    cluster.createProxies();
+    cluster.startAndWait(0, 1, 2, 3, 4);
+    cluster.partitionNodes(Set.of(0, 1));
+    cluster.waitForRefusal(0, "waits for node2, node3, node4");
+    cluster.waitForRefusal(1, "waits for node2, node3, node4");
+    admin.forceRecovery(Set.of("node2", "node3", "node4"), 0);
   }
 
   private static void recoverWithReplacementLeader(LocalCluster cluster, ClusterAdmin admin)

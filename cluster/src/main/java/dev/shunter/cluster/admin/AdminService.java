@@ -121,11 +121,16 @@ public final class AdminService<M> {
 
   /** Omits the members that a rival still lists, but that belong to this cluster. */
   private List<Member> listRivalMembers() {
-    Map<String, Status> rivals = new TreeMap<>(getStatus().foreignHeartbeats());
-    rivals.values().removeIf(node -> !node.hasMajority());
+    Map<String, Status> rivals = listRivals(getStatus());
     return ForeignNodes.listMembers(rivals.values()).stream()
         .filter(member -> rivals.containsKey(member.name()))
         .toList();
+  }
+
+  private static Map<String, Status> listRivals(ReplicaStatus status) {
+    Map<String, Status> rivals = new TreeMap<>(status.foreignHeartbeats());
+    rivals.values().removeIf(node -> !node.hasMajority());
+    return rivals;
   }
 
   private void drainNode() {
@@ -159,6 +164,9 @@ public final class AdminService<M> {
     ReplicaStatus status = getStatus();
     if (!status.heartbeats().containsKey(member.name())
         && status.foreignHeartbeats().get(member.name()) instanceof Status foreign) {
+      if (foreign.hasMajority() && !status.hasMajority()) {
+        throw createDisplacementError(status);
+      }
       recoveryService.moveForeignNode(member.name(), foreign, request, differingKeys);
       throw new IOException("node %s is moving to this cluster".formatted(member.name()));
     }
@@ -187,6 +195,14 @@ public final class AdminService<M> {
       members.add(member);
     }
     changeView(view, members);
+  }
+
+  /** "cluster keep" alone fails, since no node recovers beside a related cluster that serves. */
+  private RefusedException createDisplacementError(ReplicaStatus status) {
+    String names = String.join(", ", listRivals(status).keySet());
+    return new RefusedException(
+        "the cluster of node %1$s has no majority, and that of %2$s has one; to drop the first, run \"shunter cluster add\" for its nodes with the configuration of the second; to keep it, stop %2$s, and run \"shunter cluster keep %1$s\""
+            .formatted(localName, names));
   }
 
   /** The cluster would otherwise refuse statements until the new member has recovered. */

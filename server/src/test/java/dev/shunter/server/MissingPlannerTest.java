@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +45,17 @@ class MissingPlannerTest {
                 assertThat(readWarning(connection, view))
                     .as(view)
                     .isEqualTo("node third is unreachable, so its rows are missing"));
+      }
+
+      // OPS1121.
+      try (Statement statement = connection.createStatement()) {
+        statement.execute("SELECT pg_cancel_backend(-id) FROM generate_series(1, 3) id");
+        assertThat(statement.getWarnings().getMessage()).contains("node third is unreachable");
+        assertThat(
+                Stream.iterate(
+                        statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
+                    .map(SQLWarning::getMessage))
+            .doesNotHaveDuplicates();
       }
     }
   }

@@ -365,7 +365,10 @@ final class ClientSession implements Session, SessionContext {
 
   @Override
   public void addWarning(String message) {
-    pendingWarnings.add(message);
+    // A function or a scan can raise one for each row.
+    if (!pendingWarnings.contains(message)) {
+      pendingWarnings.add(message);
+    }
   }
 
   @Override

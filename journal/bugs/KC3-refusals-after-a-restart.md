@@ -19,5 +19,8 @@ Cost: during that time one slow template can fill a client's pool.
 | 2 | 429 of 3,295 | 13, all over 20 s after the restart | The client's timeout of 40 s |
 | 3 | 0 of 8,512 | 0 | 12 s |
 
-The runs did not alternate with the old code, so they do not isolate the fix's effect on latency. An untested hypothesis for the waits: a statement whose cold
-execution took a second counts as five and yields to smaller ones, so its backlog drains nearly serially.
+The runs did not alternate with the old code, so they do not isolate the fix's effect on latency.
+
+No deterministic test shows a fault of the queue. In `SimulatedSite`, at 300 queries/s with 1 to 30% of the warm speed for 5 to 35 s after a recovery,
+no query took longer than the cold phase, and only the phase of 35 s had refusals. That model has no learned costs, so one hypothesis is untested:
+a statement whose cold execution took a second counts as five and yields to smaller ones, so its backlog drains nearly serially.

@@ -50,6 +50,28 @@ final class Neo4jFailbackTest extends Neo4jFixture {
         });
   }
 
+  /** OPS1122 */
+  @Test
+  void reportsASilentServerAsSilent() throws Exception {
+    try (DroppingProxy proxy = new DroppingProxy((Integer) copyConfiguration().get("port"))) {
+      Map<String, Object> configuration = copyConfiguration();
+      configuration.put("port", proxy.getPort());
+      CompletableFuture<Boolean> recovery = new CompletableFuture<>();
+      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration)) {
+        waitUntil(
+            "a health check succeeds",
+            Duration.ofSeconds(60),
+            () -> catchThrowable(proxied.getConnector()::checkHealth) == null);
+        var _ = proxy.delayRequests("RETURN", recovery::join);
+
+        assertThat(catchThrowable(proxied.getConnector()::checkHealth))
+            .hasMessageContaining("no response within");
+      } finally {
+        recovery.complete(true);
+      }
+    }
+  }
+
   @AfterEach
   void deleteNodes() {
     runCypher("MATCH (node) DELETE node");

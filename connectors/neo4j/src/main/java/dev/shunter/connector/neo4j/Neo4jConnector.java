@@ -17,6 +17,7 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PreparedFragment;
 import java.io.IOException;
@@ -156,9 +157,14 @@ final class Neo4jConnector implements Connector {
     } catch (BackendUnavailableException exception) {
       throw exception;
     } catch (SqlException exception) {
-      throw exception.getCause() instanceof IOException cause
-          ? backend.createUnavailable(cause)
-          : new BackendUnavailableException(backend.getName(), "it is overloaded", exception);
+      if (exception.getCause() instanceof IOException cause) {
+        throw backend.createUnavailable(cause);
+      }
+      String reason =
+          exception.getState() == SqlState.QUERY_CANCELED
+              ? "no response within " + HEALTH_TIMEOUT.toSeconds() + " s"
+              : "its health check failed: " + exception.getMessage();
+      throw new BackendUnavailableException(backend.getName(), reason, exception);
     }
   }
 

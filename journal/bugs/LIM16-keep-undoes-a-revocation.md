@@ -15,6 +15,6 @@ The leader moves no node until the command has printed every key, since the resp
 
 **Cost.** One more request if the clusters differ. [OPS623](OPS623-confusing-output-in-a-conflict.md) tells which side has changed an entry.
 
-**Limits.** A leader of 95c7bc85 compares nothing, and one of c60665fa only in `keep`. A revocation that only lost disks held cannot be named.
+**Limits.** A leader of 95c7bc85 compares nothing, and one of c60665fa only in `keep`. A revocation that only lost disks held can be neither named nor kept: the remaining disks are the same as if it had never happened.
 
-**Tests.** `ClusterConflictTest.refusesToDropAChangeOfAProtectedDefinition`, `DroppedDefinitionsTest`, `RecoveryCommandTest`.
+**Tests.** `ClusterConflictTest.refusesToDropAChangeOfAProtectedDefinition`, `DroppedDefinitionsTest`, `RecoveryCommandTest`. `DroppedDefinitionsTest.keepsARevocationThatOnlyTheLostMembersHeld` is the expected failure.

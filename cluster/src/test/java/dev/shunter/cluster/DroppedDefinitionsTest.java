@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunter.cluster.admin.ClusterAdmin;
 import dev.shunter.cluster.admin.ClusterAdmin.DefinitionCheck;
 import dev.shunter.cluster.state.Codec;
+import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,6 +32,22 @@ class DroppedDefinitionsTest {
 
   /** The stored form of {@link Definitions} up to c60665fa. */
   record UntrackedDefinitions(List<Long> revisions, Map<String, byte[]> values) {}
+
+  /** The stored value has 2 bytes before the revocation, and 1 after it. */
+  @Test
+  @KnownBug(id = "LIM16", symptom = "the revoked account after the forced recovery")
+  void keepsARevocationThatOnlyTheLostMembersHeld() throws Exception {
+    try (var cluster = new LocalCluster(directory, 3);
+        var admin = connectAdmin(cluster)) {
+      forkDefinitions(cluster, admin);
+
+      byte[] account =
+          cluster.getNode(0).getDefinitionStore().getDefinitions().values().get(REVOKED_KEY);
+
+      assertThat(account).isNotNull();
+      assertThat(account).as("the revoked account after the forced recovery").hasSize(1);
+    }
+  }
 
   /** LIM16 */
   @Test

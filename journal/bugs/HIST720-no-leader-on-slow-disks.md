@@ -13,7 +13,8 @@ The first fix raised only the upper bound, and its test failed on a busy machine
 Ten now took 8 to 13 s.
 A backoff after each failed election was rejected: it would also slow the failover after an ordinary split vote.
 
-**Cost.** On slow disks the first election still fails. The class sets a private field of Ratis, and fails at the start if that is missing.
+**Cost.** On slow links the first election still fails. The class sets a private field of Ratis, and fails at the start if that is missing.
+Ratis 3.3.0 has no public way: `RaftServerImpl` creates its `DivisionProperties` itself, with final fields, and rereads the configuration only for its first election.
 
 **Measured.** With delayed syncs on three planners, the oldest untrained observation was 18 s (1.5 s per sync, leader killed), 20 s (one follower at 2.5 s, leader killed) and 21 s (both followers at 3 s), in one phase of 45 s each.
 

@@ -89,7 +89,8 @@ class EarlierReleaseTest {
               false,
               false,
               ForeignReport.EMPTY,
-              false));
+              false,
+              0));
     }
 
     @Override

@@ -10,6 +10,7 @@ final class DiskMonitor {
   private final Environment environment;
   private boolean isProbing;
   private int probeAgeTicks;
+  private int lastLatencyTicks;
 
   DiskMonitor(Environment environment) {
     this.environment = environment;
@@ -20,11 +21,21 @@ final class DiskMonitor {
     return isProbing && probeAgeTicks > Peers.FAILURE_TIMEOUT_TICKS;
   }
 
+  /** Returns the duration of the last probe, or of a longer pending one, up to that of a stall. */
+  int getLatencyTicks() {
+    return Math.min(
+        Math.max(lastLatencyTicks, isProbing ? probeAgeTicks : 0), Peers.FAILURE_TIMEOUT_TICKS);
+  }
+
   void handleTick() {
     if (++probeAgeTicks >= PROBE_INTERVAL_TICKS && !isProbing) {
       isProbing = true;
       probeAgeTicks = 0;
-      environment.probeDisk(() -> isProbing = false);
+      environment.probeDisk(
+          () -> {
+            isProbing = false;
+            lastLatencyTicks = probeAgeTicks;
+          });
     }
   }
 }

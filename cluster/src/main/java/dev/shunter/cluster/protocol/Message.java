@@ -45,6 +45,7 @@ public sealed interface Message {
    *     from a release without claims
    * @param foreignReport empty unless the sender hears a related cluster, and from release 95c7bc85
    * @param isDiskStalled see {@link DiskMonitor#isStalled}
+   * @param syncLatencyTicks see {@link DiskMonitor#getLatencyTicks}; 0 up to release c60665fa
    */
   record Status(
       long incarnation,
@@ -65,7 +66,8 @@ public sealed interface Message {
       boolean isContested,
       boolean isLogOutdated,
       ForeignReport foreignReport,
-      boolean isDiskStalled)
+      boolean isDiskStalled,
+      int syncLatencyTicks)
       implements Message {
     public Status {
       foreignReport = Objects.requireNonNullElse(foreignReport, ForeignReport.EMPTY);

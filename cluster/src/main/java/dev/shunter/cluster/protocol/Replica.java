@@ -34,10 +34,12 @@ import dev.shunter.cluster.state.ControlState;
 import dev.shunter.cluster.state.Formats;
 import dev.shunter.cluster.state.RecordBatch;
 import dev.shunter.cluster.state.View;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,7 @@ public final class Replica<M> {
   private final PermitClient permitClient;
   private AppliedState<M> applied;
   private volatile ReplicaStatus status;
+  private volatile int majoritySyncTicks;
   private @Nullable Barrier barrier;
   private RaftStatus announcedRaftStatus = RaftStatus.EMPTY;
   private Set<String> announcedPeerNames = Set.of();
@@ -121,6 +124,11 @@ public final class Replica<M> {
     return status;
   }
 
+  /** Returns the sync latency of the fastest majority of disks. Thread-safe. */
+  public Duration getMajoritySyncLatency() {
+    return Ticks.INTERVAL.multipliedBy(majoritySyncTicks);
+  }
+
   public Router getRouter() {
     return peers;
   }
@@ -152,7 +160,9 @@ public final class Replica<M> {
 
   /** Takes the current latency of an empty statement. Must be called once per tick. */
   public void recordLatency(long latencyNanos) {
-    slowNodeDetector.handleTick(latencyNanos, status.reachableMembers().values());
+    slowNodeDetector.handleTick(
+        SlowNodeDetector.filterSample(latencyNanos, majoritySyncTicks),
+        status.reachableMembers().values());
   }
 
   /** Takes requests from the commit queue. */
@@ -382,6 +392,7 @@ public final class Replica<M> {
     }
     State previousState = status.state();
     status = computeStatus();
+    majoritySyncTicks = computeMajoritySyncTicks();
     RaftStatus raft = peers.getAnnouncedRaftStatus();
     // A hung disk can block the polling of the Raft status, and peers must learn of a yield.
     if (!raftRecovery.canCampaign()) {
@@ -404,9 +415,20 @@ public final class Replica<M> {
     committer.handleTick();
     startRound();
     collector.handleTick(status.refusal() == null, applied.control().formats());
-    trainer.handleTick(store.getBatches());
+    trainer.handleTick(store.getBatches(), majoritySyncTicks);
     permitGrantor.handleTick();
     permitClient.handleTick();
+  }
+
+  /** No other leader could commit faster than these disks allow. */
+  private int computeMajoritySyncTicks() {
+    return IntStream.concat(
+            IntStream.of(diskMonitor.getLatencyTicks()),
+            status.reachableMembers().values().stream().mapToInt(Status::syncLatencyTicks))
+        .sorted()
+        .skip(peers.getView().getMajority() - 1)
+        .findFirst()
+        .orElse(0);
   }
 
   /** A restarted node passes a barrier before it acknowledges, in case it has forgotten batches. */
@@ -455,7 +477,8 @@ public final class Replica<M> {
             status.isContested(),
             peers.isLogOutdated(),
             peers.getForeignNodes().createReport(view),
-            diskMonitor.isStalled()));
+            diskMonitor.isStalled(),
+            diskMonitor.getLatencyTicks()));
   }
 
   private ReplicaStatus computeStatus() {

@@ -32,6 +32,14 @@ final class SlowNodeDetector {
     return remainingTicks > 0;
   }
 
+  /**
+   * Returns 0 if a sync of the majority alone exceeds the longest sample. The sample then shows
+   * only whether the statement has shared a round with records.
+   */
+  static long filterSample(long sampleNanos, int majoritySyncTicks) {
+    return majoritySyncTicks * Ticks.INTERVAL.toNanos() < MAXIMUM_SAMPLE_NANOS ? sampleNanos : 0;
+  }
+
   void handleTick(long sampleNanos, Collection<Status> members) {
     latencyNanos += (Math.min(sampleNanos, MAXIMUM_SAMPLE_NANOS) - latencyNanos) / SMOOTHING_TICKS;
     long[] readyLatencies =

@@ -20,6 +20,12 @@ final class Trainer<M> {
   /** Two stalled leaders in a row, with their elections, still take less than P2's 30 s. */
   private static final int STALL_TIMEOUT_TICKS = Ticks.convertMillis(6000);
 
+  /** Syncs in sequence: Ratis's record of the previous commit, and the entry, on two members. */
+  private static final int SYNCS_PER_PROPOSAL = 4;
+
+  /** A new leader first commits the voters, and replaces their file. */
+  private static final int SYNCS_PER_FIRST_PROPOSAL = 2 * SYNCS_PER_PROPOSAL;
+
   private static final int TRANSFER_TICKS = Ticks.convertMillis(1000);
 
   /** Outlasts the election of a successor. */
@@ -35,7 +41,7 @@ final class Trainer<M> {
   private AppliedState<M> applied;
   private @Nullable PendingPublication<M> pending;
   private boolean isPaused;
-  private long proposalDeadlineTick;
+  private long proposalTick;
   private BatchSet lastTrained = BatchSet.EMPTY;
   private long progressTick;
   private long stallEndTick;
@@ -103,13 +109,13 @@ final class Trainer<M> {
       var publish =
           new Publish(applied.getVersion(), trained.batches(), trained.rejected(), trained.delta());
       pending = new PendingPublication<>(base, publish);
-      proposalDeadlineTick = peers.getTickCount() + PROPOSAL_TIMEOUT_TICKS;
+      proposalTick = peers.getTickCount();
       environment.appendCommand(publish);
     }
   }
 
-  void handleTick(Collection<RecordBatch> untrained) {
-
+  /** The wait for a commit is extended by {@code syncTicks} for each sync that it needs. */
+  void handleTick(Collection<RecordBatch> untrained, int syncTicks) {
     long tick = peers.getTickCount();
     boolean hasWork = !isPaused && peers.isLeader() && !untrained.isEmpty();
     if (untrained.isEmpty()
@@ -117,11 +123,11 @@ final class Trainer<M> {
         || !peers.isFollowed()
         || !lastTrained.equals(applied.control().trained())) {
       progressTick = tick;
-    } else if (tick - progressTick > STALL_TIMEOUT_TICKS) {
+    } else if (tick - progressTick > STALL_TIMEOUT_TICKS + SYNCS_PER_FIRST_PROPOSAL * syncTicks) {
       stallEndTick = tick + STALL_DURATION_TICKS;
     }
     lastTrained = applied.control().trained();
-    if (tick >= proposalDeadlineTick) {
+    if (tick - proposalTick >= PROPOSAL_TIMEOUT_TICKS + SYNCS_PER_PROPOSAL * syncTicks) {
       pending = null;
     }
     if (hasWork && !isTraining && pending == null && tick >= nextStartTick) {

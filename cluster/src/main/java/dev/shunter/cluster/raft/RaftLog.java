@@ -176,6 +176,11 @@ public final class RaftLog<M> implements Closeable {
     admission = newAdmission;
   }
 
+  /** See {@link ElectionTimeout#setSyncLatency}. */
+  public void setSyncLatency(Duration latency) {
+    electionTimeout.setSyncLatency(latency);
+  }
+
   /** Returns whether the leader's log contradicts entries that this node has applied. */
   public boolean hasDiverged() {
     return hasDiverged;

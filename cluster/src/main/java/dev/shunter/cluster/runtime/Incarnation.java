@@ -179,6 +179,7 @@ public final class Incarnation<M> implements Environment {
       throw new IOException(
           failure == null ? "its Raft log contradicts the leader's" : failure.toString(), failure);
     }
+    raftLog.setSyncLatency(replica.getMajoritySyncLatency());
     RaftStatus status = raftLog.pollStatus();
     executeTask(() -> replica.handleRaftStatus(status));
   }

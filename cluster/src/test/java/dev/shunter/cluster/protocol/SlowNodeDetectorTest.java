@@ -34,7 +34,8 @@ class SlowNodeDetectorTest {
         false,
         false,
         ForeignReport.EMPTY,
-        false);
+        false,
+        0);
   }
 
   private boolean isSlowAfter(long durationMillis, long latencyMillis, Status... peers) {

@@ -186,7 +186,8 @@ final class SimulatedNetwork {
         status.isContested(),
         status.isLogOutdated(),
         omitsForeignReports ? ForeignReport.EMPTY : status.foreignReport(),
-        status.isDiskStalled());
+        status.isDiskStalled(),
+        status.syncLatencyTicks());
   }
 
   private Message applyBug(SimulatedNode sender, Message message) {

@@ -52,6 +52,11 @@ final class SimulatedNode implements Environment {
   boolean isTrainerHung;
   Predicate<Command> isAppendHung = _ -> false;
 
+  /** Delays the probe once, and a command by the three syncs that precede its commit in Ratis. */
+  long syncDelayNanos;
+
+  long statementLatencyNanos;
+
   /** False on a machine that runs release 38670cd3. */
   boolean storesClaims = true;
 
@@ -237,7 +242,7 @@ final class SimulatedNode implements Environment {
       return;
     }
     resumeAsMember();
-    replica.recordLatency(isRaftStalled ? SECOND : 0);
+    replica.recordLatency(isRaftStalled ? SECOND : statementLatencyNanos);
     if (!isRecovered && replica.getStatus().state() != State.RECOVERING) {
       isRecovered = true;
       hasLostDisk = false;
@@ -337,7 +342,7 @@ final class SimulatedNode implements Environment {
   @Override
   public void appendCommand(Command command, Runnable onEnd) {
     scheduleUnlessHung(
-        scheduler.drawDelay(meanSyncNanos),
+        scheduler.drawDelay(meanSyncNanos) + 3 * syncDelayNanos,
         () -> isDiskHung || isAppendHung.test(command),
         () -> {
           raft.appendCommand(command);
@@ -423,7 +428,7 @@ final class SimulatedNode implements Environment {
 
   @Override
   public void probeDisk(Runnable onEnd) {
-    scheduleUnlessHung(0, () -> isDiskHung && simulation.detectsHungDisks, onEnd);
+    scheduleUnlessHung(syncDelayNanos, () -> isDiskHung && simulation.detectsHungDisks, onEnd);
   }
 
   @Override

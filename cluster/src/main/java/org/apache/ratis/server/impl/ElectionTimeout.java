@@ -23,19 +23,27 @@ public final class ElectionTimeout implements DivisionProperties {
   private final Latency voteLatency = new Latency();
   private final Latency appendLatency = new Latency();
 
+  /** The expected duration of a vote or an append, each of which waits for up to two syncs. */
+  private volatile long writeMillis;
+
   /** Ratis reads the lower bound first, and fails if the upper one is then below it. */
   private static final ThreadLocal<Long> LOWER_EXTENSION_MILLIS = ThreadLocal.withInitial(() -> 0L);
 
-  /** The longest duration of the requests within {@link #RETENTION}. */
-  public static final class Latency {
+  /**
+   * The longest duration of the requests within {@link #RETENTION}. Each counts as at least two
+   * syncs, so that a pre-vote, which writes nothing, predicts the vote.
+   */
+  public final class Latency {
     private long latencyNanos;
     private long expiryNanos;
 
     /** Records a request that began at {@code startNanos}, and has just been answered. */
     public synchronized void recordRequest(long startNanos) {
       long nowNanos = System.nanoTime();
-      if (nowNanos - startNanos >= latencyNanos || nowNanos - expiryNanos >= 0) {
-        latencyNanos = Math.min(nowNanos - startNanos, MAXIMUM_LATENCY.toNanos());
+      long durationNanos =
+          Math.max(nowNanos - startNanos, TimeUnit.MILLISECONDS.toNanos(writeMillis));
+      if (durationNanos >= latencyNanos || nowNanos - expiryNanos >= 0) {
+        latencyNanos = Math.min(durationNanos, MAXIMUM_LATENCY.toNanos());
         expiryNanos = nowNanos + RETENTION.toNanos();
       }
     }
@@ -49,7 +57,10 @@ public final class ElectionTimeout implements DivisionProperties {
     }
   }
 
-  /** Replaces the timeouts of {@code division}, which Ratis cannot reconfigure. */
+  /**
+   * Replaces the timeouts of {@code division}. Ratis 3.3.0 copies them into final fields, and has
+   * no setter or factory for those.
+   */
   public ElectionTimeout(RaftServer.Division division) {
     server = (RaftServerImpl) division;
     configured = server.properties();
@@ -72,6 +83,14 @@ public final class ElectionTimeout implements DivisionProperties {
     return appendLatency;
   }
 
+  /**
+   * Sets the sync latency of the majority's disks. The latency of a vote or an append is known only
+   * after its election has failed, or its leader has stepped down.
+   */
+  public void setSyncLatency(Duration latency) {
+    writeMillis = 2 * latency.toMillis();
+  }
+
   /** Restores the configured range, so that a failure of the leader is noticed early. */
   public void clearLatencies() {
     voteLatency.clearRequests();
@@ -80,7 +99,8 @@ public final class ElectionTimeout implements DivisionProperties {
 
   /** Returns whether a vote outlasts the configured range, which then separates no candidates. */
   public boolean areVotesSlow() {
-    return voteLatency.getMillis() > configured.maxRpcTimeoutMs() - configured.minRpcTimeoutMs();
+    return Math.max(voteLatency.getMillis(), writeMillis)
+        > configured.maxRpcTimeoutMs() - configured.minRpcTimeoutMs();
   }
 
   /** A leader keeps the configured bound, which sets its heartbeat interval. */
@@ -93,9 +113,9 @@ public final class ElectionTimeout implements DivisionProperties {
 
   @Override
   public TimeDuration maxRpcTimeout() {
+    long appendMillis = Math.max(appendLatency.getMillis(), writeMillis);
     long latencyMillis =
-        Math.max(
-            voteLatency.getMillis(), server.getInfo().isLeader() ? appendLatency.getMillis() : 0);
+        Math.max(voteLatency.getMillis(), server.getInfo().isLeader() ? appendMillis : 0);
     long extensionMillis = Math.max(2 * latencyMillis, LOWER_EXTENSION_MILLIS.get());
     LOWER_EXTENSION_MILLIS.remove();
     return configured.maxRpcTimeout().add(extensionMillis, TimeUnit.MILLISECONDS);

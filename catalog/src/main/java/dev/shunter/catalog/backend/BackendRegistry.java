@@ -21,6 +21,7 @@ import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.FragmentDistributor;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
+import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import dev.shunter.core.connector.SplittingConnector;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -208,7 +209,10 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
         .toList();
   }
 
-  /** Runs {@link PrimaryTrackingConnector#resetPrimary} for the backend {@code name}. */
+  /**
+   * Runs {@link PrimaryTrackingConnector#resetPrimary} for the backend {@code name}. If that no
+   * longer has {@code failover_hosts}, deletes its record and returns an empty string.
+   */
   public String resetPrimary(String name) {
     if (backends.get(name) instanceof ManagedBackend managed
         && managed.backend.getConnector() instanceof PrimaryTrackingConnector connector) {
@@ -216,6 +220,13 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
           CompletableFuture.supplyAsync(connector::resetPrimary, Thread::startVirtualThread);
       waitInStatement(reset);
       return reset.resultNow();
+    }
+    PrimaryStore store = new CatalogPrimaryStore(catalogStore, name, cluster.createRecoveryTest());
+    if (!store.getPrimaries().isEmpty()) {
+      while (!store.replacePrimaries(store.getPrimaries(), List.of())) {
+        LOGGER.debug("Another planner has changed the recorded primaries of {}", name);
+      }
+      return "";
     }
     throw new SqlException(
         SqlState.UNDEFINED_OBJECT,

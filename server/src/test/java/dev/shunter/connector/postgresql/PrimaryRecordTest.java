@@ -10,6 +10,7 @@ import dev.shunter.server.store.InMemoryDefinitionStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,7 @@ class PrimaryRecordTest {
   private static final Primary FIRST = new Primary("first:5432", 1, 1, 10);
   private static final Primary SECOND = new Primary("second:5432", 1, 2, 20);
   private static final Primary THIRD = new Primary("third:5432", 1, 3, 30);
+  private static final Set<String> HOSTS = Set.of(FIRST.host(), SECOND.host(), THIRD.host());
 
   private final CatalogStore catalog = new CatalogStore(new InMemoryDefinitionStore());
   private final PrimaryStore readyStore = new CatalogPrimaryStore(catalog, "sales", () -> true);
@@ -71,6 +73,15 @@ class PrimaryRecordTest {
         .containsExactly(THIRD, FIRST, SECOND);
   }
 
+  /** OPS1040: another planner may still list the removed host, so its entry stays. */
+  @Test
+  void followsAFailoverBesideTheEntryOfARemovedHost() {
+    var removed = new Primary("removed:5432", 1, 1, 5);
+    readyStore.replacePrimaries(List.of(), List.of(SECOND, removed));
+
+    assertThat(mergeReadings(List.of(List.of(THIRD)))).containsExactly(THIRD, removed);
+  }
+
   private void commitResetAndFailover() {
     readyStore.replacePrimaries(List.of(), List.of(FIRST, SECOND));
     readyStore.replacePrimaries(List.of(FIRST, SECOND), List.of(SECOND));
@@ -80,7 +91,7 @@ class PrimaryRecordTest {
   /** Each of {@code readings} lists the primaries that ran at one time. */
   private List<Primary> mergeReadings(List<List<Primary>> readings) {
     var isReady = new AtomicBoolean();
-    var record = new PrimaryRecord();
+    var record = new PrimaryRecord(HOSTS);
     record.setStore(new CatalogPrimaryStore(catalog, "sales", isReady::get));
     for (List<Primary> running : readings) {
       HostRoles roles = createRoles(running);
@@ -107,7 +118,7 @@ class PrimaryRecordTest {
 
   private List<Primary> mergeObservedConflict() {
     var isReady = new AtomicBoolean();
-    var record = new PrimaryRecord();
+    var record = new PrimaryRecord(HOSTS);
     record.setStore(new CatalogPrimaryStore(catalog, "sales", isReady::get));
     record.changePrimaries(_ -> List.of(FIRST, SECOND));
     isReady.set(true);

@@ -34,7 +34,7 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
 
   private record SuccessorResponse(Thread watcher, long nanos) {}
 
-  private final PrimaryRecord primaryRecord = new PrimaryRecord();
+  private final PrimaryRecord primaryRecord;
   private final PostgresCopySource copySource =
       new PostgresCopySource(
           this,
@@ -54,6 +54,8 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
       List<Endpoint> endpoints,
       Function<Endpoint, PostgresConnector> connectorFactory) {
     super(backendName, endpoints, connectorFactory);
+    primaryRecord =
+        new PrimaryRecord(endpoints.stream().map(Endpoint::toString).collect(Collectors.toSet()));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.shunter.connector.postgresql;
 import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -48,8 +49,13 @@ final class PrimaryRecord {
     }
   }
 
+  private final Set<String> configuredHosts;
   private volatile @Nullable PrimaryStore store;
   private volatile Uncommitted uncommitted = new Uncommitted(List.of());
+
+  PrimaryRecord(Set<String> configuredHosts) {
+    this.configuredHosts = configuredHosts;
+  }
 
   void setStore(PrimaryStore newStore) {
     store = newStore;
@@ -120,9 +126,13 @@ final class PrimaryRecord {
       if (committed.stream().anyMatch(entry -> entry.canContinue(observed))) {
         return committed;
       }
-      if (HostRoles.listProcesses(committed).size() == 1
-          && HostRoles.isSuccessor(observed, committed.getFirst())) {
-        return remaining;
+      List<Primary> configured =
+          committed.stream().filter(entry -> configuredHosts.contains(entry.host())).toList();
+      if (HostRoles.listProcesses(configured).size() == 1
+          && HostRoles.isSuccessor(observed, configured.getFirst())) {
+        return Stream.concat(
+                remaining.stream(), committed.stream().filter(entry -> !configured.contains(entry)))
+            .toList();
       }
     }
     return Stream.concat(committed.stream(), remaining.stream()).distinct().toList();

@@ -78,6 +78,10 @@ record AccountCatalog(
     return result.getFirst();
   }
 
+  EntryDigests computeDigests() {
+    return EntryDigests.compute(accounts, roles);
+  }
+
   AccountSet createAccountSet() {
     return new AccountSet(true, accounts, roles, ldapAccounts.values(), adoptions::get);
   }

@@ -125,6 +125,11 @@ final class AccountImporter {
         });
     lines.forEach(line -> LOGGER.info("An import has {}", line));
     lines.add("imported %d new or edited entries".formatted(lines.size()));
+    EntryDigests.compute(file.convertUsers(), file.roles())
+        .findOwnDifferences(source.getCatalog().computeDigests())
+        .forEach(
+            label ->
+                lines.add(label + " differs from the file, and stays as a command has left it"));
     for (StoredView view : listUnadoptedViews()) {
       lines.add(
           "view %s.%s cannot be read, because only the name \"%s\" links it to an account; if it is that user's, %s"

@@ -2,6 +2,7 @@ package dev.shunter.access.account;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.shunter.access.Account;
 import dev.shunter.access.AccountChange;
 import dev.shunter.access.User;
@@ -121,7 +122,7 @@ public final class AccountService implements AutoCloseable {
     }
     return Stream.concat(
             Stream.of(
-                    getUsers().isCommitted() ? findIgnoredEdits() : importer.findImportAdvice(),
+                    getUsers().isCommitted() ? findIgnoredEdits(null) : importer.findImportAdvice(),
                     ldap.findCapacityWarning())
                 .filter(Objects::nonNull),
             source.findMissingLdapRoles().stream()
@@ -169,28 +170,38 @@ public final class AccountService implements AutoCloseable {
   private void applyFile(UsersFile file) {
     // Otherwise, an edit in a new cluster's first second could be applied and then replaced.
     importer.importFoundingFile();
+    EntryDigests previous = source.getLocalUsers().digests();
     source.setFile(file);
-    if (findIgnoredEdits() instanceof String problem) {
+    if (findIgnoredEdits(previous) instanceof String problem) {
       throw new ConfigurationException(problem);
     }
   }
 
-  /** A file without users and roles is no edit: that is how an operator deletes its verifiers. */
-  private @Nullable String findIgnoredEdits() {
+  /**
+   * A file without users and roles is no edit: that is how an operator deletes its verifiers.
+   *
+   * @param previous the file that a reload has just replaced, or null
+   */
+  private @Nullable String findIgnoredEdits(@Nullable EntryDigests previous) {
     AccountCatalog catalog = source.getCatalog();
     if (!(catalog.importedFile() instanceof EntryDigests imported)
         || !(source.getLocalUsers().digests() instanceof EntryDigests loaded)
-        || loaded.equals(imported)
+        || (loaded.equals(imported) && (previous == null || previous.equals(loaded)))
         || loaded.equals(EntryDigests.EMPTY)) {
       return null;
     }
-    Set<String> labels =
-        loaded.findPendingEdits(
-            imported, EntryDigests.compute(catalog.accounts(), catalog.roles()));
+    EntryDigests committed = catalog.computeDigests();
+    Set<String> labels = loaded.findPendingEdits(imported, committed);
+    if (previous != null) {
+      // An entry that agreed with a command can return to its imported value.
+      labels.addAll(
+          Sets.difference(loaded.findDifferences(committed), previous.findDifferences(committed)));
+    }
     return labels.isEmpty()
         ? null
         : ("security.users_file: the cluster holds the accounts, so the edits of %s%s have no effect;"
-                + " use the commands \"user\" and \"role\" with --config, or \"user import\"")
+                + " use the commands \"user\" and \"role\" with --config, or \"user import\";"
+                + " if another copy of the file was imported since, replace this one with it")
             .formatted(
                 String.join(", ", Iterables.limit(labels, REPORTED_EDIT_COUNT)),
                 labels.size() > REPORTED_EDIT_COUNT ? " and others" : "");

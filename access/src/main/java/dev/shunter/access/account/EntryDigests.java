@@ -74,6 +74,11 @@ record EntryDigests(Map<String, String> digestsByLabel) {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
+  /** Like {@link #findDifferences}, without the entries that only {@code other} has. */
+  Set<String> findOwnDifferences(EntryDigests other) {
+    return Sets.filter(findDifferences(other), this::hasEntry);
+  }
+
   /**
    * Returns the labels of this file's edits since {@code imported} that {@code committed} lacks.
    */

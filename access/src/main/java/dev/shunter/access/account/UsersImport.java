@@ -33,8 +33,13 @@ record UsersImport(
     AccountCatalog catalog = AccountCatalog.read(transaction);
     Map<String, Account> accounts = file.convertUsers();
     EntryDigests edited = EntryDigests.compute(accounts, file.roles());
-    EntryDigests committed = EntryDigests.compute(catalog.accounts(), catalog.roles());
+    EntryDigests committed = catalog.computeDigests();
     EntryDigests imported = Objects.requireNonNullElse(catalog.importedFile(), EntryDigests.EMPTY);
+    if (catalog.importedFile() != null && edited.equals(EntryDigests.EMPTY)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "nothing was imported: the file has no users and roles; change accounts with commands");
+    }
     Set<String> labels = edited.findPendingEdits(imported, committed);
     Set<String> removedIds = transaction.getEntries(AccountCatalog.REMOVED_ACCOUNTS).keySet();
     Set<String> changedLabels = transaction.getEntries(AccountCatalog.CHANGED_ENTRIES).keySet();
@@ -49,6 +54,13 @@ record UsersImport(
         .forEach(
             (name, account) ->
                 problems.addAll(findAccountProblems(name, account, catalog, labels, removedIds)));
+    Sets.intersection(
+            ReplacedEntries.findOutdatedLabels(accounts, file.roles(), transaction), labels)
+        .forEach(
+            label ->
+                problems.add(
+                    "the file may have an outdated copy of %s, which a later import has replaced: copy the entry from the file that was imported last, and use a command if the change is intended"
+                        .formatted(label)));
     // The file of an earlier release can have a user and a role of one name.
     if (catalog.importedFile() != null) {
       problems.addAll(findNewSharedNames(catalog, labels));
@@ -85,6 +97,7 @@ record UsersImport(
       catalog.addLdapAccount(account, transaction);
       writeAdoption(transaction, account.name(), account.formatId());
     }
+    ReplacedEntries.recordImport(imported, edited, transaction);
     transaction.putEntry(AccountCatalog.IMPORTS, AccountCatalog.IMPORT_KEY, edited);
     changedLabels.forEach(label -> transaction.removeEntry(AccountCatalog.CHANGED_ENTRIES, label));
     if (members.stream().allMatch(MemberUsers::recordsChangedEntries)) {

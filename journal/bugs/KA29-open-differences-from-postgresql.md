@@ -25,6 +25,9 @@ which Shunter then computes. The KA33 lines of the conformance suite's `cases.tx
   "errors follow the reference". `skipsAFailingValueThatTheResultDoesNotNeed` asserts that the answer is PostgreSQL's for the query without that keyword.
   [The review](../verdict-review.md#sql) kept that part among the known issues: `ErrorDifferencesTest.failsOnAnUnusedMaterializedOutput` is an expected failure.
   Computing the whole table and giving 0A000 if only unneeded values fail was not built: it would refuse the queries of `computesNoOutputThatPostgresqlSkips` that PostgreSQL answers.
+  No rule matches PostgreSQL, because its own outcome depends on its plan. On 18.6, with 1 to 300 in `t`,
+  `WITH r AS MATERIALIZED (SELECT n, 1 / (n - 300) FROM t) SELECT count(*) FROM t WHERE n <= 2 AND n IN (SELECT n FROM r)` gets 22012 by default, and returns 2 without hash and merge joins.
+  A join of `r` with an empty table returns 0 by default, and gets 22012 with those settings. Only single shapes, such as an aggregate of all of `r`, could be made to fail.
 - **KA35: fixed.** The look-up needed the value's one source column, because two collations could have one name. The name of a collation that is not built in now includes
   its schema and definition, so any column of the value's type decides, and all that the statement uses are searched. Text of several such collations has the common
   type `text` and a conflict, as in PostgreSQL. Test: `comparesOneOfSeveralCollatedColumnsAboveASubquery`.

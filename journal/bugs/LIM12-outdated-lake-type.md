@@ -12,4 +12,7 @@
 The table's type depends on every file, and neither S3 nor a file system shows a change below a directory without a listing. So the only exact rule lists the whole table for each query that reads a stored number.
 That is nearly every query, and it would end the narrowed listings on which look-ups in large tables and their copies rely. The answer is that of the types which the catalog shows at the time. `columns` removes the dependence.
 
+**Failed attempt.** That rule was built, by extending the fix to all numbers. It noticed the wider decimal. But a look-up of one of 200 local partitions with 100 files each took 350 ms instead of 43
+(medians of 30), and the time grows with the table, for answers whose numbers are equal. It was not kept.
+
 **Test.** `LayoutTest.noticesAWiderDateOrRealInAnUnlistedPartition`. Expected to fail: `noticesAWiderNumberInAnUnlistedPartition`.

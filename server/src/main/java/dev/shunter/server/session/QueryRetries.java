@@ -2,6 +2,7 @@ package dev.shunter.server.session;
 
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -255,6 +256,10 @@ final class QueryRetries implements RequestSource {
         && error.getState() == SqlState.FEATURE_NOT_SUPPORTED
         && handle.getQuery().hasCollatedComparison()) {
       needed = Laziness.COLLATIONS;
+    } else if (isBound
+        && error.getState() == SqlState.FDW_INVALID_DATA_TYPE
+        && InferredSchema.mayHoldFractions(handle.getQuery().getTemplate().getPlan())) {
+      needed = Laziness.HIDDEN_VALUES;
     } else if (error.getState().canDependOnValue()) {
       needed = isBound ? Laziness.selectFor(error.getState()) : Laziness.CONSTANTS;
     } else if (!isBound && error.getState() == SqlState.UNDEFINED_OBJECT) {

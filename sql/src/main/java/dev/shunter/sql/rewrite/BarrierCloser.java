@@ -38,6 +38,7 @@ import java.util.function.UnaryOperator;
 final class BarrierCloser {
   private final PlanFactory factory;
   private final boolean canRunAgain;
+  private final boolean batchesLookups;
   private final UnaryOperator<PlanNode> normalizer;
   private final Set<Column> usedColumns = new HashSet<>();
   private final Set<Column> fallibleColumns = new HashSet<>();
@@ -46,11 +47,17 @@ final class BarrierCloser {
   private final List<String> hazards = new ArrayList<>();
 
   /**
+   * @param batchesLookups whether late reads send all keys at once, also with a primary key
    * @param normalizer applies the rewrites that follow this one in the last run
    */
-  BarrierCloser(PlanFactory factory, boolean canRunAgain, UnaryOperator<PlanNode> normalizer) {
+  BarrierCloser(
+      PlanFactory factory,
+      boolean canRunAgain,
+      boolean batchesLookups,
+      UnaryOperator<PlanNode> normalizer) {
     this.factory = factory;
     this.canRunAgain = canRunAgain;
+    this.batchesLookups = batchesLookups;
     this.normalizer = normalizer;
   }
 
@@ -74,7 +81,8 @@ final class BarrierCloser {
 
   private PlanNode deferReads(PlanNode plan) {
     Set<Column> lookupKeys = new HashSet<>();
-    PlanNode deferred = LateColumnReads.deferReads(plan, factory, fallibleColumns, lookupKeys);
+    PlanNode deferred =
+        LateColumnReads.deferReads(plan, factory, fallibleColumns, lookupKeys, batchesLookups);
     Plans.visitAll(
         deferred,
         node -> {
@@ -129,7 +137,8 @@ final class BarrierCloser {
       return proof;
     }
     fallibleColumns.addAll(proof.getFallibleColumns());
-    PlanNode deferred = LateColumnReads.deferReads(guarded, factory, fallibleColumns, lookupKeys);
+    PlanNode deferred =
+        LateColumnReads.deferReads(guarded, factory, fallibleColumns, lookupKeys, batchesLookups);
     return lookupKeys.isEmpty()
         ? proof
         : new BarrierProof(normalizer.apply(deferred), factory, lookupKeys);

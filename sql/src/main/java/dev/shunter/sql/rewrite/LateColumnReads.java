@@ -76,14 +76,19 @@ final class LateColumnReads {
   private final PlanFactory factory;
   private final Set<Column> fallibleColumns;
   private final Set<Column> lookupKeys;
+  private final boolean batchesLookups;
   private final Set<Column> usedColumns = new HashSet<>();
   private final List<Lookup> lookups = new ArrayList<>();
 
   private LateColumnReads(
-      PlanFactory factory, Set<Column> fallibleColumns, Set<Column> lookupKeys) {
+      PlanFactory factory,
+      Set<Column> fallibleColumns,
+      Set<Column> lookupKeys,
+      boolean batchesLookups) {
     this.factory = factory;
     this.fallibleColumns = fallibleColumns;
     this.lookupKeys = lookupKeys;
+    this.batchesLookups = batchesLookups;
   }
 
   /**
@@ -92,14 +97,19 @@ final class LateColumnReads {
    * @param lookupKeys receives the columns by which the new scans are searched
    */
   static PlanNode deferReads(
-      PlanNode plan, PlanFactory factory, Set<Column> fallibleColumns, Set<Column> lookupKeys) {
-    LateColumnReads reads = new LateColumnReads(factory, fallibleColumns, lookupKeys);
+      PlanNode plan,
+      PlanFactory factory,
+      Set<Column> fallibleColumns,
+      Set<Column> lookupKeys,
+      boolean batchesLookups) {
+    LateColumnReads reads =
+        new LateColumnReads(factory, fallibleColumns, lookupKeys, batchesLookups);
     return ViewBarriers.isBarrier(plan) ? reads.rewriteView(plan) : reads.rewriteInputs(plan);
   }
 
   private PlanNode rewriteInputs(PlanNode plan) {
     return Plans.mapChildren(
-        plan, input -> deferReads(input, factory, fallibleColumns, lookupKeys));
+        plan, input -> deferReads(input, factory, fallibleColumns, lookupKeys, batchesLookups));
   }
 
   private PlanNode rewriteView(PlanNode barrier) {
@@ -121,7 +131,7 @@ final class LateColumnReads {
     Set<Column> nonNullColumns = PlanProperties.findNonNullColumns(plan);
     for (Lookup lookup : lookups) {
       plan =
-          lookup.scan().table().getEnforcedKey().isEmpty()
+          batchesLookups || lookup.scan().table().getEnforcedKey().isEmpty()
               ? addBatchedLookup(plan, lookup, nonNullColumns)
               : addKeyLookup(plan, lookup);
     }

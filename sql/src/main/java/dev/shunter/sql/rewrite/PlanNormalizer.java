@@ -54,9 +54,11 @@ public final class PlanNormalizer {
    */
   public static NormalForms normalizePlan(
       PlanNode bound, PlanFactory factory, boolean hasFixedOffset, boolean isUtc) {
-    PlanNode plan =
+    boolean hasQueryBarrier = MistypedValues.needsLateReads(bound, factory);
+    PlanNode plan = hasQueryBarrier ? ViewBarriers.addBarrier(bound) : bound;
+    plan =
         ConstantHoister.hoistConstants(
-            NestedConstants.exposeConstants(bound, factory.getParameters()), factory);
+            NestedConstants.exposeConstants(plan, factory.getParameters()), factory);
     if (factory.getLaziness() != Laziness.NONE
         && Laziness.JOIN_KEYS.includes(factory.getLaziness())) {
       plan = TotalJoinKeys.holdOtherKeys(plan, factory.getLaziness());
@@ -79,6 +81,7 @@ public final class PlanNormalizer {
         new BarrierCloser(
             factory,
             canRunAgain,
+            hasQueryBarrier,
             view ->
                 guarding.finishPlan(guarding.pushFilters(liftExpressions(view, factory)), false));
     plan = closer.closeBarriers(plan);

@@ -28,6 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fractions in a column that was inferred as an integer. */
 final class MongoInferredFractionTest extends MongoInferredFixture {
+  private static final List<String> POLICIES =
+      List.of("pull", "push", "bind", "learned", "'random:1'", "'random:2'");
+
   /** DOC1. */
   @ParameterizedTest
   @CsvSource({
@@ -41,15 +44,57 @@ final class MongoInferredFractionTest extends MongoInferredFixture {
     assertThat(readValue(policy, template.formatted(BACKEND + "." + name))).isEqualTo("1500");
   }
 
-  /** Only the plan that reads the whole collection meets the string. */
+  /** LIM12. Only a plan that reads the whole collection meets the string. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT n FROM %s p JOIN %s k ON k.price_id = p._id | 1
+          SELECT sum(n + 1) FROM %s p JOIN %s k ON k.price_id = p.price | 60
+          SELECT n FROM %s WHERE _id IN (SELECT price_id FROM %s) | 1
+          SELECT count(*) - count(n) FROM %2$s k LEFT JOIN %1$s p ON k.price_id = -p._id | 1
+          SELECT _id + n FROM %s ORDER BY _id DESC LIMIT 3 | 3000
+          SELECT _id + n FROM %s p JOIN (VALUES (5), (9), (9), (7)) k (i) ON i = _id ORDER BY -i | 10
+          """)
+  void ignoresAMismatchInAnOutputOfAnExcludedRow(String template, String expectedValue)
+      throws Exception {
+    String query = createQueryOfMistypedPrices(template);
+    for (String policy : POLICIES) {
+      assertThat(readValue(policy, query)).as(policy).isEqualTo(expectedValue);
+    }
+  }
+
+  /** LIM12. */
   @Test
-  @KnownBug(id = "LIM12", symptom = "the errors of both plans")
-  void reportsAMismatchInAnExcludedRowUnderEveryPlanOrNone() throws Exception {
+  void reportsAMismatchInAReturnedRow() throws Exception {
+    String query =
+        createQueryOfMistypedPrices("SELECT n FROM %s p JOIN %s k ON k.price_id <= p._id");
+    for (String policy : POLICIES) {
+      assertThat(catchThrowable(() -> readValue(policy, query)))
+          .as(policy)
+          .hasFieldOrPropertyWithValue("SQLState", "HV004");
+    }
+  }
+
+  /** {@code template} gets the prices, whose row 1500 has a string, and a table with the id 7. */
+  private String createQueryOfMistypedPrices(String template) throws Exception {
     String name = createPrices(3000);
     getCollection(name).updateOne(Filters.eq(1500), Updates.set("n", "n/a"));
-    String query =
-        "SELECT n FROM store.%s p JOIN store.%s k ON k.price_id = p._id"
-            .formatted(name, createCollection("{price_id: 7}"));
+    return template.formatted("store." + name, "store." + createCollection("{price_id: 7}"));
+  }
+
+  /** No late read exists for a condition, an aggregate above a limit, or {@code *}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT price FROM %s p JOIN %s k ON k.price_id = p._id WHERE n + k.price_id > 0",
+        "SELECT sum(n) FROM (SELECT n FROM %s ORDER BY _id DESC LIMIT 3) s",
+        "SELECT p.* FROM %s p JOIN %s k ON k.price_id = p._id"
+      })
+  @KnownBug(id = "LIM12", symptom = "the errors of both plans")
+  void reportsAMismatchInAnExcludedRowUnderEveryPlanOrNone(String template) throws Exception {
+    String query = createQueryOfMistypedPrices(template);
 
     assertThat(catchThrowable(() -> readValue("pull", query)) == null)
         .as("the errors of both plans")

@@ -160,6 +160,19 @@ class HiddenEngineValuesTest {
     }
   }
 
+  /** LIM12. The policy reads all rows before the join. */
+  @ParameterizedTest
+  @ValueSource(strings = {"events", "routes"})
+  void ignoresAMistypedOutputOfARowThatAJoinExcludes(String backend) throws SQLException {
+    try (Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      Sql.executeStatement(administrator, "SET shunter.policy = pull");
+      String query =
+          "SELECT label FROM %s.staff JOIN generate_series(1, %d) team USING (team) ORDER BY id";
+      assertThat(readOutcome(administrator, query.formatted(backend, 2))).isEqualTo("[[a], [b]]");
+      assertThat(readOutcome(administrator, query.formatted(backend, 3))).isEqualTo("HV004");
+    }
+  }
+
   /** USER1080. The hidden row 9 has the sum 15000 in a {@code Decimal(4, 2)}. */
   @ParameterizedTest
   @CsvSource(

@@ -32,4 +32,18 @@ builds both cases on a standalone server, and is expected to fail.
 
 **Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Defined. The reference has the committed type, and every row that a query reads must fit it. The searches remain, so a lasting fraction still widens the column first. Tests: `MongoChangingCollectionsTest.dividesByTheCommittedTypeUntilAFractionIsRead` and `Neo4jSnapshotTest.dividesByTheCommittedTypeBesideATransientFraction`.
 
-**Reopened** as part of LIM12, without a further attempt. `MongoChangingCollectionsTest.findsAFractionThatOnlyTheQuerysStateHas` is an expected failure.
+**Fixed on a standalone server,** as part of LIM12. The second search has seen every row of the query's state unless one was updated or deleted meanwhile.
+The session's snapshot id holds its write counters, and `Connector.verifyRowsRetained` compares them after that search. WiredTiger can count an update as an insert,
+so the collection's count is subtracted from the inserts. After a change the query runs again, and after four runs it gets 40001 with the remedies.
+
+**Cost.** One more `$collStats` per query, and availability beside frequent updates. Of ten look-ups with `/` in 200,000 documents:
+
+| Concurrent writes | Before | After |
+|---|---|---|
+| Up to 50 inserts/s | Not measured | 10 answers |
+| 5 updates/s | Not measured | 10 answers, with a version that also counted inserts |
+| Up to 50 updates/s | 10 answers | 10 times 40001, after 0.7 s |
+
+Neo4j keeps the verdict above, since its bookmark does not tell inserts or other labels apart.
+
+**Tests.** `MongoChangingCollectionsTest.rejectsASearchThatMayMissAFractionOfTheQuerysState` and `acceptsASearchBesideInserts`.

@@ -52,6 +52,10 @@ final class FractionSearch {
         assumptions.stream().filter(one -> !one.dividedColumnIndexes().isEmpty()).toList();
   }
 
+  List<Table> listTables() {
+    return assumptions.stream().map(SchemaAssumption::table).toList();
+  }
+
   boolean isEmpty() {
     return assumptions.isEmpty();
   }
@@ -67,8 +71,7 @@ final class FractionSearch {
         reading,
         () -> {},
         () -> {
-          PinnedSnapshot snapshot =
-              snapshotSource.apply(assumptions.stream().map(SchemaAssumption::table).toList());
+          PinnedSnapshot snapshot = snapshotSource.apply(listTables());
           latestOutcome =
               new Outcome(snapshot, searchTables(search, snapshot == null ? null : snapshot.id()));
         });

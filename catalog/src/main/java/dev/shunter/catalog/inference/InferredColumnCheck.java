@@ -122,7 +122,8 @@ public final class InferredColumnCheck {
     Supplier<Optional<PinnedSnapshot>> check =
         () -> {
           Optional<PinnedSnapshot> snapshot = Optional.empty();
-          if (snapshotId != null && search.readsPastSnapshots()) {
+          boolean searchesSnapshot = search.readsPastSnapshots(inferredTables.getFirst());
+          if (snapshotId != null && searchesSnapshot) {
             fractionSearch.searchSnapshot(search, snapshotId, update::isDone);
           } else {
             SharedCheck.Reading reading = new SharedCheck.Reading(null, System.nanoTime());
@@ -132,6 +133,11 @@ public final class InferredColumnCheck {
             }
           }
           refreshIfOutdated(backends, schema);
+          if (snapshotId != null && !searchesSnapshot) {
+            fractionSearch
+                .listTables()
+                .forEach(table -> connector.verifyRowsRetained(table, snapshotId));
+          }
           return snapshot;
         };
     var _ =

@@ -146,6 +146,15 @@ public interface Connector extends AutoCloseable {
     return true;
   }
 
+  /**
+   * Verifies that no row of {@code table} was updated or deleted since the state {@code
+   * snapshotId}, so that a scan of the current rows has seen each row of that state. Does nothing
+   * if the engine cannot tell.
+   *
+   * @throws SnapshotChangedException if one may have been
+   */
+  default void verifyRowsRetained(Table table, String snapshotId) {}
+
   /** Tests whether sessions report {@link BackendSession#findSnapshotId}. */
   default boolean hasSnapshotIds() {
     return false;

@@ -52,7 +52,7 @@ public final class InferredSchema {
       throw new UnsupportedOperationException("table " + table + " has no past snapshots");
     }
 
-    default boolean readsPastSnapshots() {
+    default boolean readsPastSnapshots(Table table) {
       return false;
     }
   }

@@ -8,6 +8,7 @@ import dev.shunter.catalog.inference.InferredColumnCheck;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PinnedSnapshot;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
@@ -240,8 +241,19 @@ final class QueryHandle {
               engine ->
                   engine.execute(
                       new QueryRetries(session, this, parameters, snapshots, cancellation)));
-      if (!discardIfWidened(result, cancellation)) {
-        return result;
+      try {
+        if (!discardIfWidened(result, cancellation)) {
+          return result;
+        }
+      } catch (SnapshotChangedException change) {
+        // An update during the search for fractions may have removed one that the query's state
+        // had.
+        if (runCount + 1 == MAXIMUM_INFERENCE_RUN_COUNT
+            || InferredColumnCheck.listChecks(query.getTemplate()).stream()
+                .noneMatch(InferredColumnCheck::hasIntegerDivision)) {
+          throw change;
+        }
+        refreshQuery();
       }
       pinnedSnapshots = Map.of();
     }

@@ -2,6 +2,7 @@ package dev.shunter.systemtest.conformance;
 
 import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.internal.connection.PowerOfTwoBufferPool;
@@ -14,7 +15,6 @@ import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.testing.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -547,22 +547,57 @@ final class MongoChangingCollectionsTest extends MongoStandaloneFixture {
     assertThat(harness.discoverTables().readRows(query)).containsExactly("3.5");
   }
 
-  /** Takes a planner's steps. The unread document has a fraction only between the two searches. */
-  @Test
-  @KnownBug(id = "LIM12", symptom = "the column has widened")
-  void findsAFractionThatOnlyTheQuerysStateHas() {
+  /**
+   * LIM12. Takes a planner's steps. The unread document has a fraction only between the two
+   * searches, so the query must run again.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{update: 'items', updates: [{q: {_id: 1}, u: {n: 1}}]}",
+        "{update: 'items', updates: [{q: {_id: 1}, u: {$set: {n: 1.0}}}]}",
+        "{update: 'items', updates: [{q: {_id: 1}, u: {$unset: {n: 1}}}]}",
+        "{delete: 'items', deletes: [{q: {_id: 1}, limit: 1}]}",
+        "{aggregate: 'items', pipeline: [{$set: {n: 1}}, {$out: 'items'}], cursor: {}}"
+      })
+  void rejectsASearchThatMayMissAFractionOfTheQuerysState(String repair) {
     server.insertDocuments("items", "{_id: 1, n: 1}", "{_id: 2, n: 7}");
     Table table = harness.discoverTables().getTable("items");
     ColumnSearch search = getSchema().getColumnSearch();
-    String update = "{update: 'items', updates: [{q: {_id: 1}, u: {n: %s}}]}";
 
     search.searchFractions(table, Set.of(1), Duration.ofMinutes(1));
-    server.runCommand(update.formatted("0.5"));
-    harness.readRows("SELECT n / 2 FROM items WHERE _id = 2");
-    server.runCommand(update.formatted("1"));
+    server.runCommand("{update: 'items', updates: [{q: {_id: 1}, u: {n: 0.5}}]}");
+    String snapshotId = readSnapshotId();
+    server.runCommand(repair);
+    server.insertDocuments("items", "{_id: 3, n: 1}");
     search.searchFractions(table, Set.of(1), Duration.ofMinutes(1));
 
-    assertThat(getSchema().isOutdated(table)).as("the column has widened").isTrue();
+    assertThatThrownBy(() -> harness.getConnector().verifyRowsRetained(table, snapshotId))
+        .hasFieldOrPropertyWithValue("state", SqlState.SERIALIZATION_FAILURE);
+  }
+
+  /** LIM12. An insert removes no fraction, and neither does a write to another collection. */
+  @Test
+  void acceptsASearchBesideInserts() {
+    server.insertDocuments("items", "{_id: 1, n: 1}", "{_id: 2, n: 7}");
+    server.insertDocuments("others", "{_id: 1}");
+    Table table = harness.discoverTables().getTable("items");
+    String snapshotId = readSnapshotId();
+
+    server.insertDocuments("items", "{_id: 3, n: 1}", "{_id: 4, n: 1}");
+    server.runCommand("{delete: 'others', deletes: [{q: {}, limit: 0}]}");
+
+    assertThatCode(() -> harness.getConnector().verifyRowsRetained(table, snapshotId))
+        .doesNotThrowAnyException();
+  }
+
+  private String readSnapshotId() {
+    try (BackendSession session = harness.openSession(false, 1)) {
+      assertThat(harness.prepareQuery("SELECT n FROM items WHERE _id = 2").readRows(session))
+          .containsExactly("7");
+      session.verifySnapshot();
+      return session.findSnapshotId();
+    }
   }
 
   /** USER20. */

@@ -114,6 +114,12 @@ final class MongoConnector implements Connector {
   }
 
   @Override
+  public void verifyRowsRetained(Table table, String snapshotId) {
+    new WriteCounters(backend, client)
+        .verifyOnlyInserts((CollectionHandle) Objects.requireNonNull(table.handle()), snapshotId);
+  }
+
+  @Override
   public Discovery discoverRelations(RelationFilter filter) {
     checkHealth();
     try {

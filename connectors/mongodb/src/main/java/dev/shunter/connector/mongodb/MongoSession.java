@@ -155,7 +155,9 @@ final class MongoSession implements StateSession {
 
   @Override
   public @Nullable String findSnapshotId() {
-    return findSnapshotTime() instanceof BsonTimestamp time ? formatSnapshotId(time) : null;
+    return findSnapshotTime() instanceof BsonTimestamp time
+        ? formatSnapshotId(time)
+        : writeCounters.formatSnapshotId();
   }
 
   static String formatSnapshotId(BsonTimestamp time) {

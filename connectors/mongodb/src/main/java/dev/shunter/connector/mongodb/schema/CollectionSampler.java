@@ -396,8 +396,8 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   }
 
   @Override
-  public boolean readsPastSnapshots() {
-    return true;
+  public boolean readsPastSnapshots(Table table) {
+    return getHandle(table).supportsSnapshots();
   }
 
   /** Searches the current documents if the server has discarded the snapshot. */

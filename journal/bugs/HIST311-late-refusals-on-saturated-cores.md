@@ -41,6 +41,37 @@ A query that has read all it needs from the lost backend continues, and the chec
 
 **Tests.** `HealthPolicyTest`, `BackendOutageTest`, `TickScheduleTest` and `FaultHistoryTest`. The third and fourth row have no deterministic test.
 
+## From the detection to the client
+
+An instrumented build ran `bench faults` with `partition_backend` on two cores, with a busy loop on each. The detection took 3.2 to 3.9 s from the fault's start, and the cancellation of all queries under 0.1 s.
+The last client got its error up to 1.9 s after that, always in the first fault, about a minute after the start. In later faults it took at most 0.5 s.
+Thread dumps showed 20 to 40 runnable virtual threads on two carriers, which ran cold code. Each wake-up of a cancelled query waited behind all of them.
+
+**Fix of one wake-up.** A failed query waited for its entry in the query history, and then for a carrier again; a hung disk added 1 s. HV00N and 57P03 now start that write without waiting for it.
+The test is `QueryArchiveTest.delaysNoRefusalOfAnOutage`. **Cost:** a crash just after such a refusal can lose its entry ([KC28](KC28-history-lost-in-a-crash.md)).
+
+The first fault of each run, on a busy host:
+
+| Version | Runs | From the detection to the last refusal | From the fault's start |
+|---|---|---|---|
+| Before | 3 | 1.19, 1.57 and 1.91 s | 4.75, 5.16 and 5.33 s |
+| 16 carriers | 1 | 1.08 s | 5.21 s |
+| No wait for the history (kept) | 1 | 1.06 s | 4.72 s |
+| Both | 1 | 0.39 s | 4.35 s |
+
+These few runs are within each other's noise, except perhaps the last, so the expected failure stays.
+
+**Failed attempt: 16 carriers**, which the kernel preempts. `FaultHistoryTest` on two cores passed with them beside busy loops, but a restarted planner needed 179 s to recover, against 17 to 26 s in other runs.
+The running planners' further threads probably took its share of the cores; the host's load average of about 100 may have too. The change was not kept.
+
+## A slow consumer of a frozen backend (open)
+
+With PostgreSQL stopped by SIGSTOP during a scan into a slow expression, that query and a new look-up got HV00N after 7.9 s.
+
+The kernel of a frozen server keeps sending its buffered rows, and a live server behind a slow consumer sends at the same pace. So until both buffers are empty, the planner receives the same bytes from a frozen server
+as from a live one that is too busy for its health checks. It can only fail both, which was [STR883](STR883-streaming-backend-counts-as-unreachable.md), or wait.
+Reading ahead would tell them apart, but a live stream would then have to be buffered at the backend's pace for as long as its health checks are late, and the size of the remote buffers is unknown.
+
 ## A lost majority in `SplitBrainTest`
 
 `servesBesideALoneMemberOfTheEarlierClusterAndCollectsItsRecords` sometimes failed with "node0 reaches 1 of 3 members". It cut off node2 as soon as all three were ready,

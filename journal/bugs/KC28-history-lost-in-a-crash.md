@@ -9,5 +9,6 @@
 **Fix.** A slow or failed statement waits until a writer thread has appended its entry. If the disk hangs, the statements of
 the first second wait for 1 s, and later ones only queue their entries. The file is not synchronized, so a power loss can
 still lose entries. Cost: one append before each error or slow result; not measured.
+The refusals of an outage, HV00N and 57P03, [do not wait](HIST311-late-refusals-on-saturated-cores.md#from-the-detection-to-the-client) for the append.
 
 **Test.** `QueryArchiveTest.keepsAnEntryAcrossACrash`.

@@ -13,5 +13,6 @@ In one run afterwards, the query was answered in five resets of five, and beside
 **Cost.** After a crash of the majority, running queries end 3 s later. A second member that needs over 4 s to recover still ends the first one's queries, and so does a restart of the planner's own replication.
 
 **Open.** A longer grace for the added member would break the refusal within 5 s whenever that member never recovers. Only a member that catches up before it counts would avoid both, which changes the membership protocol.
+In the expected failure, the link to the new member is silent for 5 s. Until then the first member receives the same as after a lasting loss, for which it must have refused by then.
 
 **Tests.** `MajorityGapTest`, with an expected failure for the slow recovery, and `MajorityLossTest`.

@@ -61,7 +61,10 @@ final class QueryArchive {
     this.retention = retention;
   }
 
-  /** Writes an entry. A stalled disk delays only the callers of its first second. */
+  /**
+   * Writes an entry. A stalled disk delays only the callers of its first second, and never the
+   * refusal of an outage, which has a time limit.
+   */
   void addEntry(FinishedQuery summary, Supplier<QueryDetail> describer) {
     if (!retention.isPositive()) {
       return;
@@ -70,6 +73,15 @@ final class QueryArchive {
       droppedCount.increment();
       return;
     }
+    if (SqlState.FDW_UNABLE_TO_ESTABLISH_CONNECTION.getCode().equals(summary.errorCode())
+        || SqlState.CANNOT_CONNECT_NOW.getCode().equals(summary.errorCode())) {
+      Thread.startVirtualThread(() -> waitForWrite(summary));
+    } else {
+      waitForWrite(summary);
+    }
+  }
+
+  private void waitForWrite(FinishedQuery summary) {
     try {
       writer.runOperation(this::flushEntries);
     } catch (IOException timeout) {

@@ -10,9 +10,12 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryArchiveTest {
   private static final QueryFilter ALL = new QueryFilter(null, "", 10_000);
@@ -95,6 +98,25 @@ class QueryArchiveTest {
     assertThat(new QueryArchive(directory, Duration.ofDays(1)).searchEntries(ALL).toList())
         .as("the entries after a crash")
         .containsExactly(summary);
+  }
+
+  /** HIST311. The write lasts until the caller has returned or has begun to wait for it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"HV00N", "57P03"})
+  void delaysNoRefusalOfAnOutage(String errorCode) {
+    var summary =
+        new FinishedQuery(1, "planner1", Instant.now(), "ana", "late", 1, 0, errorCode, "", "ana");
+    var detail = new CompletableFuture<QueryDetail>();
+    Thread caller = Thread.ofPlatform().start(() -> archive.addEntry(summary, detail::join));
+    Thread.State state;
+    do {
+      Thread.yield();
+      state = caller.getState();
+    } while (state != Thread.State.TERMINATED && state != Thread.State.TIMED_WAITING);
+    detail.complete(new QueryDetail(summary));
+
+    assertThat(state).isEqualTo(Thread.State.TERMINATED);
+    assertThat(listTexts()).containsExactly("late");
   }
 
   private void addEntry(Instant time, String text) {

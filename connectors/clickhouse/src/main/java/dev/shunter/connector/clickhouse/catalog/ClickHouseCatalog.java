@@ -168,11 +168,11 @@ public final class ClickHouseCatalog {
                 : definition.name().formatSql(),
             definition.engine());
     Set<String> inexactKeyColumns = new HashSet<>();
-    Map<String, NativeType> types = new HashMap<>();
+    Map<String, String> types = new HashMap<>();
     for (Row row : columns) {
       String column = row.getString(1);
       NativeType type = NativeType.parse(row.getString(2));
-      types.put(column, type);
+      types.put(column, row.getString(2));
       List<String> keys = definition.listKeyExpressions(column);
       boolean keysPreserveOrder =
           definition.isMergeTree()
@@ -217,6 +217,7 @@ public final class ClickHouseCatalog {
                     resolver.listDependencies(definition),
                     sources.needsTextIndexes(definition, accesses),
                     resolver.overridesScanSettings(definition),
+                    resolver.convertsShardColumns(definition),
                     resolver::listServerIndexNames,
                     client.getSettings()),
                 columns.stream()

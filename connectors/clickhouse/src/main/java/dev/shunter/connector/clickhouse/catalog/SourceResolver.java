@@ -507,9 +507,12 @@ final class SourceResolver {
       }
     }
 
-    /** If the user cannot disable indexes, pushdown assumes that no local table gets one. */
+    /**
+     * Pushdown assumes that the local tables below {@code relation} keep their column types and, if
+     * the user cannot disable indexes, that no table gets one.
+     */
     void addLayouts(TableDefinition relation) {
-      if (!client.getSettings().canDisableIndexes()
+      if ((!relation.isMergeTree() || !client.getSettings().canDisableIndexes())
           && tables.listDependencies(relation) instanceof List<TableDefinition> dependencies) {
         dependencies.stream()
             .filter(table -> table.isMergeTree() && tables.isLocal(table))

@@ -74,6 +74,8 @@ record TableDefinition(
   private static final Pattern ELEMENT_LIST_START =
       Pattern.compile("CREATE TABLE %1$s\\.%1$s[^(]*\\(".formatted(IDENTIFIER));
   private static final Pattern COLUMN_NAME = Pattern.compile("(?=`)" + IDENTIFIER);
+  private static final Pattern COLUMN_TYPE =
+      Pattern.compile(COLUMN_NAME.pattern() + " (?<type>\\w+)(?<rest>.*)", Pattern.DOTALL);
   private static final Pattern SKIPPING_INDEX =
       Pattern.compile("INDEX " + IDENTIFIER + " .* TYPE (?<type>\\w+)");
   private static final Pattern SUMMING_ENGINE =
@@ -184,6 +186,31 @@ record TableDefinition(
 
   boolean hasColumn(String column) {
     return createStatement.contains(quoteName(column) + " ");
+  }
+
+  /** Tests whether {@code column} exists with another type than {@code typeName}. */
+  boolean hasOtherType(String column, String typeName) {
+    return hasColumn(column)
+        && !Pattern.compile(Pattern.quote(quoteName(column) + " " + typeName) + "[ ,)]")
+            .matcher(createStatement)
+            .find();
+  }
+
+  /** Tests whether {@code other} has a column of this table with another type. */
+  boolean convertsColumnsOf(TableDefinition other) {
+    return listElements().stream()
+        .map(element -> COLUMN_TYPE.matcher(element))
+        .filter(Matcher::matches)
+        .anyMatch(
+            column -> {
+              String arguments =
+                  column.group("rest").startsWith("(")
+                      ? NativeType.splitArguments(column.group("rest").substring(1)).stream()
+                          .collect(joining(", ", "(", ")"))
+                      : "";
+              return other.hasOtherType(
+                  unquoteName(column.group(1)), column.group("type") + arguments);
+            });
   }
 
   /** Tests whether {@code column} may be an ALIAS column, or an expression of a view. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param readsParts whether the relation may read a MergeTree table, which has a condition cache
  * @param overridesSettings whether a shard or a view may override the settings that disable all of
  *     these
+ * @param convertsShardColumns whether a shard would evaluate expressions on other types
  * @param ignoredIndexNames the skipping indexes that only their names can disable
  */
 public record TablePruning(
@@ -30,6 +31,7 @@ public record TablePruning(
     boolean needsTextIndexes,
     boolean readsParts,
     boolean overridesSettings,
+    boolean convertsShardColumns,
     List<String> ignoredIndexNames) {
   private static final String COLUMN = "(?:\\w+|`[^`]*`)";
 
@@ -54,14 +56,16 @@ public record TablePruning(
       Pattern.compile("U?Int\\d+|Date.*|Decimal|Bool|(Fixed)?String|Enum\\d+|UUID|IPv\\d");
 
   /**
+   * @param columns the name of each column's type
    * @param dependencies the relation and all tables and views below it; null if one is unknown
    * @param serverIndexNames stands in for the indexes of unknown tables
    */
   static TablePruning analyzeRelation(
-      Map<String, NativeType> columns,
+      Map<String, String> columns,
       @Nullable List<TableDefinition> dependencies,
       boolean needsTextIndexes,
       boolean overridesSettings,
+      boolean convertsShardColumns,
       Supplier<List<String>> serverIndexNames,
       ServerSettings settings) {
     if (dependencies == null) {
@@ -72,6 +76,7 @@ public record TablePruning(
           needsTextIndexes,
           true,
           overridesSettings,
+          convertsShardColumns,
           serverIndexNames.get());
     }
     List<TableDefinition> tables =
@@ -79,7 +84,14 @@ public record TablePruning(
     Set<String> inexactColumns = new HashSet<>();
     Set<String> nonKeyColumns = new HashSet<>();
     columns.forEach(
-        (column, type) -> {
+        (column, typeName) -> {
+          NativeType type = NativeType.parse(typeName);
+          // ClickHouse applies a condition to a table's key, or on a shard, before a conversion.
+          if (dependencies.stream()
+              .skip(1)
+              .anyMatch(input -> input.hasOtherType(column, typeName))) {
+            inexactColumns.add(column);
+          }
           // A renamed or computed column can stand for any expression over any table.
           if ((!tables.isEmpty()
                   && dependencies.stream().anyMatch(relation -> relation.mayCompute(column)))
@@ -101,6 +113,7 @@ public record TablePruning(
         needsTextIndexes,
         !tables.isEmpty(),
         overridesSettings,
+        convertsShardColumns,
         needsTextIndexes || overridesSettings ? listIgnorableIndexNames(tables) : List.of());
   }
 

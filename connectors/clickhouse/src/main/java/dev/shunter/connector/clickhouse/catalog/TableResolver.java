@@ -182,6 +182,15 @@ final class TableResolver {
             .anyMatch(table -> readShardTables(table).hasInexactScans());
   }
 
+  /** Tests whether a table on a shard below {@code relation} has other types than its reader. */
+  boolean convertsShardColumns(TableDefinition relation) {
+    return listKnownDependencies(relation).stream()
+        .filter(this::isLocalShardReader)
+        .anyMatch(
+            reader ->
+                readShardTables(reader).listTables().stream().anyMatch(reader::convertsColumnsOf));
+  }
+
   /** Every query verifies the definitions, so an outdated one causes no wrong answer. */
   private ShardTables readOrRecallShardTables(TableDefinition distributed) {
     List<String> arguments = distributed.listEngineArguments();

@@ -160,11 +160,16 @@ public final class ScanTranslator {
     return (usesIndexes || pruning.needsTextIndexes()) && sampleCondition == null;
   }
 
-  /** Tests whether a LIMIT must keep the statement's conditions from the query condition cache. */
+  /**
+   * Tests whether a LIMIT must keep the statement's conditions from the query condition cache, or
+   * its expressions from shards with other types.
+   */
   private boolean needsCacheBarrier(Scan scan) {
     TablePruning pruning = getHandle(scan.table()).pruning();
-    return pruning.readsParts()
-        && (!settings.canDisableConditionCache() || pruning.overridesSettings())
+    boolean usesCache =
+        pruning.readsParts()
+            && (!settings.canDisableConditionCache() || pruning.overridesSettings());
+    return (usesCache || pruning.convertsShardColumns())
         && !scan.columns().isEmpty()
         && sampleCondition == null;
   }

@@ -407,14 +407,15 @@ public sealed interface Source {
       /** Includes the keys, which decide the conditions that ClickHouse may prune by. */
       ENGINE("toString((engine, sorting_key, partition_key))"),
       /**
-       * As {@link #ENGINE}, whether indexes, projections or lightweight updates can exist, and
-       * which columns are summed.
+       * As {@link #ENGINE}, whether indexes, projections or lightweight updates can exist, which
+       * columns are summed, and the columns' types.
        */
       LAYOUT(
           "toString((engine, sorting_key, partition_key, match(create_table_query, '"
               + INDEX_PATTERN
               + "'), match(engine_full, 'enable_block_offset_column'),"
-              + " if(match(engine, 'Summing'), cityHash64(create_table_query), 0)))"),
+              + " if(match(engine, 'Summing'), cityHash64(create_table_query), 0),"
+              + " cityHash64(arraySort(extractAll(create_table_query, '`[^`]+` [A-Za-z0-9]+(?:[(][^`)]*)?')))))"),
       /** Differs after a replacement with the same columns and part names. */
       IDENTITY("toString(cityHash64(uuid, engine, as_select))"),
       /** Covers the engine too. */

@@ -1,0 +1,74 @@
+package dev.shunter.systemtest.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Relations that convert a column of the tables below them to another type. */
+final class ClickHouseConvertedColumnTest extends ClickHouseClusterFixture {
+  private static final String LAST_SECOND = " WHERE at = '2025-01-31 23:59:59+00'";
+
+  /** QRY1024. */
+  @Test
+  void filtersTheConvertedValuesOfAKeyColumn() throws Exception {
+    executeOn(
+        0,
+        "CREATE TABLE @.loads (id Int32, at DateTime('UTC')) ORDER BY at AS SELECT number, toDateTime('2025-01-01', 'UTC') + number * 10 FROM numbers(100000)",
+        "CREATE VIEW @.daily (id Int32, at Date) AS SELECT id, at FROM @.loads",
+        "CREATE VIEW @.nested AS SELECT id, at FROM @.daily",
+        "CREATE TABLE @.buffered (id Int32, at Date) ENGINE = Buffer(@, loads, 1, 10, 100, 1000, 10000, 100000, 1000000)");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      for (String relation : new String[] {"daily", "nested", "buffered"}) {
+        assertThat(own.readRows("SELECT count(*) FROM " + relation + " WHERE at = '2025-01-05'"))
+            .as(relation)
+            .containsExactly("8640");
+      }
+    }
+  }
+
+  /** QRY1024. */
+  @Test
+  void detectsAnotherKeyTypeBelowAView() throws Exception {
+    executeOn(
+        0,
+        "CREATE TABLE @.scans (at DateTime('UTC')) ORDER BY at",
+        "CREATE VIEW @.recent AS SELECT at FROM @.scans",
+        "CREATE TABLE @.migrated (at DateTime64(3, 'UTC')) ORDER BY at",
+        "INSERT INTO @.migrated VALUES ('2025-01-31 23:59:59.250')");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      executeOn(0, "EXCHANGE TABLES @.scans AND @.migrated");
+
+      assertCountAfterDiscovery(own, "recent" + LAST_SECOND);
+    }
+  }
+
+  /** QRY1022. */
+  @Test
+  void detectsOtherTypesOnAShard() throws Exception {
+    executeOnAll(
+        "CREATE TABLE @.scans (at DateTime('UTC'), price Decimal(18, 2), status String) ORDER BY ()");
+    executeOn(0, "CREATE TABLE @.sharded AS @.scans ENGINE = Distributed(remote, @, scans)");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      executeOn(
+          1,
+          "ALTER TABLE @.scans MODIFY COLUMN at DateTime64(3, 'UTC'), MODIFY COLUMN price Decimal(18, 4), MODIFY COLUMN status Enum8('open' = 1, 'delivered' = 2)",
+          "INSERT INTO @.scans VALUES ('2025-01-31 23:59:59.250', 1.2345, 'open')");
+
+      assertCountAfterDiscovery(own, "sharded" + LAST_SECOND);
+      for (String condition : new String[] {"price <= 1.23", "status > 'delivered'"}) {
+        assertThat(own.readRows("SELECT count(*) FROM sharded WHERE " + condition))
+            .as(condition)
+            .containsExactly("1");
+      }
+      assertThat(own.readRows("SELECT sum(price * 100) FROM sharded")).containsExactly("123.00");
+    }
+  }
+
+  private static void assertCountAfterDiscovery(ConnectorHarness own, String fromClause) {
+    String query = "SELECT count(*) FROM " + fromClause;
+    assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("was altered or replaced");
+    assertThat(readAfterDiscovery(own, query, 10)).containsExactly("1");
+  }
+}

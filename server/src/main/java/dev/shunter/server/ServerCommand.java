@@ -3,6 +3,7 @@ package dev.shunter.server;
 import dev.shunter.access.reload.LiveConfiguration;
 import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.server.monitoring.Logging;
+import dev.shunter.server.monitoring.Logging.LogQueue;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -40,7 +41,6 @@ final class ServerCommand implements Callable<Integer> {
     Signal.handle(new Signal("HUP"), _ -> startedConfiguration.join().reload());
     LiveConfiguration configuration =
         new LiveConfiguration(new ConfigurationLoader(configurationFile));
-    Logging.applySettings(configuration.getConfiguration().log());
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) ->
             LoggerFactory.getLogger(ServerCommand.class)
@@ -52,27 +52,34 @@ final class ServerCommand implements Callable<Integer> {
         Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime());
     Duration exitTimeout =
         configuration.getConfiguration().node().shutdownTimeout().plus(CLOSE_TIMEOUT);
-    try (PlannerNode node =
-        PlannerNode.start(configuration, processStartTime.plusSeconds(warmUpTimeoutSeconds))) {
+    LogQueue logQueue = Logging.applySettings(configuration.getConfiguration().log());
+    try (logQueue;
+        PlannerNode node =
+            PlannerNode.start(configuration, processStartTime.plusSeconds(warmUpTimeoutSeconds))) {
       startedConfiguration.complete(configuration);
       stopRequest.await();
-      Thread.ofPlatform().daemon().name("exit-timeout").start(() -> haltAfterTimeout(exitTimeout));
+      Thread.ofPlatform()
+          .daemon()
+          .name("exit-timeout")
+          .start(() -> haltAfterTimeout(exitTimeout, logQueue));
       node.drainConnections();
     }
     return 0;
   }
 
   /** A hung disk blocks the close of any component that writes, and possibly the log. */
-  private static void haltAfterTimeout(Duration timeout) {
+  private static void haltAfterTimeout(Duration timeout, LogQueue logQueue) {
     try {
       Thread.sleep(timeout);
       Thread.ofPlatform()
           .start(
-              () ->
-                  LoggerFactory.getLogger(ServerCommand.class)
-                      .error(
-                          "The shutdown has not ended within {} s; a disk may hang",
-                          timeout.toSeconds()))
+              () -> {
+                LoggerFactory.getLogger(ServerCommand.class)
+                    .error(
+                        "The shutdown has not ended within {} s; a disk may hang",
+                        timeout.toSeconds());
+                logQueue.close();
+              })
           .join(Duration.ofSeconds(1));
       Runtime.getRuntime().halt(1);
     } catch (InterruptedException _) {

@@ -12,12 +12,15 @@ import dev.shunter.sandbox.data.DatasetSchema;
 import dev.shunter.sandbox.data.DuckDb;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.SeaweedFsServer;
+import dev.shunter.systemtest.support.Conditions;
 import dev.shunter.systemtest.support.SharedFixtures;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,10 +78,14 @@ final class LakeDistributionTest {
                   connection,
                   "SELECT (1259 + id / 1000000)::oid::regclass::text, count(*) FROM lake.facts GROUP BY 1"))
           .containsExactly("pg_class");
-      assertThat(sandbox.getLogFile("planner1"))
-          .content()
-          .doesNotContain("A split failed")
-          .contains("finished on member planner2", "finished on member planner3");
+      Path logFile = sandbox.getLogFile("planner1");
+      for (String member : List.of("planner2", "planner3")) {
+        Conditions.waitUntil(
+            "a split has finished on " + member,
+            Duration.ofSeconds(60),
+            () -> Files.readString(logFile).contains("finished on member " + member));
+      }
+      assertThat(logFile).content().doesNotContain("A split failed");
       assertThatThrownBy(
               () -> readRows(connection, "SELECT sum(1 / (id - 290000)) FROM lake.facts"))
           .hasMessageContaining("division by zero");

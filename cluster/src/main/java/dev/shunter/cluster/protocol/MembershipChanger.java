@@ -104,6 +104,7 @@ final class MembershipChanger {
   void transferLeadership() {
     List<String> successors =
         peers.getReachableMembers().entrySet().stream()
+            .filter(member -> !member.getValue().isDiskStalled())
             .filter(member -> canSucceed(member.getValue().raft()))
             .map(Map.Entry::getKey)
             .toList();

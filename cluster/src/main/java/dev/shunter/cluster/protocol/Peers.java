@@ -275,10 +275,6 @@ public final class Peers implements Router {
             .reduce(readableFormats, Formats::intersect);
   }
 
-  long countRecoveredPeers() {
-    return getReachableMembers().values().stream().filter(Status::isRecovered).count();
-  }
-
   ForeignNodes getForeignNodes() {
     return foreignNodes;
   }

@@ -164,9 +164,14 @@ final class RaftRecovery {
         .allMatch(voters -> voters.stream().filter(isReachable).count() > voters.size() / 2);
   }
 
+  /** A peer whose disk is stalled can neither store a vote nor append. */
   private boolean canPeersElect() {
-    return peers.countRecoveredPeers() >= peers.getView().getMajority()
-        && peers.getReachableMembers().values().stream()
+    List<Status> voters =
+        peers.getReachableMembers().values().stream()
+            .filter(status -> status.isRecovered() && !status.isDiskStalled())
+            .toList();
+    return voters.size() >= peers.getView().getMajority()
+        && voters.stream()
             .anyMatch(status -> status.raft().matchesAdmission(RaftAdmission::canCampaign));
   }
 

@@ -4,6 +4,7 @@ import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.MemberStatus.State;
+import dev.shunter.cluster.state.Command.Publish;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,27 @@ class HungDiskSimulationTest {
     leader.isDiskHung = true;
 
     simulation.runUntilTrue("another leader", () -> !simulation.findLeader().equals(leader));
+  }
+
+  /** HIST1002. The other two members cannot elect a leader, since one of them cannot vote. */
+  @Test
+  void keepsAStalledLeaderWhileTheDiskOfAFollowerHangs() {
+    SimulatedNode leader = simulation.findLeader();
+    List<SimulatedNode> followers = new ArrayList<>(simulation.nodes.values());
+    followers.remove(leader);
+    followers.getFirst().isDiskHung = true;
+    runForSeconds(6);
+
+    leader.isAppendHung = Publish.class::isInstance;
+
+    for (int second = 0; second < 20; second++) {
+      simulation.history.runStatement(leader);
+      runForSeconds(1);
+      assertThat(leader.raft.admission.canCampaign()).as("in second %d", second).isTrue();
+    }
+    followers.getFirst().isDiskHung = false;
+    simulation.runUntilTrue(
+        "another leader", () -> followers.stream().anyMatch(node -> node.raft.isLeader()));
   }
 
   private void runForSeconds(int seconds) {

@@ -14,7 +14,7 @@ sealed interface AdminRequest {
   Codec<AdminRequest> CODEC = new Codec<>(AdminRequest.class);
 
   /** Listing the saved models reads the disk, which can hang. */
-  record Describe(boolean omitsModels) implements AdminRequest {}
+  record Describe(boolean omitsModels, boolean checksAvailability) implements AdminRequest {}
 
   record Drain() implements AdminRequest {}
 

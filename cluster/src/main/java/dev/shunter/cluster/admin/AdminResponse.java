@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param rivalMembers the nodes with a majority in a related cluster that the responder hears
  * @param isClusterDropped see {@link RecoveryService#isClusterDropped}
  * @param differingKeys see {@link DefinitionComparison#checkDifferences}
+ * @param unavailableNames see {@link AvailabilityCheck}; only if a {@link AdminRequest.Describe}
+ *     asks for them
  */
 record AdminResponse(
     @Nullable String refusal,
@@ -29,10 +31,12 @@ record AdminResponse(
     Set<String> lostNames,
     List<Member> rivalMembers,
     boolean isClusterDropped,
-    List<String> differingKeys) {
+    List<String> differingKeys,
+    List<String> unavailableNames) {
   static final Codec<AdminResponse> CODEC = new Codec<>(AdminResponse.class);
 
   AdminResponse {
+    unavailableNames = Objects.requireNonNullElse(unavailableNames, List.of());
     differingKeys = Objects.requireNonNullElse(differingKeys, List.of());
     rivalMembers = Objects.requireNonNullElse(rivalMembers, List.of());
     lostNames = Objects.requireNonNullElse(lostNames, Set.of());

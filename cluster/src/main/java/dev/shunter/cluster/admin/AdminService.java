@@ -64,6 +64,7 @@ public final class AdminService<M> {
   private final MemberInspector<M> inspector;
   private final ModelMachine<M> machine;
   private final RecoveryService<M> recoveryService;
+  private final AvailabilityCheck availabilityCheck;
   private volatile Runnable drainHandler = () -> {};
 
   public AdminService(
@@ -76,6 +77,7 @@ public final class AdminService<M> {
     this.supervisor = supervisor;
     this.inspector = inspector;
     recoveryService = new RecoveryService<>(localName, supervisor, machine);
+    availabilityCheck = new AvailabilityCheck(localName, supervisor);
     supervisor
         .getCalls()
         .registerDirectService(AdminRequest.SERVICE, supervisor.getExecutor(), this::handleRequest);
@@ -89,10 +91,15 @@ public final class AdminService<M> {
     String refusal = null;
     SortedSet<String> differingKeys = new TreeSet<>();
     List<SavedModel> savedModels = List.of();
+    List<String> unavailableNames = List.of();
     try {
       switch (AdminRequest.CODEC.decode(payload)) {
-        case Describe request ->
-            savedModels = request.omitsModels() ? List.of() : supervisor.getHistory().listModels();
+        case Describe request -> {
+          savedModels = request.omitsModels() ? List.of() : supervisor.getHistory().listModels();
+          if (request.checksAvailability()) {
+            unavailableNames = availabilityCheck.listUnavailableNames();
+          }
+        }
         case Drain _ -> drainNode();
         case AdmitNode _ -> supervisor.getIncarnation().getProcessRegistry().markAdmitted();
         case AddMember request -> addMember(request, differingKeys);
@@ -116,7 +123,8 @@ public final class AdminService<M> {
             getRaftLog().getAppliedState().control().lostNames(),
             listRivalMembers(),
             recoveryService.isClusterDropped(),
-            List.copyOf(differingKeys)));
+            List.copyOf(differingKeys),
+            unavailableNames));
   }
 
   /** Omits the members that a rival still lists, but that belong to this cluster. */
@@ -207,31 +215,24 @@ public final class AdminService<M> {
 
   /** The cluster would otherwise refuse statements until the new member has recovered. */
   private void requireMajorityAfterAddition(String name) throws IOException {
-    ReplicaStatus status = getStatus();
-    List<String> names = status.view().members().stream().map(Member::name).toList();
-    List<String> unreachableNames =
-        names.stream()
-            .filter(other -> !other.equals(localName))
-            .filter(
-                other ->
-                    !status.reachableMembers().containsKey(other)
-                        || status.stalledNames().contains(other))
-            .toList();
-    long availableCount = names.stream().filter(other -> isAvailable(other, status)).count();
-    if (!unreachableNames.isEmpty() && availableCount <= (names.size() + 1) / 2) {
+    int memberCount = getStatus().view().members().size();
+    List<String> unavailableNames = availabilityCheck.listUnavailableNames();
+    int availableCount = memberCount - unavailableNames.size();
+    if (!unavailableNames.isEmpty() && availableCount <= (memberCount + 1) / 2) {
       throw new IOException(
           "with %s, %d of %d members would be available, which is no majority; first start or remove %s"
               .formatted(
-                  name, availableCount, names.size() + 1, String.join(", ", unreachableNames)));
+                  name, availableCount, memberCount + 1, String.join(", ", unavailableNames)));
     }
   }
 
   private synchronized void removeMember(String name, boolean isDryRun) throws IOException {
+    List<String> unavailableNames = availabilityCheck.listUnavailableNames();
     ReplicaStatus status = getStatus();
     List<Member> members = new ArrayList<>(status.view().members());
     members.removeIf(member -> member.name().equals(name));
     long availableCount =
-        members.stream().filter(member -> isAvailable(member.name(), status)).count();
+        members.stream().filter(member -> !unavailableNames.contains(member.name())).count();
     if (availableCount <= members.size() / 2) {
       throw new RefusedException(
           "without %s, %d of %d members would be available, which is no majority"
@@ -266,12 +267,6 @@ public final class AdminService<M> {
     if (control.lostNames().contains(name)) {
       commitCommand(new ForgetLostName(name));
     }
-  }
-
-  private boolean isAvailable(String name, ReplicaStatus status) {
-    var peer = status.reachableMembers().get(name);
-    return !status.stalledNames().contains(name)
-        && (name.equals(localName) || (peer != null && peer.isRecovered()));
   }
 
   /** Returns once {@code members} are both the view's members and Raft's voters. */

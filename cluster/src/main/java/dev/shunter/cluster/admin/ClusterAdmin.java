@@ -189,7 +189,8 @@ public final class ClusterAdmin implements AutoCloseable {
     State state = requireMember(members, name).state();
     if (name.equals(replacement.name())) {
       addMember(replacement, check);
-    } else if (state == State.UNREACHABLE) {
+    } else if (state == State.UNREACHABLE
+        || callLeader(new Describe(true, true)).unavailableNames().contains(name)) {
       removeMember(name);
       try {
         addMember(replacement, check);
@@ -330,7 +331,7 @@ public final class ClusterAdmin implements AutoCloseable {
 
   /** Returns the models that {@link #republishModel} accepts. */
   public List<SavedModel> listSavedModels() throws IOException {
-    return callLeader(new Describe(false)).savedModels();
+    return callLeader(new Describe(false, false)).savedModels();
   }
 
   /** Publishes the model of an earlier version as a new version. */
@@ -470,7 +471,7 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> startDescribeCall(Member contact) {
-    return startCall(contact, new Describe(true), DESCRIBE_TIMEOUT);
+    return startCall(contact, new Describe(true, false), DESCRIBE_TIMEOUT);
   }
 
   private CompletableFuture<byte[]> startCall(Member member, AdminRequest request, Duration limit) {

@@ -131,9 +131,12 @@ public interface CopySource {
    * piece that a rewritten part shares with its predecessor should stay equal. Equal pieces must
    * have equal rows, whatever a writer stores, and those of one state of the table are distinct.
    *
+   * @param heldRowCount the most rows that pieces can save from being loaded again; {@link
+   *     Long#MAX_VALUE} for a whole table
    * @throws SnapshotChangedException if a part no longer exists
    */
-  default Map<Object, Set<?>> divideParts(Table table, Set<?> parts, long deadlineNanos) {
+  default Map<Object, Set<?>> divideParts(
+      Table table, Set<?> parts, long heldRowCount, long deadlineNanos) {
     return parts.stream().collect(Collectors.toMap(part -> part, Set::of));
   }
 

@@ -111,13 +111,19 @@ final class PartCopy extends TableCopy {
   public void loadSegments(SegmentLoad load) {
     PartRows rows = readLatestParts(load, Map.of());
     rows.chunks.forEach(Segment::setChunks);
-    if (findState() != null && !hasSameParts(findState(), rows.state)) {
+    if (!load.hasWholeTable() && findState() != null && !hasSameParts(findState(), rows.state)) {
       // Parts that were replaced meanwhile can be large, so they are read without the lock.
       rows = readLatestParts(load, rows.piecesByPart);
       rows.chunks.forEach(Segment::setChunks);
     }
     updateLock.lock();
     try {
+      if (load.hasWholeTable()) {
+        // It replaces all segments, so it keeps its own state and pieces. A refresh catches up.
+        dropSegments(getSegmentMap().getSegments());
+      } else if (getSegmentMap().findWholeTable() != null) {
+        return;
+      }
       if (isEmpty()) {
         commitState(findState(), rows.state, Map.of());
         piecesByPart = rows.piecesByPart;
@@ -127,7 +133,9 @@ final class PartCopy extends TableCopy {
       if (!(findState() instanceof TableState.Parts current)) {
         throw createChangeError();
       }
-      readParts(load, rows.piecesByPart, current).chunks.forEach(Segment::setChunks);
+      readParts(load, rows.piecesByPart, current, divideParts(load, rows.piecesByPart, current))
+          .chunks
+          .forEach(Segment::setChunks);
       addSegments(load.segments(), current);
     } finally {
       updateLock.unlock();
@@ -182,10 +190,13 @@ final class PartCopy extends TableCopy {
   }
 
   private PartRows readLatestParts(SegmentLoad load, Map<Object, Set<?>> heldParts) {
+    Map<Object, Set<?>> knownParts = heldParts;
     for (int attempt = 1; ; attempt++) {
       TableState.Parts current = (TableState.Parts) readCurrentState();
       try {
-        return readParts(load, heldParts, current);
+        // The merge of a small part must not repeat the division of a large one.
+        knownParts = divideParts(load, knownParts, current);
+        return readParts(load, heldParts, current, knownParts);
       } catch (SnapshotChangedException change) {
         if (attempt == MAXIMUM_ATTEMPT_COUNT) {
           throw change;
@@ -194,10 +205,16 @@ final class PartCopy extends TableCopy {
     }
   }
 
-  /** Returns the chunks in {@code target} of those segments that differ from {@code heldParts}. */
+  /**
+   * Returns the chunks in {@code target} of those segments that differ from {@code heldParts}.
+   *
+   * @param targetParts the pieces of each part of {@code target}
+   */
   private PartRows readParts(
-      SegmentLoad load, Map<Object, Set<?>> heldParts, TableState.Parts target) {
-    Map<Object, Set<?>> targetParts = divideParts(target, heldParts, load.deadlineNanos());
+      SegmentLoad load,
+      Map<Object, Set<?>> heldParts,
+      TableState.Parts target,
+      Map<Object, Set<?>> targetParts) {
     Set<?> pieces = collectPieces(targetParts);
     Set<?> addedPieces = Set.copyOf(Sets.difference(pieces, collectPieces(heldParts)));
     Map<Segment, List<VisibleRows>> chunks =
@@ -214,20 +231,30 @@ final class PartCopy extends TableCopy {
     return new PartRows(target, targetParts, chunks);
   }
 
-  /** Keeps the copy's division of a part, since all its segments must have the same. */
+  /** Ranges keep the copy's division of a part, since all its segments must have the same. */
   private Map<Object, Set<?>> divideParts(
-      TableState.Parts target, Map<Object, Set<?>> heldParts, long deadlineNanos) {
-    Map<Object, Set<?>> divided = new HashMap<>(heldParts);
-    divided.putAll(piecesByPart);
+      SegmentLoad load, Map<Object, Set<?>> knownParts, TableState.Parts target) {
+    Map<Object, Set<?>> divided = new HashMap<>(knownParts);
+    if (!load.hasWholeTable()) {
+      divided.putAll(piecesByPart);
+    }
     divided.keySet().retainAll(target.parts());
     // An equal part can have a new name.
     target.parts().forEach(part -> divided.replace(part, Set.of(part), Set.of(part)));
     Set<?> newParts = Set.copyOf(Sets.difference(target.parts(), divided.keySet()));
     if (!newParts.isEmpty()) {
+      long deadlineNanos = load.deadlineNanos();
+      long heldRowCount =
+          load.hasWholeTable()
+              ? Long.MAX_VALUE
+              : load.segments().stream().mapToLong(Segment::getRowCount).sum();
       divided.putAll(
           backend.runLoad(
               deadlineNanos,
-              () -> backend.getCopySource().divideParts(getTable(), newParts, deadlineNanos)));
+              () ->
+                  backend
+                      .getCopySource()
+                      .divideParts(getTable(), newParts, heldRowCount, deadlineNanos)));
     }
     return divided;
   }

@@ -8,4 +8,8 @@ import java.util.List;
  * @param byteLimit the packed size beyond which the load fails with 54000
  * @param deadlineNanos the {@link System#nanoTime} at which it fails
  */
-public record SegmentLoad(List<Segment> segments, long byteLimit, long deadlineNanos) {}
+public record SegmentLoad(List<Segment> segments, long byteLimit, long deadlineNanos) {
+  boolean hasWholeTable() {
+    return segments.stream().anyMatch(segment -> segment.getRegion().isWholeTable());
+  }
+}

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** A backend with one table, whose loaded rows and reported changes a test sets. */
-final class MemoryFeed implements BackendAccess, Connector, CopySource {
+class MemoryFeed implements BackendAccess, Connector, CopySource {
   record Sequence(int number) implements TableState.Position {
     @Override
     public int compareTo(TableState.Position other) {

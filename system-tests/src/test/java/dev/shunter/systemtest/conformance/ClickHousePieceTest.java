@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.TableState;
 import dev.shunter.segments.chunk.VisibleRows;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.Segment;
@@ -104,6 +106,28 @@ final class ClickHousePieceTest extends ClickHouseFixture {
   void reloadsAWholePartWhoseColumnHidesTheOffset() throws Exception {
     createTable("v Int32, _part_offset Int32", ROW_COUNT);
     checkMutations(ROW_COUNT - 1, "v = 1");
+  }
+
+  @Test
+  void dividesAPartOnlyIfThatCostsLessThanLoadingTheHeldRows() throws Exception {
+    createTable("v Int32", ROW_COUNT);
+    try (ConnectorHarness harness = createHarness(Map.of())) {
+      assertThat(countPieces(harness, 1_000)).isEqualTo(1);
+      assertThat(countPieces(harness, ROW_COUNT / 2)).isEqualTo(4);
+    }
+  }
+
+  private static int countPieces(ConnectorHarness harness, long heldRowCount) {
+    CopySource source = harness.getConnector().findCopySource();
+    CopySource.Scope scope = new CopySource.Scope(harness.getTable("t"), null);
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(5).toNanos();
+    var state = (TableState.Parts) source.readBarrier(Set.of(scope), deadlineNanos).get(scope);
+    return source
+        .divideParts(scope.table(), state.parts(), heldRowCount, deadlineNanos)
+        .values()
+        .stream()
+        .mapToInt(Set::size)
+        .sum();
   }
 
   /** The deletion makes the part a mutated one. */

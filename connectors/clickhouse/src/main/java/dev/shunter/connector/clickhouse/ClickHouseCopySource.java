@@ -111,8 +111,10 @@ final class ClickHouseCopySource implements CopySource {
   }
 
   @Override
-  public Map<Object, Set<?>> divideParts(Table table, Set<?> parts, long deadlineNanos) {
-    return new PartDivider(table, createLoader(table, deadlineNanos)).divideParts(parts);
+  public Map<Object, Set<?>> divideParts(
+      Table table, Set<?> parts, long heldRowCount, long deadlineNanos) {
+    return new PartDivider(table, createLoader(table, deadlineNanos))
+        .divideParts(parts, heldRowCount);
   }
 
   @Override

@@ -1,7 +1,9 @@
 package dev.shunter.connector.clickhouse.copy;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
+import dev.shunter.connector.clickhouse.http.Query;
 import dev.shunter.connector.clickhouse.snapshot.Part;
+import dev.shunter.connector.sql.RowCollector;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.CopySource;
@@ -23,14 +25,20 @@ public record PartDivider(Table table, PartLoader loader) {
   /** Hashing this many encoded bytes takes ClickHouse about two seconds of CPU. */
   private static final long MAXIMUM_BYTE_COUNT = 512 << 20;
 
+  /** Loading a row takes about as long as hashing this many. */
+  private static final int LOAD_COST_RATIO = 4;
+
   /** A statement holds its encoded rows in ClickHouse's memory. */
   private static final long STATEMENT_BYTE_COUNT = 64 << 20;
+
+  /** The profile's limit. Until the digests arrive, each query of the table sends a statement. */
+  private static final int THREAD_COUNT = Integer.MAX_VALUE;
 
   private static final String DIGEST_QUERY =
       "SELECT toInt64(intDiv(_part_offset, %d)), %s FROM %s WHERE %s AND %s GROUP BY intDiv(_part_offset, %1$d)";
 
   /** Implements {@link CopySource#divideParts}. */
-  public Map<Object, Set<?>> divideParts(Set<?> parts) {
+  public Map<Object, Set<?>> divideParts(Set<?> parts, long heldRowCount) {
     PieceDigest digest = PieceDigest.tryCreate(table);
     long remainingRowCount = digest == null ? 0 : MAXIMUM_BYTE_COUNT / digest.rowByteCount();
     Map<Object, Set<?>> piecesByPart = new HashMap<>();
@@ -42,6 +50,7 @@ public record PartDivider(Table table, PartLoader loader) {
       if (digest != null
           && stored.part().mutation() > 0
           && rowCount > 2 * PartPiece.ROW_COUNT
+          && rowCount / LOAD_COST_RATIO <= heldRowCount
           && rowCount <= remainingRowCount) {
         remainingRowCount -= rowCount;
         try {
@@ -91,6 +100,12 @@ public record PartDivider(Table table, PartLoader loader) {
                 loader.formatPartCondition(List.of(part)),
                 offsetCondition)
             + (settings.isEmpty() ? "" : " SETTINGS " + String.join(", ", settings));
-    return loader.runner().queryRows(query, Type.BIGINT, Type.TEXT);
+    RowCollector rows = new RowCollector();
+    loader
+        .runner()
+        .runQuery(
+            new Query(query, List.of(), List.of(Type.BIGINT, Type.TEXT), THREAD_COUNT, false),
+            rows);
+    return rows.getRows();
   }
 }

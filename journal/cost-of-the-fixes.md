@@ -36,6 +36,19 @@ Beside it, `95c7bc85` had 33 (27 to 59), 529 (423 to 979) and 17.8 (15.1 to 23.1
 No measured query failed, and no checked answer was wrong. The warm-up of run 3 collapsed: its median reached 70 s, 317 queries got no response and 38 got 53000.
 A script read the planners' metrics every 2 s in all six runs. [HIST31](bugs/HIST31-refusals-in-a-cold-cluster.md) has the runs without a warm-up.
 
+A build shortly before `395a5160` [hashes fewer parts, with several threads](bugs/COPY660-dispatch-mix-is-slower.md#statements-by-kind). It never alternated with `a0b53600`, and its p99 is again four times that of `95c7bc85`.
+
+| Run | Commit | p50, ms | p99 | Rows read per query | CPU per query, ms | Of that, MongoDB | ClickHouse | S3 | Planners | Undecided answers | Wait for the host's CPUs, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 95c7bc85 | 32 | 470 | 495 | 18.5 | 3.7 | 3.8 | 1.3 | 7.6 | 1 | 28 |
+| 2 | That build | 251 | 3,695 | 1,024 | 24.6 | 5.8 | 6.1 | 1.9 | 8.3 | 39 | 30 |
+| 3 | 95c7bc85 | 29 | 441 | 298 | 16.4 | 2.3 | 3.7 | 1.3 | 7.3 | 0 | 2 |
+| 4 | That build | 56 | 1,792 | 1,360 | 21.4 | 4.2 | 5.5 | 2.2 | 7.7 | 49 | 7 |
+| 5 | 95c7bc85 | 25 | 422 | 460 | 14.6 | 1.9 | 3.8 | 1.3 | 5.8 | 0 | 1 |
+| 6 | That build | 45 | 1,237 | 519 | 21.4 | 4.5 | 5.0 | 2.2 | 7.1 | 56 | 2 |
+
+No query failed, in the warm-up either, and no checked answer was wrong. The runs had `--check-timeout 130`.
+
 ## The figures that this replaces
 
 | Dispatch mix | First run, commit `cad4bbc5` | Commit `165b13d7` | `38670cd3`, run alternately |

@@ -1,6 +1,6 @@
 # COPY660: the dispatch mix is slower than in 95c7bc85, and its warm-up has refusals
 
-**State.** Open. Three causes are fixed, and one of them was isolated on 4 cores. On 32 cores the mix is [still slower](../cost-of-the-fixes.md#later-commits), and shows no gain from them.
+**State.** Open. Several causes are fixed, and ClickHouse's added CPU is [traced](#statements-by-kind). On 32 cores the p99 is [still four times](../cost-of-the-fixes.md#later-commits) that of 95c7bc85.
 
 **Found by** alternating runs of `bench peak --engines real --scale 1 --mix dispatch --seed 61 --warm-up 45 --duration 20 --profile 0` on 32 free cores.
 
@@ -47,7 +47,10 @@ Neo4j's further misses are unexplained. The shared cores make these runs too noi
   a table that is locked repeatedly would raise it, and delay the other tables again.
 - **Kept:** a query's wait for a feed now includes the decoding and application of the changes (COPY306).
 - **Kept, and not isolated:** S3 takes 0.6 ms more per query, probably for the checks of rights.
-- **Open:** on 32 cores ClickHouse takes 6.0 to 8.2 ms per query instead of 3.4 to 3.8, and most slow queries wait in its queue. By calculation, the digests take about 0.8 ms of that. The rest is untraced.
+- **Fixed:** [needless digests](#statements-by-kind), for small ranges and in retries.
+- **Open:** on 32 cores ClickHouse takes 5.0 to 6.1 ms per query instead of 3.7 to 3.8. On 6 cores, the difference is the digests, and the statements that queries send while they run.
+- **Open:** MongoDB takes 4.2 to 5.8 ms instead of 1.9 to 3.7. The lead: a load of all 2 million `carrier_events` is estimated at 3 s, so it is cancelled after 15 s, and the one that ended in the runs below took 14.2 s.
+  Three of the six runs of later builds started that load, and two discarded it; none of the three of 95c7bc85 started it. It was not traced on 32 cores.
 - **The refusals** are those of [HIST31](HIST31-refusals-in-a-cold-cluster.md).
 
 ## Pieces by SHA-256
@@ -78,4 +81,38 @@ A piece with a string of over 64 bytes is loaded after every change of its part,
 
 **Cost.** For each mutation and planner, ClickHouse takes 0.6 to 1.4 s of CPU on a busy host for these tables, which is 2 to 3 times that of `cityHash64`. A statement holds about 64 MB of encoded rows, and copies of them.
 
-**Tests.** `ClickHousePieceTest`. None for the rate, which needs 32 free cores.
+## Statements by kind
+
+One planner, all engines and the driver on 6 cores of a busy host, at scale 1. The figures are from ClickHouse's `query_log`, for the last 30 s of 83.
+Each cell has the CPU seconds, with the median and range of three alternating runs at 60 queries/s, and then the median count.
+
+| Kind | `95c7bc85` | `e9865b4a` | With the changes below |
+|---|---|---|---|
+| Barriers and other checks | 7.1 (7.1 to 8.4); 2,236 | 7.4 (7.2 to 7.5); 2,078 | 7.8 (7.6 to 8.0); 2,025 |
+| Digests | 1.0 (1.0 to 1.3); 5 | 3.4 (3.1 to 4.1); 20 | 4.8 (4.4 to 4.8); 16 |
+| Loads | 0.7 (0.6 to 0.8); 41 | 0.7 (0.6 to 0.9); 40 | 0.8 (0.8 to 1.0); 51 |
+| Queries' statements | 2.6 (2.4 to 2.7); 189 | 3.9 (3.5 to 4.6); 247 | 4.3 (3.4 to 5.1); 234 |
+
+So the checks of definitions, shards and dictionaries add nothing measurable to this mix. At 110 queries/s, one run each of the first two builds had 1.2 and 4.6 s for digests, and 7.4 and 15.7 s for 336 and 804 statements.
+A copy serves no query until its digests arrive, and the statements in its place slow the digests down. At 130 queries/s, `e9865b4a` never completed its copy of `shipments`, and hashed one version of its part up to four times.
+
+| Cause | Change |
+|---|---|
+| Each load of a range hashed the whole part, and so did each refresh: 5 million rows for the 50,000 that were held | A part is divided only for a whole table, or if the held rows cost more to load than the part does to hash |
+| A retry after the merge of a small part hashed the large one again | Divisions last across attempts |
+| A whole table was discarded if its timeout passed while it caught up with a mutation | It is committed in the state that it has read, and a refresh catches up |
+| A digest ran on one thread | It has the profile's threads. Four took 142 ms instead of about 420 on idle cores |
+
+**Cost.** These runs show no gain. With 32 threads on 6 busy cores, a digest of `shipments` took about half as much CPU again, and no less time. One run with the changes at 110 queries/s collapsed in its warm-up.
+On 32 cores, ClickHouse took 5.5 ms per query after 6.5 for `a0b53600`, but in another series of runs. No proof has changed.
+
+| Rejected | Reason |
+|---|---|
+| Undoing the pieces | Loading the part took 1.1 to 1.8 s, and up to 5.5 s under load |
+| Dividing only for whole tables | Ranges grew to 1.3 million rows, and were loaded after each mutation |
+| A digest of each column's `groupArrayState` | 300 ms instead of 435, but stable only on one thread |
+| `groupConcat` | 1,155 ms |
+
+**Recreate ClickHouse's tables before each run.** The writers restore their rows by inserting them again. A second run on the same sandbox then mutates only a small part, and computes no digest. The runs on 4 cores above shared a sandbox, so they may be affected.
+
+**Tests.** `ClickHousePieceTest` and `PartDivisionTest`. None for the threads, or for the rate, which needs 32 free cores.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.TableState;
@@ -27,16 +26,7 @@ import org.junit.jupiter.api.Timeout;
 /** COPY660: a part is divided once, and only if the copy holds enough of its rows. */
 @Timeout(300)
 final class PartDivisionTest {
-  private static final Table TABLE =
-      new Table(
-          "b",
-          "s",
-          "t",
-          List.of(new TableColumn("id", Type.BIGINT, false)),
-          List.of(),
-          List.of(),
-          null);
-
+  private static final Table TABLE = RepeatedRunTest.TABLE;
   private static final List<Long> PART = List.of(1L, 2L, 11L);
   private static final List<Long> MUTATED_PART = List.of(1L, 3L, 11L);
   private static final Region LOW_RANGE = new Region(0, 0, 9);

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RepeatedRunTest {
   private static final long BYTE_LIMIT = 16 << 20;
   private static final BitSet ALL_COLUMNS = BitSet.valueOf(new long[] {1});
-  private static final Table TABLE =
+  static final Table TABLE =
       new Table(
           "b",
           "s",

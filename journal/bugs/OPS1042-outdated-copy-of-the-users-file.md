@@ -1,4 +1,4 @@
-# OPS1042: the import of an outdated copy of the users file undid a revocation
+# OPS1042 and OPS1192: the import of an outdated copy of the users file undid a revocation
 
 **Found by.** Independent testing of the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause.** An import compared a file only with the latest import, so an earlier version counted as an edit.
 
-**Fix.** `ReplacedEntries` records a digest of each entry that an import replaces. A file that has such an entry again is ambiguous, so its import is refused, unless the entry only revokes. The warning and the manual say to copy the imported file. Cost: a grant that an import has revoked can be given again only with a command. Imports of earlier releases recorded no digests, and an outdated entry with a further edit counts as an edit.
+**Failed attempt.** Recording a digest of each entry that an import replaces, and refusing its return unless it only revokes. That also refused every intended second grant, which two test classes make, and missed imports from before an upgrade (OPS1192).
 
-**Test.** `OutdatedUsersFileTest.importsARevocationButNotTheFileBeforeIt`.
+**Fix.** The content cannot tell an outdated copy from an intended return, but the modification time can: an import with edits is refused if its file is older than the last imported one. The warning and the manual say to copy the imported file. An outdated copy that was saved or copied later counts as intended; the import then prints each entry that it changes.
+
+**Test.** `OutdatedUsersFileTest.refusesACopyFromBeforeARevocationUntilItIsSavedAgain`.

@@ -6,6 +6,6 @@
 
 **Cause.** ClickHouse applies an `indexHint` to the key of the table below without the conversion. `TablePruning` withheld hints only from columns that a view's text computes.
 
-**Fix.** A column is also hidden from pruning if a relation below has it with another type. The aspect `LAYOUT` includes the columns' types, and a query of a derived relation verifies it for each MergeTree table below. Cost: such a column prunes nothing, also if an unrelated table of the view has its name with another type. A query of a derived relation reads one more row of `system.tables` per table, and is planned again after an `ADD COLUMN` below.
+**Fix.** A column is also hidden from pruning if the relation, or one below it, converts its type (`ConvertedColumns`). The aspect `LAYOUT` includes the columns' types, and a query of a derived relation verifies it for each MergeTree table below. Cost: such a column prunes nothing. A query of a derived relation reads one more row of `system.tables` per table, and is planned again after an `ADD COLUMN` below.
 
 **Test.** `ClickHouseConvertedColumnTest`.

@@ -13,6 +13,7 @@ import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.store.CatalogSection;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.catalog.store.CatalogTransaction;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,6 +45,10 @@ record AccountCatalog(
   static final CatalogSection<EntryDigests> IMPORTS =
       new CatalogSection<>("imports", EntryDigests.class, 8 << 20);
   static final String IMPORT_KEY = "users_file";
+
+  /** Under {@link #IMPORT_KEY}, the latest modification time of an imported file. */
+  static final CatalogSection<Instant> IMPORT_TIMES =
+      new CatalogSection<>("import_times", Instant.class, 1 << 10);
 
   /** The names of removed accounts that a users file may still have, by account id. */
   static final CatalogSection<String> REMOVED_ACCOUNTS =

@@ -99,7 +99,7 @@ final class AccountImporter {
           return;
         }
       }
-      UsersImport founding = prepareImport(file, true, members);
+      UsersImport founding = prepareImport(file, null, true, members);
       store.commitChanges(
           transaction -> {
             if (AccountCatalog.read(transaction).importedFile() == null) {
@@ -113,9 +113,10 @@ final class AccountImporter {
   }
 
   /** Commits the edits of {@code file}, and returns a report for the operator. */
-  List<String> importFile(UsersFile file, boolean isAdopting, CommandRevision revision) {
+  List<String> importFile(
+      UsersFile file, @Nullable Instant modifiedAt, boolean isAdopting, CommandRevision revision) {
     store.requireWritable(AccountCatalog.ACCOUNTS);
-    UsersImport change = prepareImport(file, isAdopting, gatherMembers());
+    UsersImport change = prepareImport(file, modifiedAt, isAdopting, gatherMembers());
     List<String> lines = new ArrayList<>();
     revision.commitChanges(
         store,
@@ -203,7 +204,8 @@ final class AccountImporter {
         : null;
   }
 
-  private UsersImport prepareImport(UsersFile file, boolean isAdopting, List<MemberUsers> members) {
+  private UsersImport prepareImport(
+      UsersFile file, @Nullable Instant modifiedAt, boolean isAdopting, List<MemberUsers> members) {
     Set<String> ldapNames = new TreeSet<>();
     members.forEach(member -> ldapNames.addAll(member.ldapNames()));
     listViews().stream()
@@ -215,7 +217,7 @@ final class AccountImporter {
       ldapNames.clear();
     }
     ldapNames.removeAll(Sets.union(file.users().keySet(), source.getCatalog().accounts().keySet()));
-    return new UsersImport(file, isAdopting, members, ldap.findAccounts(ldapNames));
+    return new UsersImport(file, modifiedAt, isAdopting, members, ldap.findAccounts(ldapNames));
   }
 
   /** Any member can be the only one that knows of a user, or of the reuse of a name. */

@@ -12,6 +12,7 @@ import dev.shunter.configuration.ConnectionOptions;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.peers.Json;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +26,8 @@ sealed interface AccountRequest {
 
   record ChangeAccounts(AccountChange change) implements AccountRequest {}
 
-  record ImportFile(UsersFile file, boolean isAdopting) implements AccountRequest {}
+  record ImportFile(UsersFile file, @Nullable Instant modifiedAt, boolean isAdopting)
+      implements AccountRequest {}
 
   record AdoptRecords(String userName) implements AccountRequest {}
 
@@ -87,8 +89,7 @@ sealed interface AccountRequest {
       List<String> lines = List.of();
       switch (this) {
         case ChangeAccounts(AccountChange change) -> accounts.commitChange(change, revision);
-        case ImportFile(UsersFile file, boolean isAdopting) ->
-            lines = accounts.importFile(file, isAdopting, revision);
+        case ImportFile request -> lines = accounts.importFile(request, revision);
         case AdoptRecords(String userName) -> accounts.adoptRecords(userName, revision);
         case ListAccounts() -> lines = accounts.describeAccounts();
       }

@@ -132,11 +132,12 @@ public final class AccountService implements AutoCloseable {
         .toList();
   }
 
-  List<String> importFile(UsersFile file, boolean isAdopting, CommandRevision revision) {
+  List<String> importFile(AccountRequest.ImportFile request, CommandRevision revision) {
     versionBarrier.run();
     revision.requireCurrent(store);
     importer.importFoundingFile();
-    return importer.importFile(file, isAdopting, revision);
+    return importer.importFile(
+        request.file(), request.modifiedAt(), request.isAdopting(), revision);
   }
 
   void adoptRecords(String userName, CommandRevision revision) {

@@ -1,5 +1,6 @@
 package dev.shunter.access.account;
 
+import com.google.common.collect.Comparators;
 import dev.shunter.access.AccountChange;
 import dev.shunter.access.ListEdit;
 import dev.shunter.access.UsersFile;
@@ -11,7 +12,9 @@ import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +129,11 @@ public final class UserCommand {
                   "Gives each user the views and queries that store only its name, unless a planner knows that they are an earlier account's.")
           boolean isAdopting)
       throws IOException {
-    new AccountRequest.ImportFile(UsersFile.read(file), isAdopting)
+    UsersFile content = UsersFile.read(file);
+    // A time in the future would make every later file outdated.
+    Instant modifiedAt =
+        Comparators.min(Files.getLastModifiedTime(file).toInstant(), Instant.now());
+    new AccountRequest.ImportFile(content, modifiedAt, isAdopting)
         .sendTo(connection)
         .forEach(specification.commandLine().getOut()::println);
   }

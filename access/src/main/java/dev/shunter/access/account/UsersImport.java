@@ -17,16 +17,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One import of a users file. It applies the entries that were edited since the previous import, so
  * an old file undoes no command.
  *
+ * @param modifiedAt of the file; null for a founding import, and from an earlier release
  * @param isAdopting whether hand-written and LDAP accounts get the records of their names
  * @param ldapAccounts the LDAP users that the members serve, or that views name
  */
 record UsersImport(
-    UsersFile file, boolean isAdopting, List<MemberUsers> members, List<LdapAccount> ldapAccounts) {
+    UsersFile file,
+    @Nullable Instant modifiedAt,
+    boolean isAdopting,
+    List<MemberUsers> members,
+    List<LdapAccount> ldapAccounts) {
 
   /** Adds the import to {@code transaction}, and returns a line for each changed entry. */
   List<String> writeChanges(CatalogTransaction transaction) {
@@ -54,13 +60,15 @@ record UsersImport(
         .forEach(
             (name, account) ->
                 problems.addAll(findAccountProblems(name, account, catalog, labels, removedIds)));
-    Sets.intersection(
-            ReplacedEntries.findOutdatedLabels(accounts, file.roles(), transaction), labels)
-        .forEach(
-            label ->
-                problems.add(
-                    "the file may have an outdated copy of %s, which a later import has replaced: copy the entry from the file that was imported last, and use a command if the change is intended"
-                        .formatted(label)));
+    Instant lastModifiedAt =
+        transaction.getEntries(AccountCatalog.IMPORT_TIMES).get(AccountCatalog.IMPORT_KEY);
+    boolean isOutdated =
+        modifiedAt != null && lastModifiedAt != null && modifiedAt.isBefore(lastModifiedAt);
+    if (isOutdated && !labels.isEmpty()) {
+      problems.add(
+          "the file is older than the last imported one (%s, %s), so it may be an outdated copy that would undo the changes of %s: replace it with that file, or save it again if that is intended"
+              .formatted(modifiedAt, lastModifiedAt, String.join(", ", labels)));
+    }
     // The file of an earlier release can have a user and a role of one name.
     if (catalog.importedFile() != null) {
       problems.addAll(findNewSharedNames(catalog, labels));
@@ -97,7 +105,9 @@ record UsersImport(
       catalog.addLdapAccount(account, transaction);
       writeAdoption(transaction, account.name(), account.formatId());
     }
-    ReplacedEntries.recordImport(imported, edited, transaction);
+    if (modifiedAt != null && !isOutdated) {
+      transaction.putEntry(AccountCatalog.IMPORT_TIMES, AccountCatalog.IMPORT_KEY, modifiedAt);
+    }
     transaction.putEntry(AccountCatalog.IMPORTS, AccountCatalog.IMPORT_KEY, edited);
     changedLabels.forEach(label -> transaction.removeEntry(AccountCatalog.CHANGED_ENTRIES, label));
     if (members.stream().allMatch(MemberUsers::recordsChangedEntries)) {

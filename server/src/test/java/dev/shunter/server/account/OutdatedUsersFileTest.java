@@ -6,41 +6,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.server.TestNode;
+import dev.shunter.testing.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A users file that returns to an earlier content. */
 class OutdatedUsersFileTest {
   @TempDir Path directory;
 
-  /** OPS1042. Another planner's copy of the file still has the grant. */
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "[analysts]}  | [analysts], grants: [hr]}        | user \"ana\"",
-        "[analysts]}  | [analysts], administrator: true} | user \"ana\"",
-        "sales.orders | sales.orders, hr                 | role \"analysts\""
-      })
-  void importsARevocationButNotTheFileBeforeIt(String text, String replacement, String label)
-      throws Exception {
+  /** OPS1042 and OPS1192. Another planner's copy of the file still has the grant. */
+  @Test
+  void refusesACopyFromBeforeARevocationUntilItIsSavedAgain() throws Exception {
     try (TestNode node = new TestNode(directory)) {
+      Path copy = importRevocation(node);
       String listing = node.runCommands("user list");
-      String grantingFile = BASE_USERS.replace(text, replacement);
-      node.writeUsers(grantingFile);
-      assertThat(node.importUsers()).contains("changed " + label);
-      node.writeUsers(BASE_USERS);
-      assertThat(node.importUsers()).contains("changed " + label);
 
-      node.writeUsers(grantingFile);
-
-      assertThatThrownBy(node::importUsers).hasMessageContaining("an outdated copy of " + label);
+      assertThatThrownBy(() -> node.runCommands("user import " + copy))
+          .hasMessageContainingAll("an outdated copy", "role \"analysts\"");
       assertThat(node.runCommands("user list")).isEqualTo(listing);
+
+      Files.writeString(copy, BASE_USERS);
+      assertThat(node.runCommands("user import " + copy)).contains("changed role \"analysts\"");
     }
+  }
+
+  /** Returns a copy of the file from before the revocation. */
+  private Path importRevocation(TestNode node) throws IOException {
+    Path copy = Files.writeString(directory.resolve("copy.yaml"), BASE_USERS);
+    Files.setLastModifiedTime(copy, FileTime.from(Instant.now().minusSeconds(60)));
+    node.writeUsers(BASE_USERS.replace("sales.orders, ", ""));
+    assertThat(node.importUsers()).contains("changed role \"analysts\"");
+    return copy;
   }
 
   /** OPS1043. */
@@ -48,16 +50,34 @@ class OutdatedUsersFileTest {
   void reportsTheRemovalOfAGrantThatACommandHasMade() throws Exception {
     try (TestNode node = new TestNode(directory);
         Connection administrator = node.connect("admin")) {
-      node.writeUsers(BASE_USERS.replace("[analysts]}", "[analysts], grants: [hr]}"));
-      node.runCommands("user alter ana --grant hr");
-      runSql(administrator, "SELECT pg_reload_conf()");
+      removeMirroredGrant(node, administrator);
 
-      node.writeUsers(BASE_USERS);
-
-      assertThatThrownBy(() -> runSql(administrator, "SELECT pg_reload_conf()"))
-          .hasMessageContaining("the edits of user \"ana\" have no effect");
       assertThat(node.importUsers()).contains("user \"ana\" differs from the file");
     }
+  }
+
+  @Test
+  @KnownBug(id = "OPS1191", symptom = "second reload")
+  void keepsReportingTheRemovalOfAGrantThatACommandHasMade() throws Exception {
+    try (TestNode node = new TestNode(directory);
+        Connection administrator = node.connect("admin")) {
+      removeMirroredGrant(node, administrator);
+
+      assertThatThrownBy(() -> runSql(administrator, "SELECT pg_reload_conf()"), "second reload")
+          .hasMessageContaining("have no effect");
+    }
+  }
+
+  private static void removeMirroredGrant(TestNode node, Connection administrator)
+      throws Exception {
+    node.writeUsers(BASE_USERS.replace("[analysts]}", "[analysts], grants: [hr]}"));
+    node.runCommands("user alter ana --grant hr");
+    runSql(administrator, "SELECT pg_reload_conf()");
+
+    node.writeUsers(BASE_USERS);
+
+    assertThatThrownBy(() -> runSql(administrator, "SELECT pg_reload_conf()"))
+        .hasMessageContaining("the edits of user \"ana\" have no effect");
   }
 
   /** OPS1044. */

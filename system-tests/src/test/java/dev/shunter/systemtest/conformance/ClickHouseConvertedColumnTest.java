@@ -44,6 +44,21 @@ final class ClickHouseConvertedColumnTest extends ClickHouseClusterFixture {
     }
   }
 
+  /** QRY1171. The view fails a statement that reads all orders. */
+  @Test
+  void prunesByAColumnWhoseNameAnotherTableHasWithAnotherType() throws Exception {
+    executeOn(
+        0,
+        "CREATE TABLE @.orders (id Int64, customer_id Int32) ORDER BY id AS SELECT number, 1 FROM numbers(1000000)",
+        "CREATE TABLE @.customers (id Int32) ORDER BY id AS SELECT 1",
+        "CREATE VIEW @.known AS SELECT id FROM @.orders WHERE customer_id IN (SELECT id FROM @.customers) SETTINGS max_rows_to_read = 500000");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRows("SELECT id FROM known WHERE id = 12345")).containsExactly("12345");
+      assertThatThrownBy(() -> own.readRows("SELECT sum(id) FROM known"))
+          .hasMessageContaining("TOO_MANY_ROWS");
+    }
+  }
+
   /** QRY1022. */
   @Test
   void detectsOtherTypesOnAShard() throws Exception {

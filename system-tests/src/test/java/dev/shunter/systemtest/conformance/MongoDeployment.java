@@ -129,7 +129,7 @@ final class MongoDeployment implements AutoCloseable {
         Commands.createCommand(
             EngineInstaller.createDefault().installMongoDb(),
             List.of("--dbpath", Files.createDirectory(directory.resolve("data"))),
-            List.of("--wiredTigerCacheSizeGB", "0.25", "--setParameter", "enableTestCommands=1"),
+            List.of("--wiredTigerCacheSizeGB", "1", "--setParameter", "enableTestCommands=1"),
             List.of(options)));
   }
 

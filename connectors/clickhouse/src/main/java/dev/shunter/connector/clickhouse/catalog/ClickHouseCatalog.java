@@ -168,11 +168,13 @@ public final class ClickHouseCatalog {
                 : definition.name().formatSql(),
             definition.engine());
     Set<String> inexactKeyColumns = new HashSet<>();
-    Map<String, String> types = new HashMap<>();
+    Map<String, NativeType> types = new HashMap<>();
+    Map<String, String> typeNames = new HashMap<>();
     for (Row row : columns) {
       String column = row.getString(1);
       NativeType type = NativeType.parse(row.getString(2));
-      types.put(column, row.getString(2));
+      types.put(column, type);
+      typeNames.put(column, row.getString(2));
       List<String> keys = definition.listKeyExpressions(column);
       boolean keysPreserveOrder =
           definition.isMergeTree()
@@ -214,6 +216,7 @@ public final class ClickHouseCatalog {
                 inexactKeyColumns.isEmpty(),
                 TablePruning.analyzeRelation(
                     types,
+                    ConvertedColumns.findColumns(definition, typeNames, resolver),
                     resolver.listDependencies(definition),
                     sources.needsTextIndexes(definition, accesses),
                     resolver.overridesScanSettings(definition),

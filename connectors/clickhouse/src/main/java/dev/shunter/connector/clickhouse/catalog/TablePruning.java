@@ -56,12 +56,13 @@ public record TablePruning(
       Pattern.compile("U?Int\\d+|Date.*|Decimal|Bool|(Fixed)?String|Enum\\d+|UUID|IPv\\d");
 
   /**
-   * @param columns the name of each column's type
+   * @param convertedColumns see {@link ConvertedColumns}
    * @param dependencies the relation and all tables and views below it; null if one is unknown
    * @param serverIndexNames stands in for the indexes of unknown tables
    */
   static TablePruning analyzeRelation(
-      Map<String, String> columns,
+      Map<String, NativeType> columns,
+      Set<String> convertedColumns,
       @Nullable List<TableDefinition> dependencies,
       boolean needsTextIndexes,
       boolean overridesSettings,
@@ -81,17 +82,10 @@ public record TablePruning(
     }
     List<TableDefinition> tables =
         dependencies.stream().filter(TableDefinition::isMergeTree).toList();
-    Set<String> inexactColumns = new HashSet<>();
+    Set<String> inexactColumns = new HashSet<>(convertedColumns);
     Set<String> nonKeyColumns = new HashSet<>();
     columns.forEach(
-        (column, typeName) -> {
-          NativeType type = NativeType.parse(typeName);
-          // ClickHouse applies a condition to a table's key, or on a shard, before a conversion.
-          if (dependencies.stream()
-              .skip(1)
-              .anyMatch(input -> input.hasOtherType(column, typeName))) {
-            inexactColumns.add(column);
-          }
+        (column, type) -> {
           // A renamed or computed column can stand for any expression over any table.
           if ((!tables.isEmpty()
                   && dependencies.stream().anyMatch(relation -> relation.mayCompute(column)))

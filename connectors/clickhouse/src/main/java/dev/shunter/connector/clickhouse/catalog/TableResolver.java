@@ -1,13 +1,16 @@
 package dev.shunter.connector.clickhouse.catalog;
 
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteName;
 import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable.RowMerging;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.ServerSettings;
 import dev.shunter.connector.clickhouse.snapshot.Source;
+import dev.shunter.connector.clickhouse.snapshot.Source.Definition.Aspect;
 import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.error.SqlException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -496,6 +499,32 @@ final class TableResolver {
                   .anyMatch(row -> pattern.matcher(row.getString(0)).find()));
     } catch (BackendUnavailableException _) {
       return lateResult;
+    }
+  }
+
+  /**
+   * Tests whether the query of {@code view} is known to yield {@code column} as {@code typeName}.
+   *
+   * @param dependencies those whose column types decide the result
+   */
+  boolean hasResultType(
+      TableDefinition view, String column, String typeName, List<TableDefinition> dependencies) {
+    String query =
+        "SELECT toString(toTypeName(groupArray(tuple(%s))) = toTypeName(groupArray(tuple(defaultValueOfTypeName(%s))))) FROM (%s) WHERE 0"
+            .formatted(quoteName(column), quoteText(typeName), view.query());
+    List<String> layouts =
+        dependencies.stream()
+            .map(input -> input.createSource(Aspect.LAYOUT).fingerprint())
+            .toList();
+    try {
+      return runProbe(
+          view,
+          query + layouts,
+          () ->
+              client.queryTextsIfGranted(query, 1).stream()
+                  .anyMatch(row -> row.getString(0).equals("1")));
+    } catch (SqlException _) {
+      return false;
     }
   }
 

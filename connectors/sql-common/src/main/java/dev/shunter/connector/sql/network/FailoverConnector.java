@@ -122,6 +122,11 @@ public abstract class FailoverConnector implements Connector {
   }
 
   @Override
+  public void verifyRowsRetained(Table table, String snapshotId) {
+    getConnector().verifyRowsRetained(table, snapshotId);
+  }
+
+  @Override
   public @Nullable InferredSchema findInferredSchema() {
     return inferredSchema;
   }

@@ -1,0 +1,46 @@
+package dev.shunter.connector.clickhouse.catalog;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the columns that a relation converts from another type. ClickHouse applies an index hint to
+ * the key of the table below without that conversion.
+ */
+final class ConvertedColumns {
+  private ConvertedColumns() {}
+
+  /**
+   * @param typeNames by column of {@code relation}
+   */
+  static Set<String> findColumns(
+      TableDefinition relation, Map<String, String> typeNames, TableResolver resolver) {
+    if (!(resolver.listDependencies(relation) instanceof List<TableDefinition> dependencies)) {
+      return typeNames.keySet();
+    }
+    return typeNames.entrySet().stream()
+        .filter(column -> isConverted(column.getKey(), column.getValue(), dependencies, resolver))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** Only its query's result type shows from which of its tables a view takes {@code column}. */
+  private static boolean isConverted(
+      String column, String typeName, List<TableDefinition> dependencies, TableResolver resolver) {
+    if (dependencies.stream().skip(1).noneMatch(input -> input.hasOtherType(column, typeName))) {
+      return false;
+    }
+    return dependencies.stream()
+        .filter(reader -> reader.isView() || TableResolver.isForwarding(reader))
+        .filter(reader -> reader.hasColumn(column))
+        .anyMatch(
+            reader ->
+                reader.hasOtherType(column, typeName)
+                    || (reader.isView()
+                        ? !resolver.hasResultType(reader, column, typeName, dependencies)
+                        : resolver.listTargets(reader).stream()
+                            .anyMatch(target -> target.hasOtherType(column, typeName))));
+  }
+}

@@ -107,7 +107,7 @@ class EarlierNamesTest {
     LocalUsers local = LocalUsers.create(loaded, EarlierNames.read(directory));
     var member = new MemberUsers("planner1", local.digests(), local.names(), List.of(), true);
     store.commitChanges(
-        new UsersImport(imported, isAdopting, List.of(member), List.of())::writeChanges);
+        new UsersImport(imported, null, isAdopting, List.of(member), List.of())::writeChanges);
     return new UserDirectory(AccountCatalog.read(store).createAccountSet(), null, _ -> null)
         .resolveOwner("ana", false, viewTime);
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Relations that convert a column of the tables below them to another type. */
 final class ClickHouseConvertedColumnTest extends ClickHouseClusterFixture {
@@ -41,6 +43,21 @@ final class ClickHouseConvertedColumnTest extends ClickHouseClusterFixture {
       executeOn(0, "EXCHANGE TABLES @.scans AND @.migrated");
 
       assertCountAfterDiscovery(own, "recent" + LAST_SECOND);
+    }
+  }
+
+  /** COPY1250. Midnight in that zone is on the previous day in UTC. */
+  @ParameterizedTest
+  @ValueSource(strings = {"LEFT JOIN @.sales USING day", "NATURAL LEFT JOIN @.sales"})
+  void filtersTheCommonTypeOfAJoinColumn(String join) throws Exception {
+    executeOn(
+        0,
+        "CREATE TABLE @.targets (day Date, target Int32) ORDER BY day AS SELECT '2025-01-30', 10",
+        "CREATE TABLE @.sales (day DateTime('Asia/Kolkata')) ORDER BY day",
+        "CREATE VIEW @.report AS SELECT day, target FROM @.targets " + join);
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRows("SELECT target FROM report WHERE day = '2025-01-30 00:00+05:30'"))
+          .containsExactly("10");
     }
   }
 

@@ -1,8 +1,10 @@
 package dev.shunter.connector.clickhouse.catalog;
 
+import dev.shunter.connector.clickhouse.format.NativeType;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -10,6 +12,9 @@ import java.util.stream.Collectors;
  * the key of the table below without that conversion.
  */
 final class ConvertedColumns {
+  /** ClickHouse stores the list of a view's USING clause in parentheses. */
+  private static final Pattern USING_LIST = Pattern.compile(" USING \\(((?:[^)`]++|`[^`]*`)*)");
+
   private ConvertedColumns() {}
 
   /**
@@ -39,8 +44,20 @@ final class ConvertedColumns {
             reader ->
                 reader.hasOtherType(column, typeName)
                     || (reader.isView()
-                        ? !resolver.hasResultType(reader, column, typeName, dependencies)
+                        ? mayJoinUsing(reader, column)
+                            || !resolver.hasResultType(reader, column, typeName, dependencies)
                         : resolver.listTargets(reader).stream()
                             .anyMatch(target -> target.hasOtherType(column, typeName))));
+  }
+
+  /** Such a join converts {@code column} to the common type of its inputs. */
+  private static boolean mayJoinUsing(TableDefinition view, String column) {
+    return view.query().contains(" NATURAL ")
+        || USING_LIST
+            .matcher(view.query())
+            .results()
+            .flatMap(list -> NativeType.splitArguments(list.group(1)).stream())
+            .map(TableDefinition::unquoteName)
+            .anyMatch(column::equals);
   }
 }

@@ -146,7 +146,10 @@ public final class SystemFunctions {
         (session, arguments) -> {
           beginAdministration(session, "reset_primary");
           session.recordIrreversibleEffect();
-          return session.getServices().backends().resetPrimary(getArgument(arguments, 0));
+          return session
+              .getServices()
+              .primaryResets()
+              .resetPrimary(getArgument(arguments, 0), session::addWarning);
         });
     define(
         volatiles,

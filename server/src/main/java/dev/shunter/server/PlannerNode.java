@@ -11,6 +11,7 @@ import dev.shunter.catalog.ViewColumnCache;
 import dev.shunter.catalog.backend.BackendRegistry;
 import dev.shunter.catalog.backend.ClusterState;
 import dev.shunter.catalog.backend.LeaseExchange;
+import dev.shunter.catalog.backend.PrimaryResets;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
@@ -276,6 +277,7 @@ public final class PlannerNode implements AutoCloseable {
         executor,
         engine,
         new ClusterQueries(cluster, nodeName, own(new NodeQueries(root, engine))),
+        new PrimaryResets(cluster, nodeName, backends),
         meters);
   }
 

@@ -214,8 +214,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
    * longer has {@code failover_hosts}, deletes its record and returns an empty string.
    */
   public String resetPrimary(String name) {
-    if (backends.get(name) instanceof ManagedBackend managed
-        && managed.backend.getConnector() instanceof PrimaryTrackingConnector connector) {
+    if (findTrackingConnector(name) instanceof PrimaryTrackingConnector connector) {
       var reset =
           CompletableFuture.supplyAsync(connector::resetPrimary, Thread::startVirtualThread);
       waitInStatement(reset);
@@ -231,6 +230,13 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     throw new SqlException(
         SqlState.UNDEFINED_OBJECT,
         "\"%s\" is not a PostgreSQL backend with failover_hosts".formatted(name));
+  }
+
+  @Nullable PrimaryTrackingConnector findTrackingConnector(String name) {
+    return backends.get(name) instanceof ManagedBackend managed
+            && managed.backend.getConnector() instanceof PrimaryTrackingConnector connector
+        ? connector
+        : null;
   }
 
   /**

@@ -57,4 +57,12 @@ public interface PrimaryTrackingConnector extends Connector {
    * @throws dev.shunter.core.error.SqlException and changes nothing, if there are none or several
    */
   String resetPrimary();
+
+  /**
+   * Repeats another planner's {@link #resetPrimary}, which returned {@code host}. An engine with
+   * roles fails and changes nothing if it finds another primary.
+   */
+  default String repeatReset(String host) {
+    return resetPrimary();
+  }
 }

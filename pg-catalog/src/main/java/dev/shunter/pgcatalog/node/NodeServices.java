@@ -4,6 +4,7 @@ import dev.shunter.access.account.AccountService;
 import dev.shunter.access.reload.LiveConfiguration;
 import dev.shunter.catalog.ViewColumnCache;
 import dev.shunter.catalog.backend.BackendRegistry;
+import dev.shunter.catalog.backend.PrimaryResets;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.engine.QueryEngine;
@@ -28,4 +29,5 @@ public record NodeServices(
     QueryExecutor executor,
     QueryEngine engine,
     ClusterQueries queries,
+    PrimaryResets primaryResets,
     PrometheusMeterRegistry meters) {}

@@ -217,7 +217,20 @@ class ViewAnalysisFailureTest {
     var viewColumns = new ViewColumnCache(SystemFunctions.createRegistry());
     var services =
         new NodeServices(
-            null, null, null, null, null, null, null, null, viewColumns, null, null, null, null);
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            viewColumns,
+            null,
+            null,
+            null,
+            null,
+            null);
     return Reflection.newProxy(
         SessionContext.class,
         (proxy, method, arguments) ->

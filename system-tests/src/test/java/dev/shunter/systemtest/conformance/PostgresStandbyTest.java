@@ -193,6 +193,13 @@ final class PostgresStandbyTest {
       assertConflict(() -> readBalance(second));
       assertConflict(() -> createHarness(servers.primary, servers.standby));
 
+      // OPS1045
+      String stoppedHost =
+          "127.0.0.1:" + (isCopyValid ? servers.primary : servers.standby).getPort();
+      assertThatThrownBy(
+              () -> ((PrimaryTrackingConnector) second.getConnector()).repeatReset(stoppedHost))
+          .hasMessageContaining("is not the primary");
+
       assertThat(resetPrimary(first)).isEqualTo("127.0.0.1:" + valid.getPort());
 
       assertThat(readBalance(second)).isEqualTo(isCopyValid ? "3" : "1");

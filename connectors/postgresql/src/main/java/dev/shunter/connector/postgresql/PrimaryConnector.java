@@ -76,6 +76,15 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
 
   @Override
   public String resetPrimary() {
+    return resetRecord(null);
+  }
+
+  @Override
+  public String repeatReset(String host) {
+    return resetRecord(host);
+  }
+
+  private String resetRecord(@Nullable String expectedHost) {
     synchronized (primaryRecord) {
       primaryRecord.changePrimaries(
           recorded -> {
@@ -85,6 +94,12 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
                   SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                   "backend \"%s\" must have exactly one running primary: %s"
                       .formatted(backendName, roles.describeRoles()));
+            }
+            if (expectedHost != null && roles.findPrimary(expectedHost) == null) {
+              throw new SqlException(
+                  SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                  "%s is not the primary of backend \"%s\": %s"
+                      .formatted(expectedHost, backendName, roles.describeRoles()));
             }
             LOGGER.warn(
                 "Backend {} resets its primary from {} to {}",

@@ -24,6 +24,7 @@ import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.Nodes;
+import dev.shunter.sql.algebra.NumberBounds;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.ViewBarriers;
 import java.util.ArrayList;
@@ -50,21 +51,26 @@ final class AggregateOverflows {
       return plan;
     }
     PlanNode lifted = ProjectionLifter.liftProjections(new ColumnPruner(false).pruneColumns(plan));
-    PlanNode rewritten = rewriteNode(lifted, false, factory);
+    PlanNode rewritten = rewriteNode(lifted, false, NumberBounds.createFor(lifted), factory);
     return rewritten.equals(lifted) ? plan : ProjectionLifter.liftProjections(rewritten);
   }
 
-  private static PlanNode rewriteNode(PlanNode plan, boolean isInView, PlanFactory factory) {
+  private static PlanNode rewriteNode(
+      PlanNode plan, boolean isInView, NumberBounds bounds, PlanFactory factory) {
     PlanNode node =
         Plans.mapChildren(
-            plan, child -> rewriteNode(child, isInView || ViewBarriers.isBarrier(plan), factory));
+            plan,
+            child -> rewriteNode(child, isInView || ViewBarriers.isBarrier(plan), bounds, factory));
     return isInView && node instanceof Aggregate aggregate && aggregate.input() instanceof Project p
-        ? rewriteAggregate(aggregate, Nodes.getDefinitions(p), factory)
+        ? rewriteAggregate(aggregate, Nodes.getDefinitions(p), bounds, factory)
         : node;
   }
 
   private static PlanNode rewriteAggregate(
-      Aggregate aggregate, Map<Column, Expression> definitions, PlanFactory factory) {
+      Aggregate aggregate,
+      Map<Column, Expression> definitions,
+      NumberBounds bounds,
+      PlanFactory factory) {
     List<Assignment> arguments = new ArrayList<>();
     List<AggregateCall> calls = new ArrayList<>();
     List<Assignment> results = new ArrayList<>();
@@ -72,7 +78,7 @@ final class AggregateOverflows {
       if (!canDeferOverflow(call)
           || !(definitions.get(call.arguments().getFirst()) instanceof Expression argument)
           || ExpressionProperties.getFailureMode(argument) == FailureMode.NEVER
-          || TotalExpressions.isTotalWithoutPatterns(argument)
+          || TotalExpressions.isTotalWithoutPatterns(argument, bounds)
           || ExpressionProperties.isVolatile(argument)) {
         calls.add(call);
         continue;

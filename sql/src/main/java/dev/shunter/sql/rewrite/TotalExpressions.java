@@ -75,10 +75,9 @@ final class TotalExpressions {
         : expression;
   }
 
-  /** As {@link #isTotal}, but trusts declared precisions, and no pattern match. */
-  static boolean isTotalWithoutPatterns(Expression expression) {
-    return !Expressions.containsMatch(
-        expression, node -> !isTotalNode(node, NumberBounds.DECLARED));
+  /** As {@link #isTotal}, but counts every pattern match as able to fail. */
+  static boolean isTotalWithoutPatterns(Expression expression, NumberBounds bounds) {
+    return !Expressions.containsMatch(expression, node -> !isTotalNode(node, bounds));
   }
 
   /** Tests whether every error of {@code expression} is among {@code Laziness.OVERFLOW_STATES}. */

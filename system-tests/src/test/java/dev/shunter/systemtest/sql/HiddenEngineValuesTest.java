@@ -197,6 +197,23 @@ class HiddenEngineValuesTest {
     }
   }
 
+  /** QRY1173. */
+  @Test
+  void defersTheOverflowOfAHiddenDecimalInAnAggregate() throws SQLException {
+    try (Connection viewer = ViewReader.openConnection(sandbox);
+        Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      replaceView(
+          administrator,
+          "id, total",
+          "(SELECT id, sum(amount::numeric(6, 2)) AS total FROM warehouse.totals GROUP BY id HAVING max(team) = 1) sums");
+      String query = "SELECT total FROM reports.probed WHERE id = ";
+      assertThat(readOutcome(viewer, query + 1)).isEqualTo("[[75.00]]");
+      assertThat(readOutcome(viewer, query + 9)).isEqualTo(readOutcome(viewer, query + 8));
+      assertThat(readOutcome(administrator, "SELECT barrier FROM shunter.views"))
+          .isEqualTo("[[open]]");
+    }
+  }
+
   /** USER130. The parameter 1e90 fits no decimal type of ClickHouse. */
   @ParameterizedTest
   @ValueSource(

@@ -12,8 +12,11 @@ import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.testing.KnownBug;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,6 +26,8 @@ import org.junit.jupiter.api.Test;
 final class PostgresSilentPlannerTest {
   private static final Duration PAST_IDLE_TIMEOUT =
       Duration.ofMillis(TransactionHeartbeat.IDLE_TIMEOUT_MILLIS).plusSeconds(2);
+  private static final Duration PAST_HEARTBEAT = Duration.ofSeconds(3);
+  private static final String SYNC = "S\0\0\0\4";
 
   private static PostgresFixture server;
 
@@ -63,10 +68,58 @@ final class PostgresSilentPlannerTest {
       query.readRows(session);
 
       // Each request ends with a Sync. Only the server's error passes.
-      proxy.setInterceptor(chunk -> !chunk.contains("S\0\0\0\4"));
+      proxy.setInterceptor(chunk -> !chunk.contains(SYNC));
 
       assertThatThrownBy(() -> query.readRows(session))
           .isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
+  /** OPS1190. */
+  @Test
+  void returnsACompleteResultOfASessionThatEndsDuringAHeartbeat() throws Exception {
+    try (CuttingProxy proxy = createProxy();
+        ConnectorHarness harness =
+            server.createHarness(Map.of("port", proxy.getPort())).discoverTables();
+        BackendSession session = harness.openSession(true, 1)) {
+      var heartbeat = new CompletableFuture<Boolean>();
+      List<Integer> rowCounts = new ArrayList<>();
+
+      harness
+          .prepareQuery("SELECT id FROM small")
+          .executeIn(
+              session,
+              1,
+              batch -> {
+                proxy.setInterceptor(chunk -> !(chunk.equals(SYNC) && heartbeat.complete(true)));
+                heartbeat.orTimeout(60, TimeUnit.SECONDS).join();
+                terminateTransactions();
+                rowCounts.add(batch.rowCount());
+              });
+
+      assertThat(rowCounts).containsExactly(1);
+    }
+  }
+
+  /** OPS1190. A heartbeat to the terminated session resets the connection. */
+  @Test
+  void reportsTheServersErrorAtTheNextStatement() throws Exception {
+    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables();
+        BackendSession session = harness.openSession(true, 1)) {
+      BoundFragment query = harness.prepareQuery("SELECT id FROM small");
+      query.executeIn(
+          session,
+          1,
+          _ -> {
+            terminateTransactions();
+            Uninterruptibles.sleepUninterruptibly(PAST_HEARTBEAT);
+          });
+
+      // After an idle second, the check for blocked DDL finds the session's end first.
+      assertThatThrownBy(() -> query.readRows(session))
+          .satisfiesAnyOf(
+              error -> assertThat(error).hasMessageContaining("due to administrator command"),
+              error -> assertThat(error).isInstanceOf(SnapshotChangedException.class));
     }
   }
 
@@ -97,6 +150,16 @@ final class PostgresSilentPlannerTest {
       } finally {
         resumption.complete(true);
       }
+    }
+  }
+
+  private static void terminateTransactions() {
+    try {
+      server.executeStatement(
+          "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"
+              + " WHERE state = 'idle in transaction'");
+    } catch (SQLException exception) {
+      throw new IllegalStateException(exception);
     }
   }
 

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -106,15 +105,17 @@ final class WireConnection extends BackendConnection {
   private final SequencedMap<String, Object> verifiedVersions =
       new LinkedHashMap<>(16, 0.75f, true);
 
-  private final AtomicInteger pendingSyncCount = new AtomicInteger();
-
   /** Keeps {@link #sendSyncIf} from splitting a pipeline. */
   private final Object outputLock = new Object();
+
+  /** The Syncs of {@link #sendSyncIf} since the last pipeline. Guarded by {@code outputLock}. */
+  private int trailingSyncCount;
 
   private MessageReader reader = new MessageReader(InputStream.nullInputStream());
   private OutputStream output = OutputStream.nullOutputStream();
   private volatile byte @Nullable [] cancelKey;
   private int serverMajorVersion;
+  private int pendingSyncCount;
   private int statementCount;
   private int timeoutMillis;
   private String timeZone = "";
@@ -247,7 +248,7 @@ final class WireConnection extends BackendConnection {
   /** A pooler discards its server connection if the client leaves before the last response. */
   @Override
   protected void closeGracefully() {
-    if (!isPooler || pendingSyncCount.get() == 0) {
+    if (!isPooler || pendingSyncCount == 0) {
       close();
       return;
     }
@@ -442,23 +443,48 @@ final class WireConnection extends BackendConnection {
     queueSync();
     requestByteCount = writer.getByteCount();
     synchronized (outputLock) {
-      writer.flushTo(output);
+      boolean followsSync = trailingSyncCount > 0;
+      pendingSyncCount += trailingSyncCount;
+      trailingSyncCount = 0;
+      try {
+        writer.flushTo(output);
+      } catch (IOException failure) {
+        // A Sync to a terminated session resets the connection, but the server's error is unread.
+        throw followsSync ? readFinalError(failure) : failure;
+      }
     }
   }
 
-  /** Sends a Sync between two pipelines, if {@code condition} holds. Callable from any thread. */
+  /** Returns the first unread error of a broken connection, or else {@code writeFailure}. */
+  private IOException readFinalError(IOException writeFailure) {
+    try {
+      while (true) {
+        if (reader.readMessage() == 'E') {
+          return reader.readError();
+        }
+      }
+    } catch (IOException _) {
+      return writeFailure;
+    }
+  }
+
+  /**
+   * Sends a Sync between two pipelines, if {@code condition} holds. Its response is read with the
+   * next pipeline's, so it cannot fail a complete result. Callable from any thread.
+   */
   void sendSyncIf(BooleanSupplier condition) throws IOException {
     synchronized (outputLock) {
       if (condition.getAsBoolean()) {
         MessageWriter sync = new MessageWriter();
-        writeSync(sync);
+        sync.beginMessage('S').endMessage();
+        trailingSyncCount++;
         sync.flushTo(output);
       }
     }
   }
 
   void readResults() throws IOException {
-    while (pendingSyncCount.get() > 0) {
+    while (pendingSyncCount > 0) {
       switch (reader.readMessage()) {
         case 'D' -> {
           if (isPooler) {
@@ -471,7 +497,7 @@ final class WireConnection extends BackendConnection {
         }
         case 'T' -> pendingResults.getFirst().orElseThrow().checkDescription(reader);
         case 'C' -> pendingResults.removeFirst().ifPresent(ResultReader::finishResult);
-        case 'Z' -> pendingSyncCount.decrementAndGet();
+        case 'Z' -> pendingSyncCount--;
         case 'E' -> {
           ServerErrorException error = reader.readError();
           if (isPreemption(error)) {
@@ -509,7 +535,7 @@ final class WireConnection extends BackendConnection {
     if (isCancelling && !isResultComplete() && findCanceller() instanceof Canceller canceller) {
       canceller.sendRequest();
     }
-    while (pendingSyncCount.get() > 0) {
+    while (pendingSyncCount > 0) {
       char type = reader.readMessage();
       if (type == 'E' && !isCancelling) {
         throw reader.readError();
@@ -517,9 +543,7 @@ final class WireConnection extends BackendConnection {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new SocketTimeoutException("the statement is still running");
       }
-      if (type == 'Z') {
-        pendingSyncCount.decrementAndGet();
-      }
+      pendingSyncCount -= type == 'Z' ? 1 : 0;
     }
     pendingResults.clear();
     setReadTimeout(0);
@@ -544,12 +568,8 @@ final class WireConnection extends BackendConnection {
   }
 
   private void queueSync() {
-    writeSync(writer);
-  }
-
-  private void writeSync(MessageWriter target) {
-    target.beginMessage('S').endMessage();
-    pendingSyncCount.incrementAndGet();
+    writer.beginMessage('S').endMessage();
+    pendingSyncCount++;
   }
 
   private String registerStatement(StatementKey key) {

@@ -27,10 +27,12 @@ public final class BatchCoalescer implements BatchSink {
     pendingBatches.add(batch);
     pendingRowCount += batch.rowCount();
     seenRowCount += batch.rowCount();
-    pendingByteCount += batch.estimateByteCount();
-    if (pendingByteCount >= Batch.TARGET_BYTE_COUNT
-        || pendingRowCount
-            >= Math.min(Batch.TARGET_ROW_COUNT, seenRowCount / SEEN_ROWS_PER_PENDING_ROW)) {
+    boolean hasEnoughRows =
+        pendingRowCount
+            >= Math.min(Batch.TARGET_ROW_COUNT, seenRowCount / SEEN_ROWS_PER_PENDING_ROW);
+    // The estimate reads each element of an array, which an apply can repeat in every batch.
+    pendingByteCount += hasEnoughRows ? 0 : batch.estimateByteCount();
+    if (hasEnoughRows || pendingByteCount >= Batch.TARGET_BYTE_COUNT) {
       flushBatches();
     }
   }

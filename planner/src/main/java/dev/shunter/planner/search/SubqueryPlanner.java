@@ -1,10 +1,12 @@
 package dev.shunter.planner.search;
 
+import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Apply;
 import dev.shunter.core.plan.PlanNode.Recursion;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.planner.estimation.WorkCounter;
 import dev.shunter.planner.graph.Block;
 import dev.shunter.planner.graph.LateralJoin;
@@ -16,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Places a relation that is not a scan, by searching or rebuilding the blocks inside it. */
@@ -81,7 +84,20 @@ final class SubqueryPlanner {
     draft.penalty +=
         subquery.penalty()
             + context.preference.getStepPenalty(step, draft.parent.readSet() == 0, 0, false);
-    return new Part(step.groupSet(), subquery.node(), subquery.readyNanos());
+    PlanNode rows =
+        relation.node() instanceof Apply
+            ? removeUnusedArrays(subquery.node(), draft)
+            : subquery.node();
+    return new Part(step.groupSet(), rows, subquery.readyNanos());
+  }
+
+  /** An apply repeats its left row, such as an array of all keys, in each row that it finds. */
+  private PlanNode removeUnusedArrays(PlanNode rows, StepDraft draft) {
+    Set<Column> retained = draft.collectNeededColumns(block.graph(), draft.step.groupSet());
+    rows.columns().stream()
+        .filter(column -> column.type().kind() != TypeKind.ARRAY)
+        .forEach(retained::add);
+    return Operators.retainColumns(rows, retained);
   }
 
   private @Nullable Part placeLateralJoin(

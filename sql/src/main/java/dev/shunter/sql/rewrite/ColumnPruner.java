@@ -24,6 +24,7 @@ import dev.shunter.core.plan.PlanNode.Values;
 import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.PlanNode.With;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.sql.algebra.ColumnMapper;
 import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
@@ -209,7 +210,12 @@ final class ColumnPruner {
                     with.relationId(),
                     reference.columns(),
                     reference.columnIndexes().stream().map(kept::indexOf).toList()));
-    return new With(with.relationId(), definition, renumbered);
+    // The body is planned for all its columns, and a late read repeats its keys' array in each row.
+    List<Column> outputs =
+        renumbered.columns().stream()
+            .filter(column -> required.contains(column) || column.type().kind() != TypeKind.ARRAY)
+            .toList();
+    return new With(with.relationId(), definition, Plans.selectColumns(renumbered, outputs));
   }
 
   private static List<Integer> findKept(List<Column> columns, Set<Column> required) {

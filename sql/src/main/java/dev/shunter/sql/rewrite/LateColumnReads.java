@@ -324,12 +324,17 @@ final class LateColumnReads {
     }
     List<Column> keys = calls.stream().map(call -> call.arguments().getFirst()).toList();
     PlanNode distinctKeys = new Aggregate(Nodes.addColumns(input, nullTests), keys, List.of());
-    // Only one key may vary within a scan: arrays of two would also match hidden combinations.
-    groupingKeys.remove(
-        groupingKeys.stream()
-            .filter(key -> !key.type().equals(Type.BOOLEAN))
-            .findFirst()
-            .orElse(groupingKeys.getFirst()));
+    if (batchesLookups) {
+      // The excluded rows are no secret, and a scan for each group could be one for each row.
+      groupingKeys.clear();
+    } else {
+      // Only one key may vary within a scan: arrays of two would also match hidden combinations.
+      groupingKeys.remove(
+          groupingKeys.stream()
+              .filter(key -> !key.type().equals(Type.BOOLEAN))
+              .findFirst()
+              .orElse(groupingKeys.getFirst()));
+    }
     return createApply(
         JoinKind.INNER,
         new Aggregate(distinctKeys, groupingKeys, calls),

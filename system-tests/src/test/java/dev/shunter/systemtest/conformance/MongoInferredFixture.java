@@ -9,6 +9,7 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Indexes;
 import dev.shunter.sandbox.Sandbox;
+import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
@@ -34,14 +35,13 @@ abstract class MongoInferredFixture {
 
   @BeforeAll
   void startSandbox() {
-    sandbox =
-        Sandbox.up(
-            MongoDeployment.createSandboxOptions()
-                .plannerCount(1)
-                .plannerJavaOptions("-Xmx512m")
-                .build());
+    sandbox = Sandbox.up(createSandboxOptions().build());
     client = ((MongoDbServer) sandbox.getBackendServer(BACKEND)).openClient();
     getCollection("quotes").insertOne(Document.parse("{amount: NumberDecimal('10.5')}"));
+  }
+
+  SandboxOptions.Builder createSandboxOptions() {
+    return MongoDeployment.createSandboxOptions().plannerCount(1).plannerJavaOptions("-Xmx512m");
   }
 
   @AfterAll

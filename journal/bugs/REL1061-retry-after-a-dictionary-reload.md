@@ -6,3 +6,4 @@
 A query that spans that instant runs again if another of its tables has changed too. With such a span, 6 of 6 sessions had a conflict; none of 6 that began after it had one.
 
 **Fix.** None in the product: the answer is right, and nothing shows whether a second reload has occurred. The test starts after that second, with the same assertions.
+Some queries now wait for the end of that second ([REL1210](REL1210-two-reloads-in-one-second.md)).

@@ -61,7 +61,7 @@
     </searching_read_only>
     <with_constant_counters>
       <password/><profile>default</profile>
-      <grants><query>GRANT SELECT ON database*.*, SELECT ON system.events, SELECT ON system.processes</query></grants>
+      <grants><query>GRANT SELECT, dictGet ON database*.*, SELECT ON system.events, SELECT ON system.processes, SELECT ON system.dictionaries</query></grants>
       <databases><system>
         <events><filter>event NOT IN ('OtherQueryTimeMicroseconds', 'MutationTotalParts', 'Merge')</filter></events>
         <processes><filter>query_kind = 'Select'</filter></processes>

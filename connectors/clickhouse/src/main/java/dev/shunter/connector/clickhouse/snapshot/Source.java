@@ -239,17 +239,30 @@ public sealed interface Source {
   }
 
   /**
-   * A dictionary in memory, which only a reload changes. The time of a reload has whole seconds,
-   * and only a statement can cause two within one second. Such a statement raises a counter.
+   * A dictionary in memory, which only a reload changes. The time of a reload has whole seconds, so
+   * within that second the revision also has the counter that a SYSTEM statement raises at its end.
+   * It is unique while such a statement runs, or if the lifetime allows a periodic reload at once.
    */
   record LoadedDictionary(TableName name) implements Tracked {
+    private static final String UNIQUE_PREFIX = "unique ";
+
+    /** Tests whether no other reading can equal {@code token}, even without a reload. */
+    static boolean isUnique(ChangeToken token) {
+      return token.revision().startsWith(UNIQUE_PREFIX);
+    }
+
     @Override
     public String formatTokenQuery(Stream<String> rowKeys) {
       return """
-          '', toString((uuid, toUnixTimestamp(last_successful_update_time), element_count,
-              if(last_successful_update_time >= now(),
-                  (SELECT sum(value) FROM system.events WHERE event = 'OtherQueryTimeMicroseconds'), 0))),
+          '', if(last_successful_update_time >= now()
+                  AND ((SELECT count() FROM system.processes WHERE query_kind = 'System') > 0
+                      OR (lifetime_min = 0 AND lifetime_max > 0)),
+              concat('%s', toString(rand64())),
+              toString((uuid, toUnixTimestamp(last_successful_update_time), element_count,
+                  if(last_successful_update_time >= now(),
+                      (SELECT sum(value) FROM system.events WHERE event = 'OtherQueryTimeMicroseconds'), 0)))),
           '', toInt64(0)"""
+              .formatted(UNIQUE_PREFIX)
           + formatFromClause();
     }
 

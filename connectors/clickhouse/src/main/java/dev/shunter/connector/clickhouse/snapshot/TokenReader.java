@@ -1,5 +1,8 @@
 package dev.shunter.connector.clickhouse.snapshot;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
@@ -28,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TokenReader {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration RELOAD_TIME_RESOLUTION = Duration.ofSeconds(1);
+  private static final long RELOAD_POLL_MILLIS = 20;
 
   /** The older analyzer plans a query of system tables in a fifth less time. */
   private static final Map<String, String> SYSTEM_TABLE_SETTINGS = Map.of("enable_analyzer", "0");
@@ -137,9 +142,20 @@ public final class TokenReader {
     Set<Tracked> sources = new HashSet<>(ownSources);
     sources.addAll(queue.sources);
     queue.sources.removeAll(sources);
-    long startNanos = System.nanoTime();
-    for (Map<Tracked, ChangeToken> tokens : runQueries(createQueries(sources), runner).values()) {
-      tokens.forEach((source, token) -> recordReading(source, token, startNanos));
+    long firstStartNanos = System.nanoTime();
+    while (true) {
+      long startNanos = System.nanoTime();
+      Map<Tracked, ChangeToken> tokens = new HashMap<>();
+      runQueries(createQueries(sources), runner).values().forEach(tokens::putAll);
+      // A dictionary's token becomes comparable once the second of its reload has ended.
+      if (startNanos - firstStartNanos > RELOAD_TIME_RESOLUTION.toNanos()
+          || !(ownSources.getFirst() instanceof Source.LoadedDictionary dictionary)
+          || !Source.LoadedDictionary.isUnique(requireNonNull(tokens.get(dictionary)))) {
+        tokens.forEach((source, token) -> recordReading(source, token, startNanos));
+        return;
+      }
+      runner.waitFor(
+          new CompletableFuture<>().completeOnTimeout(true, RELOAD_POLL_MILLIS, MILLISECONDS));
     }
   }
 

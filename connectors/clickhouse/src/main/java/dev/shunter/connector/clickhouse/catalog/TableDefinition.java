@@ -285,6 +285,10 @@ record TableDefinition(
     return engine.equals("Distributed") && !isTableFunction();
   }
 
+  boolean readsMongoDb() {
+    return engine.equals("MongoDB") || (!isView() && createStatement.contains(") AS mongodb("));
+  }
+
   boolean isMergeTree() {
     return engine.endsWith("MergeTree");
   }

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param overridesSettings whether a shard or a view may override the settings that disable all of
  *     these
  * @param convertsShardColumns whether a shard would evaluate expressions on other types
+ * @param readsMongoDb whether an engine would let MongoDB evaluate conditions and orders, on other
+ *     values than those that it returns; only those of a view's own query reach it through the view
  * @param ignoredIndexNames the skipping indexes that only their names can disable
  */
 public record TablePruning(
@@ -32,6 +34,7 @@ public record TablePruning(
     boolean readsParts,
     boolean overridesSettings,
     boolean convertsShardColumns,
+    boolean readsMongoDb,
     List<String> ignoredIndexNames) {
   private static final String COLUMN = "(?:\\w+|`[^`]*`)";
 
@@ -78,6 +81,7 @@ public record TablePruning(
           true,
           overridesSettings,
           convertsShardColumns,
+          false,
           serverIndexNames.get());
     }
     List<TableDefinition> tables =
@@ -108,6 +112,8 @@ public record TablePruning(
         !tables.isEmpty(),
         overridesSettings,
         convertsShardColumns,
+        !dependencies.getFirst().isView()
+            && dependencies.stream().anyMatch(TableDefinition::readsMongoDb),
         needsTextIndexes || overridesSettings ? listIgnorableIndexNames(tables) : List.of());
   }
 

@@ -151,13 +151,14 @@ public final class ScanTranslator {
 
   /**
    * Tests whether the scan must be below a LIMIT, which keeps every condition, order and aggregate
-   * from skipping indexes and projections. A sample need not be exact.
+   * from skipping indexes, projections and MongoDB. A sample need not be exact.
    */
   private boolean needsIndexBarrier(Scan scan) {
     TablePruning pruning = getHandle(scan.table()).pruning();
     boolean usesIndexes =
         pruning.hasIndexes() && (!settings.canDisableIndexes() || pruning.overridesSettings());
-    return (usesIndexes || pruning.needsTextIndexes()) && sampleCondition == null;
+    return (usesIndexes || pruning.needsTextIndexes() || pruning.readsMongoDb())
+        && sampleCondition == null;
   }
 
   /**

@@ -1,0 +1,69 @@
+package dev.shunter.systemtest.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * QRY1023. The engine returns a default for a missing field and converts other types, but lets
+ * MongoDB filter and sort the stored values.
+ */
+final class ClickHouseMongoEngineTest extends ClickHouseFixture {
+  private final MongoDeployment deployment = new MongoDeployment();
+
+  @BeforeAll
+  void createTables() throws Exception {
+    MongoDeployment.Server server = deployment.startServer();
+    server.insertDocuments(
+        "people",
+        "{id: 1, n: 5, s: 'b'}",
+        "{id: 2, s: 7}",
+        "{id: 3, n: -1, s: 'a'}",
+        "{id: 4, n: 9}");
+    String arguments = "'%s%s', 'people'".formatted(server.getUri(), MongoDeployment.DATABASE);
+    createDatabase(
+        "CREATE TABLE @.people (id Int32, n Int32, s String) ENGINE = MongoDB(%s)"
+            .formatted(arguments),
+        "CREATE TABLE @.called AS mongodb(%s, 'id Int32, n Int32, s String')".formatted(arguments),
+        "CREATE TABLE @.merged (id Int32, n Int32, s String) ENGINE = Merge('@', '^people$')",
+        "CREATE VIEW @.viewed AS SELECT * FROM @.people",
+        "CREATE TABLE @.amounts ORDER BY n AS SELECT toInt32(0) AS n");
+  }
+
+  @AfterAll
+  void stopMongoDb() {
+    deployment.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT * FROM %s WHERE id = 1; 1|5|b
+          SELECT count(*) FROM %s; 4
+          SELECT id FROM %s WHERE n = 0; 2
+          SELECT id FROM %s WHERE s = '7'; 2
+          SELECT id FROM %s WHERE n + 1 = 10 LIMIT 1; 4
+          SELECT id FROM %s ORDER BY n LIMIT 1; 3
+          SELECT sum(n) FROM %s WHERE id > 1; 8
+          SELECT id FROM %s JOIN amounts USING (n); 2
+          """)
+  void evaluatesAQueryOnTheReturnedValues(String template, String expectedRow) {
+    for (String user : List.of("default", "exact_read_only")) {
+      try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+        for (String relation : List.of("people", "called", "merged", "viewed")) {
+          assertThat(own.readRows(template.formatted(relation)))
+              .as("%s as %s", relation, user)
+              .containsExactly(expectedRow);
+        }
+      }
+    }
+  }
+}

@@ -24,3 +24,11 @@ The runs did not alternate with the old code, so they do not isolate the fix's e
 No deterministic test shows a fault of the queue. In `SimulatedSite`, at 300 queries/s with 1 to 30% of the warm speed for 5 to 35 s after a recovery,
 no query took longer than the cold phase, and only the phase of 35 s had refusals. That model has no learned costs, so one hypothesis is untested:
 a statement whose cold execution took a second counts as five and yields to smaller ones, so its backlog drains nearly serially.
+
+**Traced in `Neo4jWriterTest` without the plugin.** On a cold server the first aggregates outlast their timeout, so nearly all of the 48 waiting queries start their fallback, a scan of 60,000 nodes.
+They then end one after another, about 0.4 s apart on saturated cores. On four cores, the last query took 10.3 s beside a busy loop per core, and reached the timeout of 20 s beside a build and other test classes.
+The same queries on the warm server took 2.4 s beside the busy loops.
+
+**Fix of that cause.** No such scan fits between two commits, but each query found that out for itself. A fallback that fails with 40001 now ends the planner's other runs of the same statements, and is not chosen for 2 s.
+On four cores beside four busy loops, the cold round took 21.1 s with 19 timeouts in one run without the change, and 10.3 and 7.1 s in two runs with it.
+Cost: another run of that fallback might have succeeded; its query returns to the best-known plan. The test is `FallbackConflictTest`. The runs at 300 queries/s were not repeated.

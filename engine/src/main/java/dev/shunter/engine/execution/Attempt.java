@@ -165,7 +165,7 @@ public final class Attempt {
       } catch (SqlException error) {
         if (error.getState() == SqlState.QUERY_CANCELED
             || sequence == null
-            || !sequence.tryRecoverFromFailure()) {
+            || !sequence.tryRecoverFromFailure(error.getState())) {
           throw error;
         }
         startNextStep(sequence);

@@ -3,6 +3,7 @@ package dev.shunter.planner.fallback;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
 import dev.shunter.model.PlanSample;
@@ -189,6 +190,9 @@ public final class PlanSequence {
 
   /** Chooses the next step if the running one is due. May search for a plan. */
   public void checkTimeout(Progress progress) {
+    if (tryEndConflictingFallback()) {
+      return;
+    }
     shortenUnconfirmedTimeout(progress);
     if (getRemainingNanos(progress) > 0) {
       if (getLowerBoundNanos() == 0
@@ -226,8 +230,11 @@ public final class PlanSequence {
     scheduleFallback(progress, fallback);
   }
 
-  /** Returns whether another step follows the running one, which has failed. */
-  public synchronized boolean tryRecoverFromFailure() {
+  /** Returns whether another step follows the running one, which has failed with {@code state}. */
+  public synchronized boolean tryRecoverFromFailure(SqlState state) {
+    if (step.isFallback && state == SqlState.SERIALIZATION_FAILURE) {
+      timeouts.recordConflict(step.plan, startNanos, clock.getAsLong());
+    }
     if (step.isFallback && schedule.isFallbackRunning()) {
       scheduleRetry();
     }
@@ -343,6 +350,7 @@ public final class PlanSequence {
     Predicate<PhysicalPlan> isEligible =
         plan ->
             !excludedPlanIds.contains(plan.getPlanId())
+                && !timeouts.hasConflict(plan, clock.getAsLong())
                 && (hasLateOperator || !timeouts.hasTimedOutOperator(plan, clock.getAsLong()))
                 && (ownTimeoutCount > 1 || !wasReplacedAfterTimeout(plan));
     try {
@@ -412,6 +420,19 @@ public final class PlanSequence {
     excludedPlanIds.add(getStep().plan.getPlanId());
     excludedPlanIds.add(progress.plan.getPlanId());
     return findFallback(lateStatements, excludedPlanIds, (double) progress.executionNanos);
+  }
+
+  /** Otherwise each waiting query would run the whole fallback, only to fail in the same way. */
+  private synchronized boolean tryEndConflictingFallback() {
+    boolean hasConflict =
+        !hasEnded
+            && nextStep == null
+            && schedule.isFallbackRunning()
+            && timeouts.hasConflict(step.plan, clock.getAsLong());
+    if (hasConflict) {
+      scheduleRetry();
+    }
+    return hasConflict;
   }
 
   private void endOverdueFallback(Progress progress) {

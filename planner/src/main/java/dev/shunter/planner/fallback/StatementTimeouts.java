@@ -15,6 +15,9 @@ import java.util.OptionalLong;
 public final class StatementTimeouts {
   private final RecentTimeouts timeouts = new RecentTimeouts();
 
+  /** The fallbacks that could not read one snapshot, by their statements. */
+  private final RecentTimeouts conflicts = new RecentTimeouts();
+
   void recordCompletion(Statement statement, long nowNanos) {
     listKeys(statement).forEach(key -> timeouts.recordCompletion(key, nowNanos));
   }
@@ -66,6 +69,7 @@ public final class StatementTimeouts {
   void recordFallback(PhysicalPlan plan, boolean hasCompleted, long runStartNanos, long nowNanos) {
     if (hasCompleted) {
       timeouts.recordCompletion(plan.getCentralWork().shape(), nowNanos);
+      conflicts.recordCompletion(hashStatements(plan), nowNanos);
     } else {
       timeouts.recordTimeout(plan.getCentralWork().shape(), runStartNanos, nowNanos);
     }
@@ -82,6 +86,20 @@ public final class StatementTimeouts {
 
   boolean hasFallbackFailed(PhysicalPlan plan, long nowNanos) {
     return timeouts.countTimeouts(plan.getCentralWork().shape(), nowNanos) > 0;
+  }
+
+  void recordConflict(PhysicalPlan fallback, long startNanos, long nowNanos) {
+    conflicts.recordTimeout(hashStatements(fallback), startNanos, nowNanos);
+  }
+
+  boolean hasConflict(PhysicalPlan fallback, long nowNanos) {
+    return conflicts.countTimeouts(hashStatements(fallback), nowNanos) > 0;
+  }
+
+  private static long hashStatements(PhysicalPlan plan) {
+    return plan.getStatements().stream()
+        .mapToLong(statement -> listKeys(statement).getFirst())
+        .reduce(0, Hashes::combine);
   }
 
   private static List<Long> listKeys(Statement statement) {

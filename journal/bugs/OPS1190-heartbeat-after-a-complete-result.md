@@ -8,6 +8,7 @@
 
 **Fix.** The responses to heartbeats are read with the next pipeline. A heartbeat to an ended session resets the connection, so that pipeline's write fails; it then reports the server's unread error, which decides whether the query is repeated.
 
-**Limit.** That reset also discards any part of a result that is still in the server's socket buffer. The query then fails or is repeated, as if the session had ended a moment earlier.
+**Limits.** A query that still has a statement to send is repeated, as in c60665fa. Which of two statements gets the connection first varies between runs.
+The reset also discards any part of a result that is still in the server's socket buffer. The query then fails or is repeated, as if the session had ended a moment earlier.
 
 **Tests.** `PostgresSilentPlannerTest.returnsACompleteResultOfASessionThatEndsDuringAHeartbeat` and `reportsTheServersErrorAtTheNextStatement`.

@@ -16,4 +16,6 @@ With several join columns and no key, or with a composite key, there was also on
 
 **Cost.** The single scan also decodes an excluded row if each of its values occurs in some remaining row, and HV004 then stands. A view must not reveal such a row, so it keeps its scan per combination.
 
+**Open.** With 900,000 remaining MongoDB documents, the query got HV004 after 26 s (one run); the cause was not examined.
+
 **Tests.** `MongoLateReadTest`.

@@ -6,6 +6,8 @@
 
 **Cause.** The join converts the column inside the view's query, whose result type therefore equals the view's. The index hint reached the `Date` key, as in [QRY1024](QRY1024-converted-key-column.md).
 
-**Fix.** A column that has another type in a table below also counts as converted if a view names it in `USING`, or has a natural join. Cost: it prunes nothing, also where the conversion is lossless.
+**Fix.** A `DateTime` column that has another type in a table below also counts as converted if a view mentions it in `USING`, or has a natural join. Cost: it prunes nothing.
 
-**Test.** `ClickHouseConvertedColumnTest.filtersTheCommonTypeOfAJoinColumn`.
+**Faults of the first fix,** from its independent testing. COPY1251: it compared whole elements of the list, and missed `USING (day AS at)`. COPY1252: it applied to all types, so a join of `Int32` with `Int64` read the whole table; integer, decimal, string and enum pairs gave right answers with the hint.
+
+**Test.** `ClickHouseConvertedColumnTest.filtersTheCommonTypeOfAJoinColumn` and `prunesByAColumnWhoseNameAnotherTableHasWithAnotherType`.

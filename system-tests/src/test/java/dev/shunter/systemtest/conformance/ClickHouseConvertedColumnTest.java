@@ -46,14 +46,20 @@ final class ClickHouseConvertedColumnTest extends ClickHouseClusterFixture {
     }
   }
 
-  /** COPY1250. Midnight in that zone is on the previous day in UTC. */
+  /** COPY1250 and COPY1251. Midnight in that zone is on the previous day in UTC. */
   @ParameterizedTest
-  @ValueSource(strings = {"LEFT JOIN @.sales USING day", "NATURAL LEFT JOIN @.sales"})
+  @ValueSource(
+      strings = {
+        "LEFT JOIN @.sales USING day",
+        "LEFT JOIN @.sales USING ((day))",
+        "LEFT JOIN @.sales USING (day AS at)",
+        "NATURAL LEFT JOIN @.sales"
+      })
   void filtersTheCommonTypeOfAJoinColumn(String join) throws Exception {
     executeOn(
         0,
         "CREATE TABLE @.targets (day Date, target Int32) ORDER BY day AS SELECT '2025-01-30', 10",
-        "CREATE TABLE @.sales (day DateTime('Asia/Kolkata')) ORDER BY day",
+        "CREATE TABLE @.sales (day DateTime('Asia/Kolkata'), at DateTime('Asia/Kolkata')) ORDER BY day",
         "CREATE VIEW @.report AS SELECT day, target FROM @.targets " + join);
     try (ConnectorHarness own = createHarness(Map.of())) {
       assertThat(own.readRows("SELECT target FROM report WHERE day = '2025-01-30 00:00+05:30'"))
@@ -61,14 +67,21 @@ final class ClickHouseConvertedColumnTest extends ClickHouseClusterFixture {
     }
   }
 
-  /** QRY1171. The view fails a statement that reads all orders. */
-  @Test
-  void prunesByAColumnWhoseNameAnotherTableHasWithAnotherType() throws Exception {
+  /** QRY1171 and COPY1252. The view fails a statement that reads all orders. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE customer_id IN (SELECT id FROM @.customers)",
+        "LEFT JOIN @.customers USING id"
+      })
+  void prunesByAColumnWhoseNameAnotherTableHasWithAnotherType(String clause) throws Exception {
     executeOn(
         0,
         "CREATE TABLE @.orders (id Int64, customer_id Int32) ORDER BY id AS SELECT number, 1 FROM numbers(1000000)",
         "CREATE TABLE @.customers (id Int32) ORDER BY id AS SELECT 1",
-        "CREATE VIEW @.known AS SELECT id FROM @.orders WHERE customer_id IN (SELECT id FROM @.customers) SETTINGS max_rows_to_read = 500000");
+        "CREATE VIEW @.known AS SELECT id FROM @.orders "
+            + clause
+            + " SETTINGS max_rows_to_read = 500000");
     try (ConnectorHarness own = createHarness(Map.of())) {
       assertThat(own.readRows("SELECT id FROM known WHERE id = 12345")).containsExactly("12345");
       assertThatThrownBy(() -> own.readRows("SELECT sum(id) FROM known"))

@@ -13,7 +13,9 @@ import java.util.stream.Collectors;
  */
 final class ConvertedColumns {
   /** ClickHouse stores the list of a view's USING clause in parentheses. */
-  private static final Pattern USING_LIST = Pattern.compile(" USING \\(((?:[^)`]++|`[^`]*`)*)");
+  private static final Pattern USING_START = Pattern.compile(" USING \\(");
+
+  private static final Pattern IDENTIFIER = Pattern.compile(TableDefinition.IDENTIFIER);
 
   private ConvertedColumns() {}
 
@@ -44,20 +46,24 @@ final class ConvertedColumns {
             reader ->
                 reader.hasOtherType(column, typeName)
                     || (reader.isView()
-                        ? mayJoinUsing(reader, column)
+                        ? (typeName.contains("DateTime") && mayJoinUsing(reader, column))
                             || !resolver.hasResultType(reader, column, typeName, dependencies)
                         : resolver.listTargets(reader).stream()
                             .anyMatch(target -> target.hasOtherType(column, typeName))));
   }
 
-  /** Such a join converts {@code column} to the common type of its inputs. */
+  /**
+   * Such a join converts {@code column} to the common type of its inputs. That changes no value,
+   * except that a date becomes midnight in the other input's time zone.
+   */
   private static boolean mayJoinUsing(TableDefinition view, String column) {
-    return view.query().contains(" NATURAL ")
-        || USING_LIST
-            .matcher(view.query())
+    String query = view.query();
+    return query.contains(" NATURAL ")
+        || USING_START
+            .matcher(query)
             .results()
-            .flatMap(list -> NativeType.splitArguments(list.group(1)).stream())
-            .map(TableDefinition::unquoteName)
-            .anyMatch(column::equals);
+            .flatMap(start -> NativeType.splitArguments(query.substring(start.end())).stream())
+            .flatMap(element -> IDENTIFIER.matcher(element).results())
+            .anyMatch(name -> TableDefinition.unquoteName(name.group()).equals(column));
   }
 }

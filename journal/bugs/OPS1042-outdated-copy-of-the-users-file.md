@@ -10,4 +10,6 @@
 
 **Fix.** The content cannot tell an outdated copy from an intended return, but the modification time can: an import with edits is refused if its file is older than the last imported one. The warning and the manual say to copy the imported file. An outdated copy that was saved or copied later counts as intended; the import then prints each entry that it changes.
 
-**Test.** `OutdatedUsersFileTest.refusesACopyFromBeforeARevocationUntilItIsSavedAgain`.
+**Faults of that fix,** from its independent testing. OPS1193: the import of a restored, older file without edits kept the stored time, so copies of the newer file still passed; it now stores the time of the import. OPS1194: one import under a clock that was a year ahead blocked all later ones; a stored time in the planner's future is now ignored. So this check, unlike the cluster's promises, needs the hosts' clocks to agree to within the time between two edits.
+
+**Tests.** `OutdatedUsersFileTest` and `ImportTimeTest`.

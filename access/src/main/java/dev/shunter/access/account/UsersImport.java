@@ -62,8 +62,13 @@ record UsersImport(
                 problems.addAll(findAccountProblems(name, account, catalog, labels, removedIds)));
     Instant lastModifiedAt =
         transaction.getEntries(AccountCatalog.IMPORT_TIMES).get(AccountCatalog.IMPORT_KEY);
+    Instant now = Instant.now();
+    // A time in the future came from a wrong clock.
     boolean isOutdated =
-        modifiedAt != null && lastModifiedAt != null && modifiedAt.isBefore(lastModifiedAt);
+        modifiedAt != null
+            && lastModifiedAt != null
+            && modifiedAt.isBefore(lastModifiedAt)
+            && !lastModifiedAt.isAfter(now);
     if (isOutdated && !labels.isEmpty()) {
       problems.add(
           "the file is older than the last imported one (%s, %s), so it may be an outdated copy that would undo the changes of %s: replace it with that file, or save it again if that is intended"
@@ -105,8 +110,10 @@ record UsersImport(
       catalog.addLdapAccount(account, transaction);
       writeAdoption(transaction, account.name(), account.formatId());
     }
-    if (modifiedAt != null && !isOutdated) {
-      transaction.putEntry(AccountCatalog.IMPORT_TIMES, AccountCatalog.IMPORT_KEY, modifiedAt);
+    if (modifiedAt != null) {
+      // The return to an older file outdates every copy of the newer one.
+      transaction.putEntry(
+          AccountCatalog.IMPORT_TIMES, AccountCatalog.IMPORT_KEY, isOutdated ? now : modifiedAt);
     }
     transaction.putEntry(AccountCatalog.IMPORTS, AccountCatalog.IMPORT_KEY, edited);
     changedLabels.forEach(label -> transaction.removeEntry(AccountCatalog.CHANGED_ENTRIES, label));

@@ -36,6 +36,20 @@ class OutdatedUsersFileTest {
     }
   }
 
+  /** OPS1193. */
+  @Test
+  void refusesACopyFromBeforeTheImportOfARestoredFile() throws Exception {
+    try (TestNode node = new TestNode(directory)) {
+      Path restored = Files.writeString(directory.resolve("restored.yaml"), BASE_USERS);
+      Files.setLastModifiedTime(restored, FileTime.from(Instant.now().minusSeconds(60)));
+      node.writeUsers(BASE_USERS.replace("[analysts]}", "[analysts], grants: [hr]}"));
+      node.importUsers();
+      node.runCommands("user alter ana --revoke hr", "user import " + restored);
+
+      assertThatThrownBy(node::importUsers).hasMessageContaining("an outdated copy");
+    }
+  }
+
   /** Returns a copy of the file from before the revocation. */
   private Path importRevocation(TestNode node) throws IOException {
     Path copy = Files.writeString(directory.resolve("copy.yaml"), BASE_USERS);

@@ -11,10 +11,10 @@ The first estimate is 1.5 µs per row, whatever the backend and its load. So the
 The timeout cannot be removed. A backend has one load of ranges and one of a whole table at a time, so a locked table would stop the loads of all others.
 A load also holds a slot and a snapshot, and a feed's log covers only about a minute. Without it, only the load's bytes would be bounded.
 
-**Fix.** That timeout now bounds each wait: for a slot, for a division of parts, and for the next batch of rows. The whole load has the minute that was already its maximum.
+**Open. An attempt, `28682e6f`, was undone** because of the measurements below. In it, that timeout bounds each wait: for a slot, for a division of parts, and for the next batch of rows. The whole load has the minute that was already its maximum.
 `CopySource.loadParts` takes a `CancellationToken` for this. The limits of bytes, and all proofs, are unchanged.
 
-**Cost.** A slow load that delivers rows delays its backend's other loads of that kind by up to a minute. One that needs more than a minute wastes all of it on its first try.
+**The attempt's cost.** A slow load that delivers rows delays its backend's other loads of that kind by up to a minute. One that needs more than a minute wastes all of it on its first try.
 The statement of a planner that is paused during a load can last a minute in its backend.
 
 **Measured** with `bench peak --mix dispatch --seed 61 --warm-up 50 --duration 33 --connections 80`, one planner, real engines at scale 1 and the driver on 6 cores of a busy host.
@@ -40,4 +40,4 @@ With the fix, single ranges of `carrier_events` kept MongoDB's other ranges wait
 | A refresh of parts of over 30 s | The sixth failure in a row drops the copy |
 | A feed that does not reach a position within 10 s, or whose log has lost the load's position | The load fails, or the copy is dropped |
 
-**Tests.** `LoadTimeoutTest`, `FileTrackingTest.cancelsALoadThatWaitsForAResponse` and `ClickHousePartTest.abortsACancelledLoad`.
+**Tests** of the attempt: `LoadTimeoutTest`, `FileTrackingTest.cancelsALoadThatWaitsForAResponse` and `ClickHousePartTest.abortsACancelledLoad`.

@@ -33,7 +33,7 @@ One run afterwards, with such a backlog, had no 53000, and its slowest query too
   A longer one was rejected, since a really slow template would be unlimited for as long after each restart. The rule for several templates, which refused at least 12 of the 30, has since been narrowed; that was not measured.
 - **Tried:** on 4 cores, loads of copies often ended at their timeout of 5 s. With 30 s, one of three runs still collapsed, and none of three without the change did, so it was not kept.
 - **Load that creates load:** loads of ranges each hashed a mutated ClickHouse part, which [is fixed](COPY660-dispatch-mix-is-slower.md#statements-by-kind); a cold cluster was not measured afterwards.
-  A load that receives rows now [outlasts its estimate](COPY1230-load-is-discarded-despite-progress.md), but is still discarded after 60 s. That did not make 6 saturated cores settle.
+  A load that reaches its timeout still discards all its rows, after up to 60 s of a backend's time.
 - **Seen once each on 4 overloaded cores, and not traced:** a first plan that joined all shipments ran for 56 s without a fallback, and a scan of the lake got 40001 after 46 s of repeats.
 
 `ColdPoolAdmissionTest` is the expected failure for the refusals. The latency has no test, since it depends on the machine.

@@ -1,7 +1,6 @@
 package dev.shunter.core.connector;
 
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.Batch;
@@ -147,15 +146,10 @@ public interface CopySource {
    * normally only if the rows of all parts are complete. If the sink throws, the load is aborted.
    *
    * @param parts the pieces of parts from a recent {@link TableState.Parts} of the whole table
-   * @param cancellation makes the call throw promptly, even if the backend is frozen
    * @throws SnapshotChangedException if a part no longer exists
    */
   default void loadParts(
-      PlanNode fragment,
-      Set<?> parts,
-      long deadlineNanos,
-      CancellationToken cancellation,
-      BiConsumer<Object, Batch> sink) {
+      PlanNode fragment, Set<?> parts, long deadlineNanos, BiConsumer<Object, Batch> sink) {
     throw new UnsupportedOperationException("the backend has no parts");
   }
 

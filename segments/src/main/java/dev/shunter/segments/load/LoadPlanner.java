@@ -299,14 +299,13 @@ final class LoadPlanner {
             Math.min(
                 getByteLimit(table.getBackend()),
                 MINIMUM_LOAD_BYTE_LIMIT + SIZE_TOLERANCE * byteCount),
-            System.nanoTime() + LONGEST_TIMEOUT_NANOS,
-            // The estimate bounds only waits: a cancelled load would read its rows again.
-            Math.clamp(
-                Math.max(
-                    TIMEOUT_RATIO * loadNanos,
-                    (long) batch.stream().mapToDouble(Candidate::benefitNanos).sum()),
-                SHORTEST_TIMEOUT_NANOS,
-                LONGEST_TIMEOUT_NANOS)));
+            System.nanoTime()
+                + Math.clamp(
+                    Math.max(
+                        TIMEOUT_RATIO * loadNanos,
+                        (long) batch.stream().mapToDouble(Candidate::benefitNanos).sum()),
+                    SHORTEST_TIMEOUT_NANOS,
+                    LONGEST_TIMEOUT_NANOS)));
   }
 
   private long getReservedByteCount() {

@@ -243,7 +243,7 @@ final class PartCopy extends TableCopy {
     target.parts().forEach(part -> divided.replace(part, Set.of(part), Set.of(part)));
     Set<?> newParts = Set.copyOf(Sets.difference(target.parts(), divided.keySet()));
     if (!newParts.isEmpty()) {
-      long deadlineNanos = load.computeIdleDeadlineNanos();
+      long deadlineNanos = load.deadlineNanos();
       long heldRowCount =
           load.hasWholeTable()
               ? Long.MAX_VALUE

@@ -1,9 +1,7 @@
 package dev.shunter.segments.table;
 
-import com.google.common.util.concurrent.Futures;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.BackgroundMeter;
-import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PushdownRejectedException;
@@ -28,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +43,6 @@ final class SegmentReader {
   private final PlanNode fragment;
   private final Map<Destination, ChunkBuilder> builders = new HashMap<>();
   private final Map<Segment, List<VisibleRows>> chunks = new HashMap<>();
-  private final CancellationToken cancellation = new CancellationToken();
-  private volatile Future<?> timeout = Futures.immediateVoidFuture();
   private long packedByteCount;
   private long bufferedRowCount;
 
@@ -84,8 +79,7 @@ final class SegmentReader {
               () ->
                   copy.backend
                       .getCopySource()
-                      .loadParts(
-                          fragment, parts, load.deadlineNanos(), cancellation, this::addBatch));
+                      .loadParts(fragment, parts, load.deadlineNanos(), this::addBatch));
           flushBuilders();
           return chunks;
         });
@@ -100,32 +94,15 @@ final class SegmentReader {
   }
 
   private <T> T runInSlot(Supplier<T> action) {
-    return copy.backend.runLoad(
-        load.computeIdleDeadlineNanos(),
-        () -> {
-          restartTimeout();
-          try {
-            return action.get();
-          } finally {
-            timeout.cancel(false);
-          }
-        });
-  }
-
-  private void restartTimeout() {
-    timeout.cancel(false);
-    timeout =
-        Timeouts.scheduleAction(
-            () -> cancellation.cancel(SqlException.createStatementTimeout()),
-            load.computeIdleDeadlineNanos() - System.nanoTime());
+    return copy.backend.runLoad(load.deadlineNanos(), action);
   }
 
   private Map<Table, TableState> runSession(PreparedFragment prepared) {
     SessionOptions options = new SessionOptions(false, 1, load.deadlineNanos());
     try (StateSession session =
         copy.backend.getCopySource().openLoadSession(options, copy.getTable())) {
-      Consumer<SqlException> listener = _ -> session.cancel();
-      cancellation.addListener(listener);
+      Future<?> timeout =
+          Timeouts.scheduleAction(session::cancel, load.deadlineNanos() - System.nanoTime());
       try {
         BackgroundMeter.runTask(
             () ->
@@ -133,13 +110,12 @@ final class SegmentReader {
                     prepared, FragmentArguments.NONE, batch -> addBatch(null, batch)));
         return session.readStates();
       } finally {
-        cancellation.removeListener(listener);
+        timeout.cancel(false);
       }
     }
   }
 
   private synchronized void addBatch(@Nullable Object part, Batch batch) {
-    restartTimeout();
     Vector[] vectors = new Vector[copy.getKeyedTable().columns().size()];
     for (int index = 0; index < columnIndexes.size(); index++) {
       vectors[columnIndexes.get(index)] = batch.getColumn(index);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.TableState;
@@ -60,11 +59,7 @@ final class PartDivisionTest {
 
     @Override
     public void loadParts(
-        PlanNode fragment,
-        Set<?> parts,
-        long deadlineNanos,
-        CancellationToken cancellation,
-        BiConsumer<Object, Batch> sink) {
+        PlanNode fragment, Set<?> parts, long deadlineNanos, BiConsumer<Object, Batch> sink) {
       Runnable action = nextLoadAction;
       nextLoadAction = () -> {};
       action.run();

@@ -3,7 +3,6 @@ package dev.shunter.systemtest.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -120,10 +119,7 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
                   .formatted(getDatabase())));
       assertThat(own.readRows(QUERY)).containsExactly("1|1|a");
       PlanNode scan = Plans.createScan(scope.table(), List.of(0));
-      assertThatThrownBy(
-              () ->
-                  source.loadParts(
-                      scan, state.parts(), deadlineNanos, new CancellationToken(), (_, _) -> {}))
+      assertThatThrownBy(() -> source.loadParts(scan, state.parts(), deadlineNanos, (_, _) -> {}))
           .isInstanceOf(SnapshotChangedException.class);
     } finally {
       restartServer(users);

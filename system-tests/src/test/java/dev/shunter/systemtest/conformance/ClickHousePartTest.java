@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Sets;
-import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableState;
-import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.Plans;
 import java.time.Duration;
@@ -97,23 +95,6 @@ final class ClickHousePartTest extends ClickHouseFixture {
       assertThat(loadKeys(own, Sets.difference(readParts(own), earlierParts)).values())
           .map(List::size)
           .containsExactlyInAnyOrder(rowCount, 1);
-    }
-  }
-
-  /** COPY1230. */
-  @Test
-  void abortsACancelledLoad() throws Exception {
-    createDatabase(TWO_PARTITIONS);
-    try (ConnectorHarness own = createHarness(Map.of())) {
-      Set<?> parts = readParts(own);
-      var scan = Plans.createScan(own.getTable("t"), List.of(0));
-      CancellationToken cancellation = new CancellationToken();
-      cancellation.cancel(SqlException.createStatementTimeout());
-      assertThatThrownBy(
-              () ->
-                  getSource(own)
-                      .loadParts(scan, parts, createDeadline(), cancellation, (_, _) -> {}))
-          .hasMessageContaining("was cancelled");
     }
   }
 
@@ -266,7 +247,6 @@ final class ClickHousePartTest extends ClickHouseFixture {
             Plans.createScan(own.getTable("t"), List.of(0)),
             parts,
             createDeadline(),
-            new CancellationToken(),
             (part, batch) ->
                 IntStream.range(0, batch.rowCount())
                     .mapToObj(batch.getColumn(0)::getValue)

@@ -156,11 +156,7 @@ final class VersionedConnector implements Connector, CopySource {
 
   @Override
   public void loadParts(
-      PlanNode fragment,
-      Set<?> parts,
-      long deadlineNanos,
-      CancellationToken cancellation,
-      BiConsumer<Object, Batch> sink) {
+      PlanNode fragment, Set<?> parts, long deadlineNanos, BiConsumer<Object, Batch> sink) {
     for (Part part : Iterables.filter(parts, Part.class)) {
       evaluatePlan(
           fragment,

@@ -14,7 +14,6 @@ import dev.shunter.connector.clickhouse.snapshot.CutReader;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.TokenReader;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.SessionOptions;
@@ -120,15 +119,9 @@ final class ClickHouseCopySource implements CopySource {
 
   @Override
   public void loadParts(
-      PlanNode fragment,
-      Set<?> parts,
-      long deadlineNanos,
-      CancellationToken cancellation,
-      BiConsumer<Object, Batch> sink) {
+      PlanNode fragment, Set<?> parts, long deadlineNanos, BiConsumer<Object, Batch> sink) {
     Table table = FilteredScan.listScans(fragment).getFirst().scan().table();
-    PartLoader loader = createLoader(table, deadlineNanos);
-    cancellation.addListener(_ -> loader.runner().cancel());
-    loader.loadParts(fragment, parts, sink);
+    createLoader(table, deadlineNanos).loadParts(fragment, parts, sink);
   }
 
   @Override

@@ -154,16 +154,11 @@ final class LakeCopySource implements CopySource, PartRights {
 
   @Override
   public void loadParts(
-      PlanNode fragment,
-      Set<?> parts,
-      long deadlineNanos,
-      CancellationToken cancellation,
-      BiConsumer<Object, Batch> sink) {
+      PlanNode fragment, Set<?> parts, long deadlineNanos, BiConsumer<Object, Batch> sink) {
     LakeFragment scan = requireNonNull(LakeFragment.translateFragment(fragment));
     EvaluationContext context = FragmentArguments.NONE.context();
     FileFinder finder = new FileFinder(scan, scan.getPredicate().createZoneTest(context), context);
     ReadScope scope = ReadScope.createWithDeadline(deadlineNanos);
-    cancellation.addListener(scope::abort);
     try {
       for (Object part : parts) {
         DataFile file = ((FilePart) part).getFile();

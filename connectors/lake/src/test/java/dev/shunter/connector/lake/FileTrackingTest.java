@@ -94,27 +94,6 @@ final class FileTrackingTest extends MockS3Suite {
         .canReadParts(parts, earliestNanos, TableMirror.createDeadline(), cancellation);
   }
 
-  /** COPY1230. */
-  @Test
-  void cancelsALoadThatWaitsForAResponse() {
-    PlanNode scan = createScan(connector, "t");
-    Set<?> parts = new TableMirror(connector, "t").readState(null).parts();
-    MockS3Server.Pause pause = server.pauseNextResponse(true);
-    CancellationToken cancellation = new CancellationToken();
-    var load =
-        CompletableFuture.runAsync(
-            () ->
-                connector
-                    .findCopySource()
-                    .loadParts(
-                        scan, parts, TableMirror.createDeadline(), cancellation, (_, _) -> {}),
-            Thread::startVirtualThread);
-    pause.reached().join();
-    cancellation.cancel(new SqlException(SqlState.QUERY_CANCELED, "cancelled"));
-    assertThatThrownBy(load::join).hasMessageContaining("cancelled");
-    pause.released().complete(null);
-  }
-
   @Test
   void refusesToLoadAReplacedFile() throws Exception {
     PlanNode scan = createScan(connector, "t");
@@ -124,12 +103,7 @@ final class FileTrackingTest extends MockS3Suite {
             () ->
                 connector
                     .findCopySource()
-                    .loadParts(
-                        scan,
-                        parts,
-                        TableMirror.createDeadline(),
-                        new CancellationToken(),
-                        (_, _) -> {}))
+                    .loadParts(scan, parts, TableMirror.createDeadline(), (_, _) -> {}))
         .isInstanceOf(SnapshotChangedException.class);
   }
 

@@ -1,7 +1,6 @@
 package dev.shunter.connector.lake;
 
 import com.google.common.collect.Sets;
-import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.TableState;
@@ -39,7 +38,6 @@ final class TableMirror {
         scan,
         addedParts,
         createDeadline(),
-        new CancellationToken(),
         (part, batch) -> {
           for (int row = 0; row < batch.rowCount(); row++) {
             valuesByPart.get(part).add(batch.getColumn(0).getValue(row));

@@ -80,7 +80,7 @@ public final class QueryRunner {
     this.deadlineNanos = deadlineNanos;
   }
 
-  /** Creates a runner for background work, which an outage does not cancel. */
+  /** Creates a runner for background work, which no one cancels. */
   public static QueryRunner createUnattended(ClickHouseClient client, long deadlineNanos) {
     QueryRunner runner = new QueryRunner(client, 1, deadlineNanos);
     runner.readTimeoutMillis = runner.getRemainingMillis() + Endpoint.RESPONSE_TIMEOUT_MILLIS;

@@ -6,8 +6,11 @@
 
 **Cause.** The test became one test per column. That of `element_id` was dropped and the others were pushed, so no statement returned the whole row, which is what searches for other properties.
 
-**Fix.** In a statement with `*` or a whole row and an inferred table, `IS NOT NULL` of a row also passes that row to a function in the planner. `IS NULL` needs none, since a stored row always has an id.
+**Open. An attempt was undone.** In a statement with `*` or a whole row and an inferred table, `IS NOT NULL` of a row also passed that row to a function in the planner. Its independent testing found two regressions:
 
-**Cost.** Such a test transfers the rows that pass it, also for the statement's other tables.
+- QRY1270: the condition for that depended on how much of the statement was bound, so equal tests in the select list and `GROUP BY` no longer matched, and valid queries got 42803.
+- QRY1271: tests of other backends' rows lost their pushdown.
 
-**Test.** `UndiscoveredFieldTest.findsTheFieldForATestOfTheWholeRow`.
+Untried: decide by the operand alone, whether its fields come from the whole row of an inferred table.
+
+**Test.** `UndiscoveredFieldTest.findsTheFieldForATestOfTheWholeRow` is an expected failure.

@@ -12,3 +12,5 @@
 **Cost.** Each query reads the whole collection, unless a `LIMIT` ends it. A ClickHouse view with its own `WHERE` still filters in MongoDB.
 
 **Test.** `ClickHouseMongoEngineTest`.
+
+**Open as QRY1273,** from independent testing of the fix: the error remains for a view of a `Distributed` table over that engine, whose outer condition reaches the shards, and for `AS merge(...)`, whose tables are unknown. No fix was tried, and it has no test.

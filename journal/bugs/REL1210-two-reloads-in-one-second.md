@@ -13,3 +13,5 @@ That second case is from reading: the tests' clickhouse-local ran no periodic re
 **Cost.** In those two cases, a query with several reads waits for up to a second after a reload. Under reloads in every second, it gets 40001 if it reads the dictionary twice or another of its tables changes.
 
 **Test.** `ClickHouseDictionaryReloadTest`. A user who cannot see the counter stands in for the periodic reload.
+
+**Further cost, QRY1272,** from independent testing of the fix: a query with several reads of dictionaries in memory now needs `SELECT ON system.processes`, and gets 42501 without it. The manual and the upgrade steps name that grant. On a loaded machine, such queries took about 50 ms instead of 12 to 31 ms on `c60665fa`.

@@ -1,6 +1,5 @@
 package dev.shunter.sql.binder;
 
-import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -9,7 +8,6 @@ import dev.shunter.core.expression.Expression.And;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.IsNull;
 import dev.shunter.core.expression.Expression.Or;
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.function.CollatedComparison;
 import dev.shunter.core.type.CoercionContext;
@@ -248,17 +246,20 @@ final class OperatorBinder {
 
   /** A row IS NULL if all its fields are, and IS NOT NULL if none is. */
   Expression createNullTest(Expression operand, boolean isNegated) {
-    boolean isRow = operand.type().kind() == TypeKind.RECORD;
-    Expression shared =
-        isRow && !(operand instanceof Expression.Constructor) ? terms.shareValue(operand) : operand;
     List<Expression> values =
-        isRow
+        operand.type().kind() == TypeKind.RECORD
             ? new CompositeBinder(terms)
-                .extractFields(shared).stream().map(NamedValue::value).toList()
+                    .extractFields(
+                        operand instanceof Expression.Constructor
+                            ? operand
+                            : terms.shareValue(operand))
+                    .stream()
+                    .map(NamedValue::value)
+                    .toList()
             : List.of(operand);
     // PostgreSQL too expands the test of a row constructor to tests of its fields.
     boolean isRowTest =
-        isRow
+        operand.type().kind() == TypeKind.RECORD
             && (!(operand instanceof Expression.Constructor)
                 || terms.context.findRowFields(operand) != null);
     Expression test =
@@ -273,26 +274,6 @@ final class OperatorBinder {
                       return isNegated ? Predicates.negate(isNull) : isNull;
                     })
                 .toList());
-    if (isRow && isNegated && mayLackFields() && !ExpressionProperties.isVolatile(shared)) {
-      test = Expressions.combineConjuncts(List.of(test, createWholeRowUse(shared)));
-    }
     return isRowTest ? terms.context.recordOrigin(test, Origin.ROW_NULL_TEST) : test;
-  }
-
-  /** Tests whether a row of the statement can lack the fields that no sample has found. */
-  private boolean mayLackFields() {
-    return terms.context.getFactory().hasImplicitColumns()
-        && terms.context.getTables().stream().anyMatch(InferredSchema::isInferred);
-  }
-
-  /**
-   * Returns a condition that holds unless {@code row} itself is NULL. It makes a scan return all
-   * columns, and so search for other fields, even if the tests of the fields are pushed or dropped.
-   */
-  private Expression createWholeRowUse(Expression row) {
-    return new Comparison(
-        ComparisonOperator.EQUAL,
-        terms.context.getFactory().createCall("num_nonnulls", row),
-        new Expression.Literal(1L, Type.INTEGER));
   }
 }

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.neo4j.driver.Driver;
@@ -53,13 +54,19 @@ final class UndiscoveredFieldTest {
     }
   }
 
-  /** QRY1021. */
+  @Test
+  void findsAMongoDbFieldForATestOfTheWholeRow() throws Exception {
+    assertThat(
+            readValue("SELECT count(*) FROM " + createTable("events") + " t WHERE t IS NOT NULL"))
+        .isEqualTo("1");
+  }
+
+  /** A periodic sample can find the property, and so hide the bug. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
-          events | SELECT count(*) FROM %s t WHERE t IS NOT NULL | 1
           routes | SELECT count(*) FROM %s t WHERE t IS NOT NULL | 1
           routes | SELECT count(*) FROM %s t WHERE ROW(t.*) IS NOT NULL | 1
           routes | SELECT count(*) FROM %s t WHERE NOT (t IS NOT NULL) | 2999
@@ -67,9 +74,12 @@ final class UndiscoveredFieldTest {
           routes | SELECT count(*) FROM generate_series(1499, 1501) i LEFT JOIN %s t ON t.k = i WHERE t IS NOT NULL | 1
           routes | SELECT t IS NOT NULL FROM %s t WHERE k < 1501 GROUP BY t IS NOT NULL ORDER BY 1 LIMIT 1 | f
           """)
+  @KnownBug(id = "QRY1021", symptom = "the value with the new column", isIntermittent = true)
   void findsTheFieldForATestOfTheWholeRow(String backend, String template, String expectedValue)
       throws Exception {
-    assertThat(readValue(template.formatted(createTable(backend)))).isEqualTo(expectedValue);
+    assertThat(readValue(template.formatted(createTable(backend))))
+        .as("the value with the new column")
+        .isEqualTo(expectedValue);
   }
 
   /** A periodic sample can find the field, and so hide the bug. */

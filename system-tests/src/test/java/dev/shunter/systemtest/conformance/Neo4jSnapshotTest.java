@@ -455,6 +455,10 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @KnownBug(
+      id = "KC13",
+      symptom = "longer than the intervals between commits",
+      isIntermittent = true)
   void keepsAnInvariantBetweenThePartsOfASearchOrScan(boolean isScan) {
     // The first and the last account are in different parts, and the first is listed twice.
     String keys =

@@ -207,7 +207,7 @@ class ClusterConflictTest {
     cluster.partitionNodes(Set.of(0, 1));
     cluster.waitForRefusal(0, "waits for node2, node3, node4");
     cluster.waitForRefusal(1, "waits for node2, node3, node4");
-    admin.forceRecovery(Set.of("node2", "node3", "node4"), 0);
+    LocalCluster.forceRecoveryOfMinority(admin, Set.of("node2", "node3", "node4"));
   }
 
   private static void recoverWithReplacementLeader(LocalCluster cluster, ClusterAdmin admin)

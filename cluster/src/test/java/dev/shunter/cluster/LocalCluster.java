@@ -185,6 +185,25 @@ final class LocalCluster implements AutoCloseable {
         });
   }
 
+  /**
+   * Recovers several nodes that all refuse statements. The command is refused, without an effect,
+   * until each has received the others' heartbeats that say so.
+   */
+  static void forceRecoveryOfMinority(ClusterAdmin admin, Set<String> lostNames)
+      throws InterruptedException {
+    waitUntil(
+        "the recovery is accepted",
+        () -> {
+          try {
+            admin.forceRecovery(lostNames, 0);
+            return true;
+          } catch (IOException e) {
+            assertThat(e).hasMessageContaining("has a majority and needs no recovery");
+            return false;
+          }
+        });
+  }
+
   void startAndWait(int... indexes) throws IOException, InterruptedException {
     for (int index : indexes) {
       startNode(index);

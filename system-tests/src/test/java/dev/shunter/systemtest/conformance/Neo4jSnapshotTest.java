@@ -455,10 +455,6 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(
-      id = "KC13",
-      symptom = "longer than the intervals between commits",
-      isIntermittent = true)
   void keepsAnInvariantBetweenThePartsOfASearchOrScan(boolean isScan) {
     // The first and the last account are in different parts, and the first is listed twice.
     String keys =
@@ -481,10 +477,19 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
           }
         };
     // A read that a busy machine slows beyond the interval between commits rightly gets 40001.
-    runBesideWriter(
-        Math.max(COMMIT_INTERVAL_MILLIS, 2 * measureMedianMillis(read)),
-        _ -> formatTransfer(1),
-        () -> IntStream.range(0, 30).forEach(_ -> read.run()));
+    // The machine's load can change, so the interval is then measured again, at most twice.
+    for (int calibrationCount = 1; ; calibrationCount++) {
+      try {
+        runBesideWriter(
+            Math.max(COMMIT_INTERVAL_MILLIS, 2 * measureMedianMillis(read)),
+            _ -> formatTransfer(1),
+            () -> IntStream.range(0, 30).forEach(_ -> read.run()));
+        return;
+      } catch (SnapshotChangedException conflict) {
+        assertThat(conflict).hasMessageContaining("longer than the intervals between commits");
+        assertThat(calibrationCount).as(conflict.getMessage()).isLessThan(3);
+      }
+    }
   }
 
   private long measureMedianMillis(Runnable read) {

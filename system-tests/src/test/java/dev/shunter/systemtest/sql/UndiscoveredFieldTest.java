@@ -74,7 +74,10 @@ final class UndiscoveredFieldTest {
           routes | SELECT count(*) FROM generate_series(1499, 1501) i LEFT JOIN %s t ON t.k = i WHERE t IS NOT NULL | 1
           routes | SELECT t IS NOT NULL FROM %s t WHERE k < 1501 GROUP BY t IS NOT NULL ORDER BY 1 LIMIT 1 | f
           """)
-  @KnownBug(id = "QRY1021", symptom = "the value with the new column", isIntermittent = true)
+  @KnownBug(
+      id = "QRY1021",
+      symptom = "new column.*but was: \"(3000|3|0|t)\"",
+      isIntermittent = true)
   void findsTheFieldForATestOfTheWholeRow(String backend, String template, String expectedValue)
       throws Exception {
     assertThat(readValue(template.formatted(createTable(backend))))

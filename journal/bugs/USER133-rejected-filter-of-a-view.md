@@ -25,6 +25,8 @@ The rejections that only a server can make are avoided beforehand:
 - The proof trusts no filter of more than 1,000 nodes or 32 levels, nor any filter of a ClickHouse user without pushdown.
 
 **Limits.** One rejected filter affects all views of the query. So a reader can close an open view, and learn what any closed view reveals: that some hidden row fails.
+That is LIM25, which a review of this paragraph found. Two ways to it were tried, and neither revealed a row. A setting that makes the view's own filter fail gives 42501 before any row is read.
+The rejected filter of another view leaves this view's filter in the backend (`HiddenEngineValuesTest.decodesNoHiddenValueBesideTheRejectedFilterOfAnotherView`). That is no proof that no way exists.
 A backend that rejects a small statement for lack of memory, or under parser limits far below its defaults, still causes a bare scan.
 After a row's error in such a run, `Attempt` reports the rejected filter, and the query is proved again under `UNFILTERED_VALUES`. Formerly the second run relied on the same filter, and failed too.
 The bug stays open for a view whose rejected filter itself must read the undecodable value to hide its row.

@@ -31,7 +31,7 @@ class BarrierIsolationTest {
     lockRelease.complete(true);
   }
 
-  /** COPY301 and STR303. */
+  /** COPY301, STR303 and REV3. */
   @Test
   void lockedTableDelaysNoOtherTable() {
     var locked = requestLockedBarrier();

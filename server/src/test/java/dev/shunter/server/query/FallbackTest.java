@@ -207,7 +207,7 @@ class FallbackTest {
     assertThat(getLastReason()).isEqualTo("predicted");
   }
 
-  /** STR308: the query's timeouts were never checked again. */
+  /** STR308, HIST308 and REV6: the query's timeouts were never checked again. */
   @Test
   void failedTimeoutCheckIsRepeated() throws Exception {
     startNode(16, 32);

@@ -105,7 +105,7 @@ final class MongoInferredScopeTest extends MongoInferredFixture {
     assertThat(readValue("learned", query)).isEqualTo("1");
   }
 
-  /** Ten views that take 4 s each make a discovery as slow as 1,000 collections do. */
+  /** SCALE4. Ten views that take 4 s each make a discovery as slow as 1,000 collections do. */
   @Test
   void waitsForASlowDiscoveryOfANewCollection() throws Exception {
     String source = createCollection("{}");

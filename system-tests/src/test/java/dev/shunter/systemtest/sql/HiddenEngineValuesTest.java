@@ -261,7 +261,7 @@ class HiddenEngineValuesTest {
   }
 
   /**
-   * USER133. Shunter may have to decode each {@code label} to compare it, so the view is closed.
+   * USER133 and LIM25. Shunter may have to decode each {@code label} to compare it, so the view is closed.
    */
   @Test
   void closesAViewWhoseRejectedFilterReadsAnUndecodableValue() throws SQLException {
@@ -287,6 +287,31 @@ class HiddenEngineValuesTest {
       assertOutcomes(viewer, "42501");
       Sql.executeStatement(viewer, "SET app.length = 1");
       assertOutcomes(viewer, "[]", "[[0]]");
+    }
+  }
+
+  /** LIM25. The reader's setting makes the connector reject the filter of the second view. */
+  @Test
+  void decodesNoHiddenValueBesideTheRejectedFilterOfAnotherView() throws SQLException {
+    try (Connection viewer = ViewReader.openConnection(sandbox);
+        Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+      replaceView(
+          administrator,
+          "warehouse.staff WHERE label < 'c' AND bonus < 100 + length(current_user)");
+      Sql.executeStatement(
+          administrator,
+          "CREATE VIEW reports.capped AS SELECT id FROM warehouse.staff WHERE " + BONUS_CONDITION);
+      String query = "SELECT label FROM reports.probed JOIN reports.capped USING (id) WHERE id > 1";
+      Sql.executeStatement(viewer, "SET app.maximum = '100'");
+      assertThat(readOutcome(viewer, query)).isEqualTo("[[b]]");
+
+      Sql.executeStatement(viewer, "SET app.maximum = '1e90'");
+
+      assertThat(readOutcome(viewer, query)).isEqualTo("[[b]]");
+    } finally {
+      try (Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {
+        Sql.executeStatement(administrator, "DROP VIEW IF EXISTS reports.capped");
+      }
     }
   }
 

@@ -46,6 +46,15 @@ public final class ServerErrorException extends IOException {
         && (CONNECTION_CLASSES.contains(getErrorClass()) || code.startsWith("57P"));
   }
 
+  /**
+   * Tests whether the transaction that exported a snapshot has ended. Its file is then missing, for
+   * which older servers report 22023, or is about to be deleted.
+   */
+  boolean isEndedSnapshot() {
+    return (routine.equals("ImportSnapshot") && code.equals("22023"))
+        || (routine.equals("SetTransactionSnapshot") && code.equals("55000"));
+  }
+
   /** Tests whether a schema change altered the result type of a prepared statement. */
   boolean isStalePreparedStatement() {
     return routine.startsWith("RevalidateCached");

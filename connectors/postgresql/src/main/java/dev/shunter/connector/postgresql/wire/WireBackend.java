@@ -274,7 +274,8 @@ public final class WireBackend implements AutoCloseable {
   SqlException translateFailure(IOException exception) {
     return switch (exception) {
       case ResultTypeException _ -> new SnapshotChangedException(name);
-      case ServerErrorException error when error.isStalePreparedStatement() ->
+      case ServerErrorException error
+          when error.isStalePreparedStatement() || error.isEndedSnapshot() ->
           new SnapshotChangedException(name);
       case ServerErrorException error
           when error.getCode().equals(ServerErrorException.QUERY_CANCELED)

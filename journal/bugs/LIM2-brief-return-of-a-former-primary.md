@@ -15,6 +15,8 @@ Every response that a planner gets is equal in both, and A answers no further re
 | Also require that no reading of A showed a new transaction id | Narrows the second history to A's last 0.5 s, but does not exclude it. Not built |
 | Require writes on B | A test copy takes writes too |
 | Follow A's WAL to its shutdown record | Needs the replication privilege on a server that is about to stop, and a crash writes no such record |
+| Resume if a reading showed A shutting down, read-only by default, or waiting for a synchronous standby | None excludes a commit: open sessions write during a smart shutdown, and a session can override both settings |
+| Read B while A runs and shows no new transaction id | The refusal returns when A stops, and [the manual](../../docs/connectors/postgresql.md#failover) promises HV00N while two primaries respond |
 
 The provable case already resumes without an operator: A returns as a standby that can follow B.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A reload also fails for an entry that agreed with the cluster before it and differs after it. An import lists each entry of the file that differs from the cluster's. 
 
-**Open as OPS1191,** from independent testing of the fix: later reloads, a restart and `cluster status` cannot tell this file from an unedited one, and stay silent. Committing the agreed entry as the baseline was rejected without a prototype: the other planners' unedited files would then count as edits, and their import would undo the command. `keepsReportingTheRemovalOfAGrantThatACommandHasMade` is an expected failure.
+Later reloads and restarts stayed silent until [OPS1191](OPS1191-revocation-in-the-users-file-reported-once.md).
 
 **Test.** `OutdatedUsersFileTest.reportsTheRemovalOfAGrantThatACommandHasMade`.

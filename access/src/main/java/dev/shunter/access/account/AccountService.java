@@ -39,7 +39,11 @@ public final class AccountService implements AutoCloseable {
   private final UserSource source;
   private final LdapAccounts ldap;
   private final AccountImporter importer;
+  private final MirroredEntries mirroredEntries;
   private final PeriodicTask task = new PeriodicTask("accounts");
+
+  /** The catalog that {@link #task} has last compared with the users file. */
+  private @Nullable AccountCatalog comparedCatalog;
 
   /**
    * {@link UserSource#recordStart} has preceded the start of {@code cluster}.
@@ -56,7 +60,7 @@ public final class AccountService implements AutoCloseable {
     this.store = store;
     this.versionBarrier = versionBarrier;
     source = new UserSource(configuration, store);
-
+    mirroredEntries = new MirroredEntries(configuration.getConfiguration().node().dataDirectory());
     ldap = new LdapAccounts(source, store);
     importer =
         new AccountImporter(
@@ -64,6 +68,7 @@ public final class AccountService implements AutoCloseable {
     configuration.addUsersListener(this::applyFile);
     configuration.addReloadListener(this::refreshLdapAccounts);
     task.start(Duration.ofSeconds(1), this::importFoundingFileAsLeader);
+    task.start(Duration.ofSeconds(1), this::compareChangedCatalog);
     task.start(GROUP_REFRESH_INTERVAL, this::refreshLdapAccounts);
   }
 
@@ -122,7 +127,7 @@ public final class AccountService implements AutoCloseable {
     }
     return Stream.concat(
             Stream.of(
-                    getUsers().isCommitted() ? findIgnoredEdits(null) : importer.findImportAdvice(),
+                    getUsers().isCommitted() ? findIgnoredEdits() : importer.findImportAdvice(),
                     ldap.findCapacityWarning())
                 .filter(Objects::nonNull),
             source.findMissingLdapRoles().stream()
@@ -171,33 +176,47 @@ public final class AccountService implements AutoCloseable {
   private void applyFile(UsersFile file) {
     // Otherwise, an edit in a new cluster's first second could be applied and then replaced.
     importer.importFoundingFile();
-    EntryDigests previous = source.getLocalUsers().digests();
+    updateMirroredEntries();
     source.setFile(file);
-    if (findIgnoredEdits(previous) instanceof String problem) {
+    updateMirroredEntries();
+    if (findIgnoredEdits() instanceof String problem) {
       throw new ConfigurationException(problem);
     }
   }
 
-  /**
-   * A file without users and roles is no edit: that is how an operator deletes its verifiers.
-   *
-   * @param previous the file that a reload has just replaced, or null
-   */
-  private @Nullable String findIgnoredEdits(@Nullable EntryDigests previous) {
+  /** A command can follow the reload of the same edit, and a restart can replace the next one. */
+  private void compareChangedCatalog() {
+    AccountCatalog catalog = source.getCatalog();
+    if (cluster.findConnectionRefusal().isEmpty() && !catalog.equals(comparedCatalog)) {
+      comparedCatalog = catalog;
+      updateMirroredEntries();
+    }
+  }
+
+  private void updateMirroredEntries() {
+    boolean isCatalogCurrent = cluster.findConnectionRefusal().isEmpty();
+    AccountCatalog catalog = source.getCatalog();
+    if (catalog.importedFile() instanceof EntryDigests imported
+        && source.getLocalUsers().digests() instanceof EntryDigests loaded
+        && !loaded.equals(EntryDigests.EMPTY)) {
+      mirroredEntries.updateEntries(loaded, imported, catalog.computeDigests(), isCatalogCurrent);
+    }
+  }
+
+  /** A file without users and roles is no edit: that is how an operator deletes its verifiers. */
+  private @Nullable String findIgnoredEdits() {
     AccountCatalog catalog = source.getCatalog();
     if (!(catalog.importedFile() instanceof EntryDigests imported)
         || !(source.getLocalUsers().digests() instanceof EntryDigests loaded)
-        || (loaded.equals(imported) && (previous == null || previous.equals(loaded)))
+        || (loaded.equals(imported) && mirroredEntries.isEmpty())
         || loaded.equals(EntryDigests.EMPTY)) {
       return null;
     }
     EntryDigests committed = catalog.computeDigests();
     Set<String> labels = loaded.findPendingEdits(imported, committed);
-    if (previous != null) {
-      // An entry that agreed with a command can return to its imported value.
-      labels.addAll(
-          Sets.difference(loaded.findDifferences(committed), previous.findDifferences(committed)));
-    }
+    labels.addAll(
+        Sets.intersection(
+            loaded.findDifferences(committed), mirroredEntries.listLabels(committed)));
     return labels.isEmpty()
         ? null
         : ("security.users_file: the cluster holds the accounts, so the edits of %s%s have no effect;"
@@ -222,6 +241,7 @@ public final class AccountService implements AutoCloseable {
   @Override
   public void close() {
     task.close();
+    mirroredEntries.close();
     source.close();
   }
 }

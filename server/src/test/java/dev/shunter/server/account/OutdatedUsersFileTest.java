@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.server.TestNode;
-import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,8 +69,8 @@ class OutdatedUsersFileTest {
     }
   }
 
+  /** OPS1191. */
   @Test
-  @KnownBug(id = "OPS1191", symptom = "second reload")
   void keepsReportingTheRemovalOfAGrantThatACommandHasMade() throws Exception {
     try (TestNode node = new TestNode(directory);
         Connection administrator = node.connect("admin")) {
@@ -82,11 +81,65 @@ class OutdatedUsersFileTest {
     }
   }
 
-  private static void removeMirroredGrant(TestNode node, Connection administrator)
-      throws Exception {
+  /** OPS1191. The edit is first read by a start. */
+  @Test
+  void reportsTheRemovalOfAGrantAfterARestartUntilACommandRevokesIt() throws Exception {
+    try (TestNode first = new TestNode(directory)) {
+      try (Connection administrator = first.connect("admin")) {
+        addMirroredGrant(first, administrator);
+      }
+      first.writeUsers(BASE_USERS);
+    }
+    try (TestNode node = new TestNode(directory);
+        Connection administrator = node.connect("admin")) {
+      assertThatThrownBy(() -> runSql(administrator, "SELECT pg_reload_conf()"))
+          .hasMessageContaining("the edits of user \"ana\" have no effect");
+
+      node.runCommands("user alter ana --revoke hr");
+      runSql(administrator, "SELECT pg_reload_conf()");
+
+      node.runCommands("user alter ana --grant hr");
+      assertThat(runSql(administrator, "SELECT pg_reload_conf()")).containsExactly("t");
+    }
+  }
+
+  /** OPS1191. A command after the import leaves the file unedited. */
+  @Test
+  void acceptsAnImportedGrantThatACommandHasRevoked() throws Exception {
+    try (TestNode node = new TestNode(directory);
+        Connection administrator = node.connect("admin")) {
+      addMirroredGrant(node, administrator);
+      node.importUsers();
+
+      node.runCommands("user alter ana --revoke hr");
+
+      assertThat(runSql(administrator, "SELECT pg_reload_conf()")).containsExactly("t");
+    }
+  }
+
+  /** OPS1191. The file cannot follow every command, since it would need the new verifier. */
+  @Test
+  void acceptsTheUndoingOfAnEditAfterAnotherCommand() throws Exception {
+    try (TestNode node = new TestNode(directory);
+        Connection administrator = node.connect("admin")) {
+      addMirroredGrant(node, administrator);
+      node.runCommandsWithInput("another password\n", "user password ana");
+
+      node.writeUsers(BASE_USERS);
+
+      assertThat(runSql(administrator, "SELECT pg_reload_conf()")).containsExactly("t");
+    }
+  }
+
+  private static void addMirroredGrant(TestNode node, Connection administrator) throws Exception {
     node.writeUsers(BASE_USERS.replace("[analysts]}", "[analysts], grants: [hr]}"));
     node.runCommands("user alter ana --grant hr");
     runSql(administrator, "SELECT pg_reload_conf()");
+  }
+
+  private static void removeMirroredGrant(TestNode node, Connection administrator)
+      throws Exception {
+    addMirroredGrant(node, administrator);
 
     node.writeUsers(BASE_USERS);
 

@@ -261,7 +261,8 @@ class HiddenEngineValuesTest {
   }
 
   /**
-   * USER133 and LIM25. Shunter may have to decode each {@code label} to compare it, so the view is closed.
+   * USER133 and LIM25. Shunter may have to decode each {@code label} to compare it, so the view is
+   * closed.
    */
   @Test
   void closesAViewWhoseRejectedFilterReadsAnUndecodableValue() throws SQLException {

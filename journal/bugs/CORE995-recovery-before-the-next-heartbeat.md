@@ -6,6 +6,9 @@
 
 **Cause,** from the code. The command is refused while a reachable member's last heartbeat says that it is ready. That is up to 250 ms old, and the test did not wait for the next.
 
-**Fix.** The two setups with more than one surviving node repeat the command after that refusal alone, which changes nothing. The product and the tests' assertions are unchanged.
+**Failed attempt.** The setups repeated the command after that refusal. They would have passed a command that refuses at random, so a review replaced the retry.
+
+**Fix.** `ClusterConflictTest` waits until each survivor's latest heartbeat from the other says `NO_QUORUM`, and runs the command once. `SplitBrainTest` needs no wait: its survivors have restarted and were never ready.
+The product is unchanged, since a member that was last heard as ready may still serve.
 
 **Test.** None; the failure was seen once.

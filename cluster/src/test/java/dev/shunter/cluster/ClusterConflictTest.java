@@ -207,7 +207,9 @@ class ClusterConflictTest {
     cluster.partitionNodes(Set.of(0, 1));
     cluster.waitForRefusal(0, "waits for node2, node3, node4");
     cluster.waitForRefusal(1, "waits for node2, node3, node4");
-    LocalCluster.forceRecoveryOfMinority(admin, Set.of("node2", "node3", "node4"));
+    cluster.waitForHeartbeats(0, MemberStatus.State.NO_QUORUM);
+    cluster.waitForHeartbeats(1, MemberStatus.State.NO_QUORUM);
+    admin.forceRecovery(Set.of("node2", "node3", "node4"), 0);
   }
 
   private static void recoverWithReplacementLeader(LocalCluster cluster, ClusterAdmin admin)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.admin.Backups;
 import dev.shunter.cluster.admin.ClusterAdmin;
+import dev.shunter.cluster.node.NodeHeartbeats;
 import dev.shunter.cluster.node.ReplicatedNode;
 import dev.shunter.testing.ReservedPorts;
 import java.io.IOException;
@@ -186,22 +187,12 @@ final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Recovers several nodes that all refuse statements. The command is refused, without an effect,
-   * until each has received the others' heartbeats that say so.
+   * CORE995. Waits until the node's latest heartbeat from each reachable member has {@code state}.
    */
-  static void forceRecoveryOfMinority(ClusterAdmin admin, Set<String> lostNames)
-      throws InterruptedException {
+  void waitForHeartbeats(int index, MemberStatus.State state) throws InterruptedException {
     waitUntil(
-        "the recovery is accepted",
-        () -> {
-          try {
-            admin.forceRecovery(lostNames, 0);
-            return true;
-          } catch (IOException e) {
-            assertThat(e).hasMessageContaining("has a majority and needs no recovery");
-            return false;
-          }
-        });
+        "the heartbeats at node%d report %s".formatted(index, state),
+        () -> NodeHeartbeats.listStates(getNode(index)).stream().allMatch(state::equals));
   }
 
   void startAndWait(int... indexes) throws IOException, InterruptedException {

@@ -203,7 +203,7 @@ class SplitBrainTest {
         List<String> lostNames = List.of("node" + (2 - first), "node" + (3 - first));
         cluster.waitForRefusal(first, "waits for " + String.join(", ", lostNames) + ";");
         cluster.waitForRefusal(first + 1, "waits for " + String.join(", ", lostNames) + ";");
-        LocalCluster.forceRecoveryOfMinority(admin, Set.copyOf(lostNames));
+        admin.forceRecovery(Set.copyOf(lostNames), 0);
       }
       long servingVersion = cluster.getNode(2).getCurrentModel().version();
 

@@ -109,7 +109,7 @@ public final class ReplicatedNode<M> implements ClusterNode<M> {
     lastStatus = status;
   }
 
-  private Replica<M> getReplica() {
+  Replica<M> getReplica() {
     return supervisor.getIncarnation().getReplica();
   }
 

@@ -18,4 +18,8 @@ The current tests are `Neo4jPluginTest`, `Neo4jWriterTest` and `Neo4jSnapshotTes
 **What remains of KC6.** No read gets 53000. But concurrent repeats share one allowance of 4 s, so dozens of short reads can get 40001 although one repeat would prove each.
 `Neo4jSnapshotTest.repeatsEachOfManyConcurrentReadsOnce` is an expected failure. It holds 24 reads for 2 s each, so that it does not depend on timing.
 
-**Seen in a full test run** beside a busy loop per core: `Neo4jSnapshotTest.keepsAnInvariantBetweenThePartsOfASearchOrScan` got this 40001 once, although its writer commits at twice the median duration of a read. Probably the reads slowed down after that was measured. That is not proven, since a wrong estimate gives the same error. After that error alone, the test measures again, at most twice, and still needs 30 consecutive right reads. A review rejected an expected failure, which would have passed a connector that refuses every read.
+**Seen in a full test run** beside a busy loop per core: `Neo4jSnapshotTest.keepsAnInvariantBetweenThePartsOfASearchOrScan` got this 40001 once, although its writer commits at twice the median duration of a read. Probably the reads slowed down after that was measured. That is not proven, since a wrong estimate gives the same error.
+An expected failure would have passed a connector that refuses every read, and a second measurement one that refuses now and then. Reviews rejected both.
+
+A proxy now commits before two chosen requests of each read, in 15 combinations, on one connection and on several. No error is tolerated.
+The former scan of 2,000 nodes had only one part; the test now asserts three. With the comparison of bookmarks removed, each of its four cases fails at its first read.

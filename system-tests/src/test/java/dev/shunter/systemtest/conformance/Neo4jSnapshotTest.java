@@ -22,7 +22,6 @@ import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +54,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class Neo4jSnapshotTest extends Neo4jFixture {
   private static final int ACCOUNT_COUNT = 2000;
   private static final int ITEM_COUNT = 60_000;
+
+  /** A scan of this many nodes has three parts. */
+  private static final int LEDGER_ENTRY_COUNT = 15_000;
+
+  /** A search for this many keys has three parts. */
+  private static final int KEY_COUNT = 4500;
+
   private static final long COMMIT_INTERVAL_MILLIS = 20;
 
   /** Compares 400,000 pairs, which takes many commit intervals on any machine. */
@@ -77,6 +83,10 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
         "UNWIND range(1, %d) AS id CREATE (:account {id: id, balance: 0})"
             .formatted(ACCOUNT_COUNT));
     runCypher("UNWIND range(1, %d) AS id CREATE (:item {id: id})".formatted(ITEM_COUNT));
+    createIndex("ledger", "id");
+    runCypher(
+        "UNWIND range(1, %d) AS id CREATE (:ledger {id: id, amount: 0})"
+            .formatted(LEDGER_ENTRY_COUNT));
     runCypher("CREATE (:versions {account: 0})");
     harness.discoverTables();
   }
@@ -311,35 +321,25 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
-  /** KA16. */
-  @Test
-  void dividesByTheCommittedTypeBesideATransientFraction() {
-    assertThat(isWidenedByATransientFraction("parcel")).isFalse();
-  }
-
-  /** LIM38. */
+  /** KA16, LIM38. Takes the steps of a query that divides, with a search before and after it. */
   @Test
   @KnownBug(id = "LIM12", symptom = "the column has widened")
   void findsAFractionThatOnlyTheQuerysStateHas() {
-    assertThat(isWidenedByATransientFraction("pallet")).as("the column has widened").isTrue();
-  }
-
-  /** Takes the steps of a query that divides {@code weight}, with a search before and after it. */
-  private boolean isWidenedByATransientFraction(String label) {
-    runCypher("CREATE (:%1$s {id: 1, weight: 1}), (:%1$s {id: 2, weight: 7})".formatted(label));
-    Table table = harness.discoverTables().getTable(label);
+    runCypher("CREATE (:parcel {id: 1, weight: 1}), (:parcel {id: 2, weight: 7})");
+    Table table = harness.discoverTables().getTable("parcel");
     Set<Integer> columnIndexes =
         Set.of(table.columns().stream().map(TableColumn::name).toList().indexOf("weight"));
     ColumnSearch search = harness.getConnector().findInferredSchema().getColumnSearch();
 
     assertThat(search.searchFractions(table, columnIndexes, Duration.ofMinutes(1))).isTrue();
-    runCypher("MATCH (p:%s {id: 1}) SET p.weight = 0.5".formatted(label));
-    assertThat(harness.readRows("SELECT weight / 2 FROM %s WHERE id = 2".formatted(label)))
-        .containsExactly("3");
-    runCypher("MATCH (p:%s {id: 1}) SET p.weight = 1".formatted(label));
+    runCypher("MATCH (p:parcel {id: 1}) SET p.weight = 0.5");
+    assertThat(harness.readRows("SELECT weight / 2 FROM parcel WHERE id = 2")).containsExactly("3");
+    runCypher("MATCH (p:parcel {id: 1}) SET p.weight = 1");
     assertThat(search.searchFractions(table, columnIndexes, Duration.ofMinutes(1))).isTrue();
 
-    return harness.getConnector().findInferredSchema().isOutdated(table);
+    assertThat(harness.getConnector().findInferredSchema().isOutdated(table))
+        .as("the column has widened")
+        .isTrue();
   }
 
   @Test
@@ -453,56 +453,73 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
     }
   }
 
+  /**
+   * KC13. The proxy commits before two requests of each read, so the intervals between commits do
+   * not depend on the machine. On one connection, an earlier part has ended before such a commit.
+   */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsAnInvariantBetweenThePartsOfASearchOrScan(boolean isScan) {
-    // The first and the last account are in different parts, and the first is listed twice.
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void keepsAnInvariantBetweenThePartsOfASearchOrScan(boolean isScan, boolean isConcurrent)
+      throws Exception {
+    // The first key is listed twice.
     String keys =
-        IntStream.concat(IntStream.rangeClosed(1, 3000), IntStream.of(1))
+        IntStream.concat(IntStream.rangeClosed(1, KEY_COUNT), IntStream.of(1))
             .mapToObj(Integer::toString)
             .collect(Collectors.joining(","));
-    BoundFragment balances =
-        harness.prepareQuery(
-            "SELECT balance FROM account" + (isScan ? "" : " WHERE id = ANY ('{" + keys + "}')"));
-    Runnable read =
-        () -> {
-          long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-          SessionOptions options =
-              new SessionOptions(false, 1, deadlineNanos, (count, action) -> action.accept(count));
-          try (BackendSession session = harness.getConnector().openSession(options)) {
-            List<String> rows = balances.readRows(session);
-            session.verifySnapshot();
-            assertThat(rows).hasSize(ACCOUNT_COUNT);
-            assertThat(rows.stream().mapToLong(Long::parseLong).sum()).isZero();
+    String query =
+        "SELECT amount FROM ledger" + (isScan ? "" : " WHERE id = ANY ('{" + keys + "}')");
+    // Entry 1 pays entries of every part. Only the sum of all parts is zero.
+    String transfer =
+        "MATCH (entry:ledger) WHERE entry.id IN [1, 2, 3, 4, 2000, 4000]"
+            + " SET entry.amount = entry.amount + CASE entry.id WHEN 1 THEN -5 ELSE 1 END";
+    Map<String, Object> configuration = copyConfiguration();
+    try (DroppingProxy proxy = new DroppingProxy((Integer) configuration.get("port"))) {
+      configuration.put("port", proxy.getPort());
+      try (ConnectorHarness proxied = new ConnectorHarness("store", configuration)) {
+        BoundFragment amounts = proxied.discoverTables().prepareQuery(query);
+        for (int first = 1; first <= 3; first++) {
+          for (int second = first + 1; second <= 7; second++) {
+            // The connector splits a statement only if it has seen a recent commit.
+            runCypher(transfer);
+            assertThat(proxied.readRows("SELECT id FROM ledger WHERE id = 1")).hasSize(1);
+            Set<Integer> commitNumbers = Set.of(first, second);
+            AtomicInteger requestCount = new AtomicInteger();
+            var _ =
+                proxy.delayRequests(
+                    "amount",
+                    () -> {
+                      if (commitNumbers.contains(requestCount.incrementAndGet())) {
+                        runCypher(transfer);
+                      }
+                    });
+
+            List<String> rows = readVerifiedRows(proxied, amounts, isConcurrent);
+
+            assertThat(rows).hasSize(isScan ? LEDGER_ENTRY_COUNT : KEY_COUNT);
+            assertThat(rows.stream().mapToLong(Long::parseLong).sum())
+                .as("the sum beside commits before the requests %s", commitNumbers)
+                .isZero();
+            assertThat(requestCount).as("three parts and a repeat").hasValueGreaterThan(3);
           }
-        };
-    // A read that a busy machine slows beyond the interval between commits rightly gets 40001.
-    // The machine's load can change, so the interval is then measured again, at most twice.
-    for (int calibrationCount = 1; ; calibrationCount++) {
-      try {
-        runBesideWriter(
-            Math.max(COMMIT_INTERVAL_MILLIS, 2 * measureMedianMillis(read)),
-            _ -> formatTransfer(1),
-            () -> IntStream.range(0, 30).forEach(_ -> read.run()));
-        return;
-      } catch (SnapshotChangedException conflict) {
-        assertThat(conflict).hasMessageContaining("longer than the intervals between commits");
-        assertThat(calibrationCount).as(conflict.getMessage()).isLessThan(3);
+        }
       }
     }
   }
 
-  private long measureMedianMillis(Runnable read) {
-    long[] durations = new long[21];
-    for (int index = 0; index < durations.length; index++) {
-      // A recent commit makes the connector send the same parts as beside a writer.
-      runCypher(formatTransfer(1));
-      long startNanos = System.nanoTime();
-      read.run();
-      durations[index] = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  private static List<String> readVerifiedRows(
+      ConnectorHarness target, BoundFragment query, boolean hasSpareConnections) {
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    SessionOptions options =
+        new SessionOptions(
+            false,
+            1,
+            deadlineNanos,
+            (count, action) -> action.accept(hasSpareConnections ? count : 0));
+    try (BackendSession session = target.getConnector().openSession(options)) {
+      List<String> rows = query.readRows(session);
+      session.verifySnapshot();
+      return rows;
     }
-    Arrays.sort(durations);
-    return durations[durations.length / 2];
   }
 
   @ParameterizedTest
@@ -645,17 +662,12 @@ final class Neo4jSnapshotTest extends Neo4jFixture {
 
   /** {@code statements} returns the text of each commit, numbered from 1. */
   private void runBesideWriter(LongFunction<String> statements, Runnable reader) {
-    runBesideWriter(COMMIT_INTERVAL_MILLIS, statements, reader);
-  }
-
-  private void runBesideWriter(
-      long intervalMillis, LongFunction<String> statements, Runnable reader) {
     AtomicLong commitCount = new AtomicLong();
     Runnable commit = () -> runCypher(statements.apply(commitCount.incrementAndGet()));
     commit.run();
     try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
       ScheduledFuture<?> writer =
-          executor.scheduleAtFixedRate(commit, 0, intervalMillis, TimeUnit.MILLISECONDS);
+          executor.scheduleAtFixedRate(commit, 0, COMMIT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       reader.run();
       assertThat(writer.isDone()).as("the writer has failed").isFalse();
     }

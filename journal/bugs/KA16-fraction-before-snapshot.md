@@ -30,7 +30,7 @@ Beside 20 commits/s to another label, all 4 got 40001 after about 7 s; without t
 `MongoShardedClusterTest.searchesTheSnapshotOfASessionForFractions`. `MongoChangingCollectionsTest.findsAFractionThatOnlyTheSnapshotHas`
 builds both cases on a standalone server, and is expected to fail.
 
-**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Defined. The reference has the committed type, and every row that a query reads must fit it. The searches remain, so a lasting fraction still widens the column first. Tests: `MongoChangingCollectionsTest.dividesByTheCommittedTypeUntilAFractionIsRead` and `Neo4jSnapshotTest.dividesByTheCommittedTypeBesideATransientFraction`.
+**Verdict**, with [committed columns](../committed-columns.md); it replaces the open points above. Defined. The reference has the committed type, and every row that a query reads must fit it. The searches remain, so a lasting fraction still widens the column first. Tests: `MongoChangingCollectionsTest.dividesByTheCommittedTypeUntilAFractionIsRead`.
 
 **Fixed on a standalone server,** as part of LIM12. The second search has seen every row of the query's state unless one was updated or deleted meanwhile.
 The session's snapshot id holds its write counters, and `Connector.verifyRowsRetained` compares them after that search. WiredTiger can count an update as an insert,
@@ -46,4 +46,5 @@ so the collection's count is subtracted from the inserts. After a change the que
 
 Neo4j keeps the verdict above, since its bookmark does not tell inserts or other labels apart.
 
-**Tests.** `MongoChangingCollectionsTest.rejectsASearchThatMayMissAFractionOfTheQuerysState` and `acceptsASearchBesideInserts`.
+**Tests.** `MongoChangingCollectionsTest.rejectsASearchThatMayMissAFractionOfTheQuerysState` and `acceptsASearchBesideInserts`. `DivisionBesideNewFieldsTest` covers the planner's call, its repeat and its 40001.
+`Neo4jSnapshotTest.findsAFractionThatOnlyTheQuerysStateHas` is expected to fail.

@@ -13,3 +13,4 @@ An experiment reads rows after that check, so only administrators see experiment
 
 **Tests.** `GrantBoundaryTest.reportsNoCountersOfARunThatLosesItsGrant` and `runsNoCommandOfAQueryThatLosesItsGrant`, `QueryRowsTest`.
 A test with a real experiment showed the leak, but was replaced: experiments are sampled at random, and a busy host ran none.
+`ExperimentTest`, which starts new nodes until five experiments have run, now asserts that their user sees none of them. It fails without the filter.

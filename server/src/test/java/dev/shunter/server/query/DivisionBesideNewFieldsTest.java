@@ -1,5 +1,6 @@
 package dev.shunter.server.query;
 
+import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -14,6 +15,7 @@ import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.inference.InferredColumns;
 import dev.shunter.core.inference.SchemaKey;
 import dev.shunter.core.plan.PlanNode;
@@ -28,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** USER842. Each search for a fraction is accompanied by another query's new field. */
 class DivisionBesideNewFieldsTest {
+  private static final String DIVISION = "SELECT count(n / 2) FROM store.feed";
   private static final SchemaKey KEY = new SchemaKey("feed", "");
 
   private record FeedHandle(InferredColumns inferredColumns) implements InferredSchema.Handle {
@@ -53,6 +57,14 @@ class DivisionBesideNewFieldsTest {
           InferredSchema.ColumnSearch {
     private final InferredSchema schema = new InferredSchema(this);
     private final AtomicInteger searchCount = new AtomicInteger();
+    private final List<String> calls = new CopyOnWriteArrayList<>();
+    private final AtomicInteger scanCount = new AtomicInteger();
+
+    private volatile boolean findsNewFields = true;
+
+    /** The rows of this many first scans are overwritten before the search that follows. */
+    private volatile int overwrittenScanCount;
+
     private final AtomicReference<@Nullable Callable<?>> nextScanAction = new AtomicReference<>();
 
     @Override
@@ -98,7 +110,10 @@ class DivisionBesideNewFieldsTest {
 
     @Override
     public boolean searchFractions(Table table, Set<Integer> columnIndexes, Duration timeout) {
-      schema.getCatalog().proposeType(KEY, "key" + searchCount.incrementAndGet(), "bigint");
+      calls.add("search");
+      if (findsNewFields) {
+        schema.getCatalog().proposeType(KEY, "key" + searchCount.incrementAndGet(), "bigint");
+      }
       return true;
     }
 
@@ -121,8 +136,23 @@ class DivisionBesideNewFieldsTest {
     @Override
     public void executeFragment(
         PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
+      scanCount.incrementAndGet();
+      calls.add("scan");
       if (nextScanAction.getAndSet(null) instanceof Callable<?> action) {
         assertThatCode(action::call).doesNotThrowAnyException();
+      }
+    }
+
+    @Override
+    public String findSnapshotId() {
+      return Integer.toString(scanCount.get());
+    }
+
+    @Override
+    public void verifyRowsRetained(Table table, String snapshotId) {
+      calls.add("verify %s %s".formatted(table.name(), snapshotId));
+      if (Integer.parseInt(snapshotId) <= overwrittenScanCount) {
+        throw new SnapshotChangedException("store");
       }
     }
 
@@ -139,11 +169,42 @@ class DivisionBesideNewFieldsTest {
   @Test
   void runsADivisionOfANamedColumnOnce(@TempDir Path directory) throws Exception {
     FeedBackend backend = new FeedBackend();
-    String configuration = TestNode.BASE_CONFIGURATION + "  store: {type: feed}\n";
-    try (TestNode node = new TestNode(directory, configuration, new MemoryBackend(), backend);
+    try (TestNode node = startNode(directory, backend);
         Connection connection = node.connect("admin")) {
-      assertThat(runSql(connection, "SELECT count(n / 2) FROM store.feed")).containsExactly("0");
+      assertThat(runSql(connection, DIVISION)).containsExactly("0");
       assertThat(backend.searchCount).as("the searches before and after the run").hasValue(2);
+    }
+  }
+
+  /** LIM12. A search after the run counts only if it has seen the rows of that run's state. */
+  @Test
+  void repeatsADivisionIfRowsAreOverwrittenBeforeTheSearch(@TempDir Path directory)
+      throws Exception {
+    FeedBackend backend = new FeedBackend();
+    backend.overwrittenScanCount = 1;
+    try (TestNode node = startNode(directory, backend);
+        Connection connection = node.connect("admin")) {
+      assertThat(runSql(connection, DIVISION)).containsExactly("0");
+      assertThat(backend.calls)
+          .containsExactly(
+              "search", "scan", "search", "verify feed 1", "scan", "search", "verify feed 2");
+    }
+  }
+
+  /** LIM12. */
+  @Test
+  void refusesOnlyADivisionIfRowsAreOverwrittenAfterEachRun(@TempDir Path directory)
+      throws Exception {
+    FeedBackend backend = new FeedBackend();
+    // A changed catalog would earn the statement another four runs.
+    backend.findsNewFields = false;
+    backend.overwrittenScanCount = Integer.MAX_VALUE;
+    try (TestNode node = startNode(directory, backend);
+        Connection connection = node.connect("admin")) {
+      assertThat(catchState(connection, DIVISION)).isEqualTo("40001");
+      assertThat(backend.scanCount).hasValue(4);
+      assertThat(runSql(connection, "SELECT count(div(n, 2)) FROM store.feed"))
+          .containsExactly("0");
     }
   }
 
@@ -151,8 +212,7 @@ class DivisionBesideNewFieldsTest {
   @Test
   void repeatsADivisionIfAViewIsReplacedDuringTheRun(@TempDir Path directory) throws Exception {
     FeedBackend backend = new FeedBackend();
-    String configuration = TestNode.BASE_CONFIGURATION + "  store: {type: feed}\n";
-    try (TestNode node = new TestNode(directory, configuration, new MemoryBackend(), backend);
+    try (TestNode node = startNode(directory, backend);
         Connection reader = node.connect("admin");
         Connection owner = node.connect("admin")) {
       runSql(owner, "CREATE VIEW team.rate AS SELECT 100 AS factor");
@@ -163,5 +223,12 @@ class DivisionBesideNewFieldsTest {
                   reader, "SELECT factor + (SELECT count(n / 2) FROM store.feed) FROM team.rate"))
           .containsExactly("1");
     }
+  }
+
+  /** Without exploration, only the tests' queries scan the table. */
+  private static TestNode startNode(Path directory, FeedBackend backend) throws Exception {
+    String configuration =
+        TestNode.BASE_CONFIGURATION + "  store: {type: feed}\nexploration: {query_share: 0}\n";
+    return new TestNode(directory, configuration, new MemoryBackend(), backend);
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,10 +21,12 @@ class ExperimentTest {
 
   /**
    * The same queries without the side effect show that experiments run. Their number depends on the
-   * learned model, so new nodes repeat the trial until there have been enough.
+   * learned model, so new nodes repeat the trial until there have been enough. OPS761: their user
+   * sees none of them.
    */
   @Test
-  void queryWithAVolatileFunctionGetsNoExperiment(@TempDir Path directory) throws Exception {
+  void runsNoExperimentOfAVolatileQueryAndShowsOthersOnlyToAdministrators(@TempDir Path directory)
+      throws Exception {
     int controlCount = 0;
     for (int trial = 0; trial < 20 && controlCount < 5; trial++) {
       controlCount += runTrial(Files.createDirectory(directory.resolve("node" + trial)));
@@ -43,15 +46,24 @@ class ExperimentTest {
           return false;
         };
     try (var node = new TestNode(directory, configuration, new MemoryBackend(), backend);
-        Connection connection = node.connect("admin")) {
-      waitUntil(() -> runSql(connection, "EXPLAIN SELECT id FROM store.a"));
+        Connection administrator = node.connect("admin");
+        Connection analyst = node.connect("ana")) {
+      node.writeUsers(TestNode.BASE_USERS.replace("sales.orders, reports", "store"));
+      node.importUsers();
+      waitUntil(() -> runSql(analyst, "EXPLAIN SELECT id FROM store.a"));
       for (int index = 0; index < 72; index++) {
         String tail = ", b.id".repeat(index % 6) + JOIN;
-        runSql(connection, "SELECT set_config('application_name', b.parent::text, false)" + tail);
-        runSql(connection, "SELECT upper(b.parent::text)" + tail);
+        runSql(analyst, "SELECT set_config('application_name', b.parent::text, false)" + tail);
+        runSql(analyst, "SELECT upper(b.parent::text)" + tail);
       }
-      assertThat(countExperiments(connection, "set_config")).isZero();
-      return countExperiments(connection, "upper");
+      assertThat(countExperiments(administrator, "set_config")).isZero();
+      int controlCount = countExperiments(administrator, "upper");
+      for (String view : List.of("shunter.queries", "shunter.local_queries")) {
+        String text =
+            "SELECT is_exploration, count(*) FROM %s WHERE text LIKE 'SELECT upper%%' GROUP BY 1";
+        assertThat(runSql(analyst, text.formatted(view))).as(view).containsExactly("f|72");
+      }
+      return controlCount;
     }
   }
 

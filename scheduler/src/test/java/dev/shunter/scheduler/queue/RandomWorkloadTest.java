@@ -31,10 +31,22 @@ class RandomWorkloadTest {
   private final List<Query> queries = new ArrayList<>();
   private SplittableRandom random;
   private List<Site> sites;
+  private boolean hasShortWork;
 
   @RepeatedTest(100)
   void noRequestWaitsNeedlesslyAndAllQueriesEnd(RepetitionInfo repetition) {
-    random = new SplittableRandom(repetition.getCurrentRepetition());
+    runWorkload(repetition.getCurrentRepetition());
+  }
+
+  /** LIM34. The random statements alone are rarely frequent enough to count as short work. */
+  @RepeatedTest(100)
+  void keepsRangesWithinTheConcurrencyBesideShortWork(RepetitionInfo repetition) {
+    hasShortWork = true;
+    runWorkload(repetition.getCurrentRepetition());
+  }
+
+  private void runWorkload(long seed) {
+    random = new SplittableRandom(seed);
     sites =
         Stream.generate(() -> new Site(timer.createQueue(createLimits()), new ArrayList<>()))
             .limit(SITE_COUNT)
@@ -48,6 +60,9 @@ class RandomWorkloadTest {
       }
       if (random.nextInt(100) == 0) {
         sites.get(random.nextInt(SITE_COUNT)).queue.setLimits(createLimits());
+      }
+      for (int count = 0; hasShortWork && count < 10; count++) {
+        sites.forEach(site -> site.queue.recordShortWork());
       }
       boolean mayCancel = createdCount < QUERY_COUNT;
       queries.removeIf(query -> advanceQuery(query, mayCancel && random.nextInt(2000) == 0));
@@ -110,7 +125,9 @@ class RandomWorkloadTest {
             assertThat(queue.getActiveCount()).isLessThan(queue.getLimits().connectionCount());
             // Without short work, only the other statements must leave some of the concurrency.
             int exemptCount =
-                queue.isServingShortWork() ? 0 : query.slotsBySite[siteIndex].connectionCount - 1;
+                hasShortWork || queue.isServingShortWork()
+                    ? 0
+                    : query.slotsBySite[siteIndex].connectionCount - 1;
             assertThat(queue.getActiveCount() - exemptCount)
                 .isLessThanOrEqualTo(queue.getLimits().concurrency());
           }
@@ -162,6 +179,7 @@ class RandomWorkloadTest {
       int load = 0;
       for (Slot slot : granted) {
         long slotNanos = slot.getSizeNanos(nowNanos);
+        // LIM34: the weights of docs/load.md.
         int weight = slotNanos < 1e8 ? 1 : slotNanos < 1e9 ? 2 : 5;
         load += slotNanos <= 4 * sizeNanos ? weight * slot.connectionCount : 0;
       }

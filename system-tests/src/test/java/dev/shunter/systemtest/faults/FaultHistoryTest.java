@@ -16,7 +16,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A short {@code bench faults}; its output names each violation, and its logs are kept. */
+/**
+ * A short {@code bench faults}; its output names each violation, and its logs are kept.
+ *
+ * <p>LIM32: the machine's load decides the discarded time, and a run's ratio to its median. {@code
+ * PlanSimulationTest} checks both in virtual time.
+ */
 class FaultHistoryTest {
   private static final String DISCARD_CHECK = "P3: discarded time above 2x the proven bound";
   private static final String ERROR_CHECK = "P5: unexplained errors";

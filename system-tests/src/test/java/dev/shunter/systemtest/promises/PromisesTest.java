@@ -112,7 +112,7 @@ class PromisesTest {
     String servedPlacement =
         "SELECT placement FROM shunter.queries WHERE NOT is_exploration AND placement LIKE '%order_lines%'"
             + " ORDER BY query_id DESC LIMIT 1";
-    // A copy of the tables would bypass the operators that this test slows down.
+    // LIM38: only this test disables copies, which would bypass the operators that it slows down.
     try (Sandbox slowed =
             Sandbox.up(
                 SharedFixtures.createSandboxOptions("slowed-join")

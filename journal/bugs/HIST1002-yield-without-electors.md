@@ -13,4 +13,5 @@
 **Open.** A leader can yield in the 4 s before a hang is reported. The healthy follower, whose log is shorter, then passes its pre-vote with the hung one, since a pre-vote writes nothing, and so deposes the leader.
 In two traces, the leader's re-election took 8 and 12 s, and its first version needs further round trips.
 
-**Test.** `HungDiskSimulationTest` covers the count. The choice of a successor and the open part have none.
+**Test.** `HungDiskSimulationTest` covers the count, and has the deposed leader as an expected failure. That test passes if the hung member answers no pre-vote.
+It asserts no duration, since the simulated election timeout does not grow on slow links. The choice of a successor has no test.

@@ -12,3 +12,4 @@
 The reset also discards any part of a result that is still in the server's socket buffer. The query then fails or is repeated, as if the session had ended a moment earlier.
 
 **Tests.** `PostgresSilentPlannerTest.returnsACompleteResultOfASessionThatEndsDuringAHeartbeat` and `reportsTheServersErrorAtTheNextStatement`.
+`returnsAResultWhoseEndIsInTheSocketBufferOfAnEndedSession` is expected to fail; its proxy emulates the buffer and the reset.

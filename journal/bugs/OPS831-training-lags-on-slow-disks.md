@@ -30,4 +30,5 @@ The rows of 1.5 and 2.5 s without a kill, and that of the followers, predate the
 
 **Limit.** By that count of syncs, a leader's failure at about 3 s per sync exceeds 30 s.
 
-**Test.** `SlowDiskSimulationTest` covers 1 and 2. No test delays Ratis's syncs, so 3 and the limit have none.
+**Test.** `SlowDiskSimulationTest` covers 1 and 2, and has the limit as an expected failure at 6 s per sync. Its votes need no sync, so training there takes 22 s at 3 s per sync, and 33 s at 5 s.
+No test delays Ratis's syncs, so 3 has none.

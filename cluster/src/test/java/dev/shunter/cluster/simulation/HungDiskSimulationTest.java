@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.MemberStatus.State;
 import dev.shunter.cluster.state.Command.Publish;
+import dev.shunter.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,36 @@ class HungDiskSimulationTest {
     followers.getFirst().isDiskHung = false;
     simulation.runUntilTrue(
         "another leader", () -> followers.stream().anyMatch(node -> node.raft.isLeader()));
+  }
+
+  /**
+   * The healthy follower passes its pre-vote with the hung one, but can win no election. On slow
+   * links, the leader's re-election delays training beyond 30 s.
+   */
+  @Test
+  @KnownBug(id = "HIST1002", symptom = "the term of the leader")
+  void keepsALeaderThatYieldsJustAsTheDiskOfAFollowerHangs() {
+    simulation.answersPreVotesOnHungDisks = true;
+    SimulatedNode leader = simulation.findLeader();
+    long term = leader.disk.term;
+    leader.isAppendHung = Publish.class::isInstance;
+    for (int second = 0; second < 5; second++) {
+      simulation.history.runStatement(leader);
+      runForSeconds(1);
+    }
+    simulation.runUntilTrue("the leader yields", () -> !leader.raft.admission.canCampaign());
+
+    simulation.nodes.values().stream()
+            .filter(node -> !node.equals(leader))
+            .findFirst()
+            .orElseThrow()
+            .isDiskHung =
+        true;
+    leader.isAppendHung = _ -> false;
+
+    runForSeconds(20);
+    assertThat(simulation.history.isEveryRecordTrained(List.of(leader))).isTrue();
+    assertThat(leader.disk.term).as("the term of the leader").isEqualTo(term);
   }
 
   private void runForSeconds(int seconds) {

@@ -145,6 +145,7 @@ final class SimulatedRaft {
       long token = admission.peerTokens().get(peer);
       callPeer(
           peer,
+          isPreVote && simulation.answersPreVotesOnHungDisks,
           voter -> voter.handleVoteRequest(node, term, lastEntry, token),
           () -> {
             if (number == electionNumber) {
@@ -297,11 +298,16 @@ final class SimulatedRaft {
 
   /** Runs {@code handler} on the peer, and then {@code onSuccess} here if it returned true. */
   private void callPeer(String peer, Predicate<SimulatedRaft> handler, Runnable onSuccess) {
+    callPeer(peer, false, handler, onSuccess);
+  }
+
+  private void callPeer(
+      String peer, boolean ignoresHungDisk, Predicate<SimulatedRaft> handler, Runnable onSuccess) {
     simulation.network.sendCall(
         node,
         peer,
         target -> {
-          if (target.isDiskHung
+          if ((target.isDiskHung && !ignoresHungDisk)
               || !target.raft.admission.acceptsLeader(node.name, Long.MAX_VALUE)) {
             return;
           }

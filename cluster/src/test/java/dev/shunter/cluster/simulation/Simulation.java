@@ -40,6 +40,9 @@ final class Simulation {
   /** False keeps the schedules of seeds from before the probe of the disk. */
   boolean detectsHungDisks = true;
 
+  /** Ratis does, since a pre-vote writes nothing. False keeps the schedules of recorded seeds. */
+  boolean answersPreVotesOnHungDisks;
+
   private final BudgetChecker budget;
   private final List<Member> initialMembers = new ArrayList<>();
   private long loadEndNanos;

@@ -5,6 +5,8 @@ import static dev.shunter.cluster.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.cluster.state.Command.Publish;
+import dev.shunter.testing.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +40,27 @@ class SlowDiskSimulationTest {
     runStatements(15);
 
     assertThat(simulation.findLeader()).isNotSameAs(leader);
+  }
+
+  /** A simulated vote needs no sync, so this takes slower syncs than the 3 s of real processes. */
+  @Test
+  @KnownBug(id = "OPS831", symptom = "the seconds until the records are trained")
+  void trainsWithinThirtySecondsIfTheLeaderFailsWhileEveryDiskIsSlow() {
+    simulation.nodes.values().forEach(node -> node.syncDelayNanos = 6 * SECOND);
+    runStatements(60);
+
+    leader.crash();
+
+    List<SimulatedNode> survivors =
+        simulation.nodes.values().stream().filter(SimulatedNode::isUp).toList();
+    int elapsedSeconds = 0;
+    while (!simulation.history.isEveryRecordTrained(survivors)) {
+      assertThat(++elapsedSeconds).as("training has stopped").isLessThan(60);
+      simulation.scheduler.runUntil(simulation.scheduler.getNowNanos() + SECOND);
+    }
+    assertThat(elapsedSeconds)
+        .as("the seconds until the records are trained")
+        .isLessThanOrEqualTo(30);
   }
 
   private void runStatements(int seconds) {

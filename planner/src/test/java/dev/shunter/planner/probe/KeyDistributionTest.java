@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.junit.jupiter.api.Named.named;
 
+import dev.shunter.testing.KnownBug;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -50,13 +51,23 @@ class KeyDistributionTest {
 
   @Test
   void estimatesATableThatTripledTwiceInDistantKeyRanges() {
-    long[] keys =
-        LongStream.range(0, ROW_COUNT).map(row -> ((row % 9) << 32) + row / 9).sorted().toArray();
-
-    TableSize size = measureKeys(keys).estimateSize();
+    TableSize size = estimateClusters(9, ROW_COUNT);
 
     assertThat(size.rowCount()).isCloseTo(ROW_COUNT, withinPercentage(20));
     assertThat(size.logDeviation()).isLessThan(0.2f);
+  }
+
+  /** Only a growth of 1.5 times beyond the estimate's deviation replans a table's queries. */
+  @Test
+  @KnownBug(id = "WEB20", symptom = "the growth beyond the deviation")
+  void detectsAThirdTriplingInDistantKeyRanges() {
+    TableSize earlier = estimateClusters(9, ROW_COUNT);
+
+    TableSize size = estimateClusters(27, 3 * ROW_COUNT);
+
+    assertThat(size.rowCount() / Math.exp(size.logDeviation()) / earlier.rowCount())
+        .as("the growth beyond the deviation")
+        .isGreaterThanOrEqualTo(1.5);
   }
 
   @Test
@@ -79,6 +90,12 @@ class KeyDistributionTest {
         measureKeys(LongStream.range(0, ROW_COUNT).map(row -> row / 1000).toArray()).estimateSize();
     assertThat(size.isLowerBound()).isTrue();
     assertThat(size.rowCount()).isLessThan(ROW_COUNT);
+  }
+
+  private TableSize estimateClusters(int clusterCount, int rowCount) {
+    LongStream keys =
+        LongStream.range(0, rowCount).map(row -> ((row % clusterCount) << 32) + row / clusterCount);
+    return measureKeys(keys.sorted().toArray()).estimateSize();
   }
 
   private KeyDistribution measureKeys(long[] keys) {

@@ -8,8 +8,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.connector.postgresql.wire.TransactionHeartbeat;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.vector.Batch;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.testing.KnownBug;
+import java.net.SocketException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,6 +30,7 @@ final class PostgresSilentPlannerTest {
   private static final Duration PAST_IDLE_TIMEOUT =
       Duration.ofMillis(TransactionHeartbeat.IDLE_TIMEOUT_MILLIS).plusSeconds(2);
   private static final Duration PAST_HEARTBEAT = Duration.ofSeconds(3);
+  private static final int MARKED_ROW_COUNT = 2 * Batch.TARGET_ROW_COUNT;
   private static final String SYNC = "S\0\0\0\4";
 
   private static PostgresFixture server;
@@ -37,8 +41,11 @@ final class PostgresSilentPlannerTest {
     server.executeStatement(
         """
         CREATE TABLE small AS SELECT 1 AS id;
-        CREATE TABLE large AS SELECT repeat('x', 100000) AS content FROM generate_series(1, 1000)
-        """);
+        CREATE TABLE large AS SELECT repeat('x', 100000) AS content FROM generate_series(1, 1000);
+        CREATE TABLE marked AS
+          SELECT repeat('x', CASE id WHEN %1$d THEN 200 ELSE 1 END) AS content FROM generate_series(1, %1$d) id
+        """
+            .formatted(MARKED_ROW_COUNT));
   }
 
   @AfterAll
@@ -120,6 +127,55 @@ final class PostgresSilentPlannerTest {
           .satisfiesAnyOf(
               error -> assertThat(error).hasMessageContaining("due to administrator command"),
               error -> assertThat(error).isInstanceOf(SnapshotChangedException.class));
+    }
+  }
+
+  /**
+   * The proxy stands for the server's socket buffer, whose size depends on the kernel. It holds the
+   * end of the result, and discards it if the planner writes to the ended session, as a reset does.
+   */
+  @Test
+  @KnownBug(
+      id = "OPS1190",
+      symptom = "BackendUnavailableException.*the server closed the connection")
+  void returnsAResultWhoseEndIsInTheSocketBufferOfAnEndedSession() throws Exception {
+    try (CuttingProxy proxy = createProxy();
+        ConnectorHarness harness =
+            server.createHarness(Map.of("port", proxy.getPort())).discoverTables();
+        BackendSession session = harness.openSession(true, 1)) {
+      BoundFragment query = harness.prepareQuery("SELECT content FROM marked");
+      var bufferedEnd = new CompletableFuture<Boolean>();
+      var termination = new CompletableFuture<Boolean>();
+      var isEndDelivered = new CompletableFuture<Boolean>();
+      proxy.setInterceptor(
+          chunk -> {
+            if (chunk.equals(SYNC) && termination.isDone()) {
+              isEndDelivered.complete(false);
+            } else if (chunk.contains("x".repeat(100))) {
+              bufferedEnd.complete(true);
+              if (!isEndDelivered.join()) {
+                throw new SocketException("Connection reset");
+              }
+            }
+            return true;
+          });
+      AtomicInteger rowCount = new AtomicInteger();
+
+      query.executeIn(
+          session,
+          1,
+          batch -> {
+            if (rowCount.getAndAdd(batch.rowCount()) == 0) {
+              bufferedEnd.orTimeout(60, TimeUnit.SECONDS).join();
+              terminateTransactions();
+              termination.complete(true);
+              isEndDelivered
+                  .completeOnTimeout(true, PAST_IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                  .join();
+            }
+          });
+
+      assertThat(rowCount).hasValue(MARKED_ROW_COUNT);
     }
   }
 

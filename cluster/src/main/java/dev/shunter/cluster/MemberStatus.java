@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param modelVersion the latest version that the member reported, or -1
  * @param modelChecksum the checksum of the member's model at {@code modelVersion}
- * @param refusal why the member refuses statements or has a stalled disk, if it is reachable
+ * @param refusal why the member refuses statements or has a stalled or full disk, if reachable
  */
 public record MemberStatus(
     Member member,

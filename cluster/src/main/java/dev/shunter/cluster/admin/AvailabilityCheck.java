@@ -3,6 +3,7 @@ package dev.shunter.cluster.admin;
 import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.ReplicaStatus;
 import dev.shunter.cluster.runtime.Supervisor;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -28,35 +29,41 @@ final class AvailabilityCheck {
     this.supervisor = supervisor;
     supervisor
         .getCalls()
-        .registerService(
-            SERVICE,
-            supervisor.getExecutor(),
-            _ -> {
-              supervisor.getDirectory().writeProbeFile();
-              return new byte[0];
-            });
+        .registerService(SERVICE, supervisor.getExecutor(), _ -> new byte[probeDisk() ? 0 : 1]);
   }
 
-  /** Returns the members that are unreachable or recovering, or whose disks hang. */
+  /** The service reports a failed write as a nonempty response, unlike a failed call. */
+  private boolean probeDisk() {
+    try {
+      supervisor.getDirectory().writeProbeFile();
+      return supervisor.getDirectory().canWriteNewFile();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Returns the members that are unreachable or recovering, or whose disks hang or fail. */
   List<String> listUnavailableNames() {
-    Map<String, CompletableFuture<Boolean>> timeouts = new HashMap<>();
+    Map<String, CompletableFuture<Boolean>> failures = new HashMap<>();
     for (String name : getStatus().view().getMemberNames()) {
       if (isReportedAvailable(name)) {
-        timeouts.put(name, startProbe(name));
+        failures.put(name, startProbe(name));
       }
     }
-    timeouts.values().removeIf(CompletableFuture::join);
+    failures.values().removeIf(CompletableFuture::join);
     return getStatus().view().getMemberNames().stream()
-        .filter(name -> !timeouts.containsKey(name) || !isReportedAvailable(name))
+        .filter(name -> !failures.containsKey(name) || !isReportedAvailable(name))
         .toList();
   }
 
-  /** Returns whether the probe timed out. It fails at once on a release without this service. */
+  /** Returns whether the write failed or timed out. A release without this service passes. */
   private CompletableFuture<Boolean> startProbe(String name) {
     return supervisor
         .getCalls()
         .startCall(name, SERVICE, new byte[0], PROBE_TIMEOUT)
-        .handle((_, failure) -> failure instanceof TimeoutException);
+        .handle(
+            (response, failure) ->
+                failure == null ? response.length > 0 : failure instanceof TimeoutException);
   }
 
   private boolean isReportedAvailable(String name) {

@@ -53,8 +53,13 @@ public final class MemberInspector<M> {
             ? lastReport.checksum()
             : Integer.toUnsignedLong(Frames.computeChecksum(state.encodeModel(machine)));
     ReplicaStatus status = replica.getStatus();
-    lastReport =
-        new Report(status.state(), model.version(), checksum, status.describeProblem(localName));
+    String problem = status.describeProblem(localName);
+    if (problem == null && supervisor.getDirectory().isFull()) {
+      problem =
+          "the disk of %s is full; the node leaves the cluster when it next needs space"
+              .formatted(localName);
+    }
+    lastReport = new Report(status.state(), model.version(), checksum, problem);
     return lastReport;
   }
 

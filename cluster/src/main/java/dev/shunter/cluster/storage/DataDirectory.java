@@ -20,8 +20,12 @@ public final class DataDirectory implements Closeable {
 
   private static final String INCOMPLETE_NAME = "raft.incomplete";
 
+  /** Exceeds what a file system stores in an inode. */
+  private static final int BLOCK_SIZE = 4096;
+
   private final Path root;
   private final FileChannel lockChannel;
+  private volatile boolean isFull;
 
   public DataDirectory(Path dataDirectory) throws IOException {
     root = Files.createDirectories(dataDirectory);
@@ -94,13 +98,34 @@ public final class DataDirectory implements Closeable {
     return root.resolve("dropped-cluster");
   }
 
-  /** Blocks for as long as the disk takes to sync one byte. */
+  /** Blocks for as long as the disk takes to sync one byte, and updates {@link #isFull}. */
   public void writeProbeFile() throws IOException {
+    // Some file systems always report no space, and root may use their reserve.
+    isFull = root.toFile().getUsableSpace() == 0 && !canWriteNewFile();
     try (var channel =
         FileChannel.open(
             root.resolve("probe"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       channel.write(ByteBuffer.allocate(1));
       channel.force(false);
+    }
+  }
+
+  /** Returns whether the last probe found no free space. Does no I/O. */
+  public boolean isFull() {
+    return isFull;
+  }
+
+  /** Tests for free space, which the probe file and the preallocated logs do not need. */
+  public boolean canWriteNewFile() {
+    try (var channel =
+        FileChannel.open(
+            root.resolve("space-probe"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE)) {
+      return channel.write(ByteBuffer.allocate(BLOCK_SIZE)) == BLOCK_SIZE;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -64,7 +64,9 @@ public final class ClusterCommand {
           printLostMembers(admin, members);
           MemberWarnings.readWarnings(admin, members).forEach(getOutput()::println);
           long readyCount =
-              members.stream().filter(member -> member.state() == State.READY).count();
+              members.stream()
+                  .filter(member -> member.state() == State.READY && member.refusal() == null)
+                  .count();
           if (readyCount < members.size()) {
             throw new IOException(
                 "%d of %d members are ready".formatted(readyCount, members.size()));

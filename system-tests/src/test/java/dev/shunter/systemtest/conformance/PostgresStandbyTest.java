@@ -32,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -553,6 +555,31 @@ final class PostgresStandbyTest {
       assertThat(harness.readRows(BALANCE)).containsExactly("3");
     } finally {
       sendSignal("CONT", postmasterId);
+    }
+  }
+
+  /**
+   * OPS1362. A statement with this many keys is cancelled when the check of the process fails. The
+   * lock makes the server skip the preparation of the checks that follow it.
+   */
+  @Test
+  void answersAfterACancellationThatARestartHasCaused() throws Exception {
+    String keys =
+        IntStream.range(0, 20_000).mapToObj(String::valueOf).collect(Collectors.joining(","));
+    try (ConnectorHarness harness = createHarness(servers.primary, servers.standby)) {
+      BoundFragment lookups = harness.prepareQuery(BALANCE + " WHERE amount IN (" + keys + ")");
+      servers.primary.stop();
+      servers.primary.start();
+      try (Connection writer = servers.primary.openConnection();
+          BackendSession session = harness.openSession(true, 2)) {
+        Sql.executeStatement(writer, "BEGIN; LOCK balances");
+        assertThatThrownBy(() -> lookups.readRows(session))
+            .isInstanceOf(SnapshotChangedException.class);
+      }
+
+      try (BackendSession session = harness.openSession(true, 2)) {
+        assertThat(lookups.readRows(session)).containsExactly("1");
+      }
     }
   }
 

@@ -116,6 +116,7 @@ final class WireConnection extends BackendConnection {
   private volatile byte @Nullable [] cancelKey;
   private int serverMajorVersion;
   private int pendingSyncCount;
+  private int pendingParseCount;
   private int statementCount;
   private int timeoutMillis;
   private String timeZone = "";
@@ -399,6 +400,7 @@ final class WireConnection extends BackendConnection {
     boolean isNew = name == null;
     if (name == null) {
       name = isNamed ? registerStatement(key) : "";
+      pendingParseCount++;
       writer.beginMessage('P').writeString(name).writeString(statement.text());
       writer.writeShort(statement.parameterTypes().size());
       statement
@@ -497,6 +499,7 @@ final class WireConnection extends BackendConnection {
         }
         case 'T' -> pendingResults.getFirst().orElseThrow().checkDescription(reader);
         case 'C' -> pendingResults.removeFirst().ifPresent(ResultReader::finishResult);
+        case '1' -> pendingParseCount--;
         case 'Z' -> pendingSyncCount--;
         case 'E' -> {
           ServerErrorException error = reader.readError();
@@ -527,7 +530,8 @@ final class WireConnection extends BackendConnection {
    * Skips the outstanding responses.
    *
    * @param isCancelling whether to cancel the running statement, which then may fail
-   * @throws IOException if that takes longer than a cancelled statement may keep running
+   * @throws IOException if that takes longer than a cancelled statement may keep running, or if an
+   *     error makes the server skip a preparation or another statement
    */
   void discardResults(boolean isCancelling) throws IOException {
     long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(DISCARD_TIMEOUT_MILLIS);
@@ -536,14 +540,20 @@ final class WireConnection extends BackendConnection {
       canceller.sendRequest();
     }
     while (pendingSyncCount > 0) {
-      char type = reader.readMessage();
-      if (type == 'E' && !isCancelling) {
-        throw reader.readError();
+      switch (reader.readMessage()) {
+        case 'C' -> pendingResults.pollFirst();
+        case '1' -> pendingParseCount--;
+        case 'Z' -> pendingSyncCount--;
+        case 'E' -> {
+          if (!isCancelling || pendingParseCount > 0 || pendingResults.size() > 1) {
+            throw reader.readError();
+          }
+        }
+        default -> {}
       }
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new SocketTimeoutException("the statement is still running");
       }
-      pendingSyncCount -= type == 'Z' ? 1 : 0;
     }
     pendingResults.clear();
     setReadTimeout(0);

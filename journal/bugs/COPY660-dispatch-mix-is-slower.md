@@ -115,4 +115,7 @@ On 32 cores, ClickHouse took 5.5 ms per query after 6.5 for `a0b53600`, but in a
 
 **Recreate ClickHouse's tables before each run.** The writers restore their rows by inserting them again. A second run on the same sandbox then mutates only a small part, and computes no digest. The runs on 4 cores above shared a sandbox, so they may be affected.
 
-**Tests.** `ClickHousePieceTest` and `PartDivisionTest`. None for the threads, or for the rate, which needs 32 free cores.
+**The threads were undone,** since they had no test and no shown gain, and took more CPU on busy cores. A digest runs on one thread again, so on idle cores it takes about 420 ms instead of 142.
+
+**Tests.** `ClickHousePieceTest` and `PartDivisionTest`. None for the rate, which needs 32 free cores. Two of the causes above are expected failures:
+the repeated barriers in `BarrierTimesTest`, and the discarded load in `BusyBackendTest`. Their shares of the p99 were not measured.

@@ -1,9 +1,7 @@
 package dev.shunter.connector.clickhouse.copy;
 
 import dev.shunter.connector.clickhouse.catalog.ClickHouseTable;
-import dev.shunter.connector.clickhouse.http.Query;
 import dev.shunter.connector.clickhouse.snapshot.Part;
-import dev.shunter.connector.sql.RowCollector;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.CopySource;
@@ -30,9 +28,6 @@ public record PartDivider(Table table, PartLoader loader) {
 
   /** A statement holds its encoded rows in ClickHouse's memory. */
   private static final long STATEMENT_BYTE_COUNT = 64 << 20;
-
-  /** The profile's limit. Until the digests arrive, each query of the table sends a statement. */
-  private static final int THREAD_COUNT = Integer.MAX_VALUE;
 
   private static final String DIGEST_QUERY =
       "SELECT toInt64(intDiv(_part_offset, %d)), %s FROM %s WHERE %s AND %s GROUP BY intDiv(_part_offset, %1$d)";
@@ -100,12 +95,6 @@ public record PartDivider(Table table, PartLoader loader) {
                 loader.formatPartCondition(List.of(part)),
                 offsetCondition)
             + (settings.isEmpty() ? "" : " SETTINGS " + String.join(", ", settings));
-    RowCollector rows = new RowCollector();
-    loader
-        .runner()
-        .runQuery(
-            new Query(query, List.of(), List.of(Type.BIGINT, Type.TEXT), THREAD_COUNT, false),
-            rows);
-    return rows.getRows();
+    return loader.runner().queryRows(query, Type.BIGINT, Type.TEXT);
   }
 }

@@ -128,8 +128,9 @@ public record AnswerCheck(int checkedCount, List<String> failures, List<String> 
         recordsByQuery.computeIfAbsent(record.query(), _ -> new ArrayList<>(1)).add(record);
       }
     }
-    int groupSize =
-        history.getStreams().isEmpty() ? Math.max(1, records.size()) : WRITTEN_GROUP_SIZE;
+    // A search takes many evaluations, and most undecided answers belong to a few queries.
+    int writtenGroupSize = evaluationLimit > FIRST_EVALUATION_LIMIT ? 1 : WRITTEN_GROUP_SIZE;
+    int groupSize = history.getStreams().isEmpty() ? Math.max(1, records.size()) : writtenGroupSize;
     List<List<QueryRecord>> groups = new ArrayList<>();
     for (List<QueryRecord> equal : recordsByQuery.values()) {
       for (int start = 0; start < equal.size(); start += groupSize) {

@@ -47,7 +47,7 @@ class BackendStatesTest {
             Query.createAdHoc("test", text), startNanos, startNanos, endNanos, 0, -1, null, null));
   }
 
-  private static Commit createCommit(long startNanos, long endNanos) {
+  static Commit createCommit(long startNanos, long endNanos) {
     return new Commit("orders", "sales", CHANGES, startNanos, startNanos, endNanos, null);
   }
 }

@@ -40,4 +40,6 @@ With the fix, single ranges of `carrier_events` kept MongoDB's other ranges wait
 | A refresh of parts of over 30 s | The sixth failure in a row drops the copy |
 | A feed that does not reach a position within 10 s, or whose log has lost the load's position | The load fails, or the copy is dropped |
 
+**Test.** `BusyBackendTest.completesALoadThatKeepsReceivingRows` is the expected failure. It lasts the 5 s of the timeout, but depends only on the order of two tasks of one timer thread.
+
 **Tests** of the attempt: `LoadTimeoutTest`, `FileTrackingTest.cancelsALoadThatWaitsForAResponse` and `ClickHousePartTest.abortsACancelledLoad`.

@@ -17,7 +17,7 @@ One run afterwards, with such a backlog, had no 53000, and its slowest query too
 
 **Cost.** A planner that is overloaded from its start refuses a query only after a wait of 10 s, or a backlog of 60 s.
 
-**Open, with LIM22 and LIM23.** The fault run of e9f9935c had 718 errors 53000 outside all faults, beginning in the warm-up. That queue has been replaced, so a new cluster was traced again:
+**Open, with [LIM22](LIM22-cold-backlog-gets-refusals.md) and [LIM23](LIM23-cold-cluster-discards-its-loads.md).** The fault run of e9f9935c had 718 errors 53000 outside all faults, beginning in the warm-up. That queue has been replaced, so a new cluster was traced again:
 `bench peak --engines real --scale 1 --mix dispatch --seed 61 --warm-up 0 --duration 70` on 32 cores, alternating a build shortly before `a0b53600` with `95c7bc85`.
 
 | Three runs each | That build | `95c7bc85` |

@@ -32,3 +32,6 @@ The same queries on the warm server took 2.4 s beside the busy loops.
 **Fix of that cause.** No such scan fits between two commits, but each query found that out for itself. A fallback that fails with 40001 now ends the planner's other runs of the same statements, and is not chosen for 2 s.
 On four cores beside four busy loops, the cold round took 21.1 s with 19 timeouts in one run without the change, and 10.3 and 7.1 s in two runs with it.
 Cost: another run of that fallback might have succeeded; its query returns to the best-known plan. The test is `FallbackConflictTest`. The runs at 300 queries/s were not repeated.
+
+**The refusals** of a backend that stays cold are an expected failure, `SiteRecoveryTest.backendThatWarmsUpSlowlyCausesNoRefusal`. Even during the 30 s, `RefusalRule` refuses a query once over 1,000 wait and its statement has waited for 10 s.
+Afterwards [LIM22](LIM22-cold-backlog-gets-refusals.md) applies too. The latency of 30 s has no known cause in the planner, and no test.

@@ -111,6 +111,45 @@ final class ClickHouseConvertedColumnTest extends ClickHouseClusterFixture {
     }
   }
 
+  /**
+   * QRY1022, and QRY1400 for the merge table. The relation keeps the types that the shards had at
+   * its creation.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VIEW @.called AS SELECT * FROM cluster(remote, @, scans)",
+        "VIEW @.called AS SELECT * FROM cluster(main, @, scans)",
+        "VIEW @.called AS SELECT * FROM remote('127.0.0.1:PORT', @, scans)",
+        "VIEW @.called AS SELECT * FROM merge(@, '^sharded$')",
+        "TABLE @.called AS cluster(remote, @, scans)",
+        "TABLE @.called AS merge(@, '^sharded$')"
+      })
+  void evaluatesConvertedValuesAboveATableFunction(String definition) throws Exception {
+    executeOnAll(
+        "CREATE TABLE @.scans (at DateTime('UTC'), price Decimal(18, 2), status String) ORDER BY ()");
+    String port = servers.get(1).executeStatement("SELECT tcpPort()").strip();
+    executeOn(
+        0,
+        "CREATE TABLE @.sharded AS @.scans ENGINE = Distributed(remote, @, scans)",
+        "CREATE " + definition.replace("PORT", port));
+    for (int serverIndex : new int[] {1, 2}) {
+      executeOn(
+          serverIndex,
+          "ALTER TABLE @.scans MODIFY COLUMN at DateTime64(3, 'UTC'), MODIFY COLUMN price Decimal(18, 4), MODIFY COLUMN status Enum8('open' = 1, 'delivered' = 2)",
+          "INSERT INTO @.scans VALUES ('2025-01-31 23:59:59.250', 1.2345, 'open')");
+    }
+    try (ConnectorHarness own = createHarness("without_indexes")) {
+      var prices = own.readRows("SELECT price FROM called");
+      assertThat(prices).containsOnly("1.23");
+      for (String clause :
+          new String[] {LAST_SECOND, " WHERE price <= 1.23", " WHERE status > 'delivered'"}) {
+        assertThat(own.readRows("SELECT price FROM called" + clause)).as(clause).isEqualTo(prices);
+      }
+      assertThat(own.readRows("SELECT max(price * 100) FROM called")).containsExactly("123.00");
+    }
+  }
+
   private static void assertCountAfterDiscovery(ConnectorHarness own, String fromClause) {
     String query = "SELECT count(*) FROM " + fromClause;
     assertThatThrownBy(() -> own.readRows(query)).hasMessageContaining("was altered or replaced");

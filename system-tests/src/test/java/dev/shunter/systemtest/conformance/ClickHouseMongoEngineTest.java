@@ -8,6 +8,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * QRY1023. The engine returns a default for a missing field and converts other types, but lets
@@ -32,6 +33,14 @@ final class ClickHouseMongoEngineTest extends ClickHouseFixture {
         "CREATE TABLE @.called AS mongodb(%s, 'id Int32, n Int32, s String')".formatted(arguments),
         "CREATE TABLE @.merged (id Int32, n Int32, s String) ENGINE = Merge('@', '^people$')",
         "CREATE VIEW @.viewed AS SELECT * FROM @.people",
+        "CREATE TABLE @.merge_call AS merge('@', '^people$')",
+        "CREATE VIEW @.merge_view AS SELECT * FROM merge('@', '^people$')",
+        "CREATE TABLE @.sharded (id Int32, n Int32, s String) ENGINE = Distributed(local_shards, @, people)",
+        "CREATE VIEW @.sharded_view AS SELECT * FROM @.sharded",
+        "CREATE TABLE shard1.people AS @.people",
+        "CREATE TABLE shard2.people AS @.people",
+        "CREATE TABLE @.remote (id Int32, n Int32, s String) ENGINE = Distributed(shards, '', people)",
+        "CREATE VIEW @.remote_view AS SELECT * FROM @.remote",
         "CREATE TABLE @.amounts ORDER BY n AS SELECT toInt32(0) AS n");
   }
 
@@ -63,6 +72,23 @@ final class ClickHouseMongoEngineTest extends ClickHouseFixture {
               .as("%s as %s", relation, user)
               .containsExactly(expectedRow);
         }
+      }
+    }
+  }
+
+  /** QRY1273. Both shards read the same collection. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"merge_call", "merge_view", "sharded", "sharded_view", "remote", "remote_view"})
+  void evaluatesAConditionAboveAnIndirectRead(String relation) {
+    for (String user : List.of("without_indexes", "exact_read_only")) {
+      try (ConnectorHarness own = createHarness(Map.of("user", user))) {
+        assertThat(own.readRows("SELECT * FROM %s WHERE id = 1".formatted(relation)))
+            .as(user)
+            .containsOnly("1|5|b");
+        assertThat(own.readRows("SELECT id FROM %s WHERE n = 0".formatted(relation)))
+            .as(user)
+            .containsOnly("2");
       }
     }
   }

@@ -221,6 +221,7 @@ public final class ClickHouseCatalog {
                     sources.needsTextIndexes(definition, accesses),
                     resolver.overridesScanSettings(definition),
                     resolver.convertsShardColumns(definition),
+                    resolver.forwardsToMongoDb(definition),
                     resolver::listServerIndexNames,
                     client.getSettings()),
                 columns.stream()

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     these
  * @param convertsShardColumns whether a shard would evaluate expressions on other types
  * @param readsMongoDb whether an engine would let MongoDB evaluate conditions and orders, on other
- *     values than those that it returns; only those of a view's own query reach it through the view
+ *     values than those that it returns
  * @param ignoredIndexNames the skipping indexes that only their names can disable
  */
 public record TablePruning(
@@ -70,6 +70,7 @@ public record TablePruning(
       boolean needsTextIndexes,
       boolean overridesSettings,
       boolean convertsShardColumns,
+      boolean readsMongoDb,
       Supplier<List<String>> serverIndexNames,
       ServerSettings settings) {
     if (dependencies == null) {
@@ -81,7 +82,7 @@ public record TablePruning(
           true,
           overridesSettings,
           convertsShardColumns,
-          false,
+          readsMongoDb,
           serverIndexNames.get());
     }
     List<TableDefinition> tables =
@@ -112,8 +113,7 @@ public record TablePruning(
         !tables.isEmpty(),
         overridesSettings,
         convertsShardColumns,
-        !dependencies.getFirst().isView()
-            && dependencies.stream().anyMatch(TableDefinition::readsMongoDb),
+        readsMongoDb,
         needsTextIndexes || overridesSettings ? listIgnorableIndexNames(tables) : List.of());
   }
 

@@ -194,6 +194,22 @@ final class TableResolver {
                 readShardTables(reader).listTables().stream().anyMatch(reader::convertsColumnsOf));
   }
 
+  /**
+   * Tests whether a condition on {@code relation} can reach a MongoDB engine. A view passes it on
+   * only to shards.
+   */
+  boolean forwardsToMongoDb(TableDefinition relation) {
+    return listKnownDependencies(relation).stream()
+        .filter(table -> !relation.isView() || isLocalShardReader(table))
+        .flatMap(
+            table ->
+                table.isTableFunction() && table.readsByPattern() && isLocal(table)
+                    ? listMergedTables(table).stream()
+                    : Stream.of(table))
+        .flatMap(table -> listKnownDependencies(table).stream())
+        .anyMatch(TableDefinition::readsMongoDb);
+  }
+
   /** Every query verifies the definitions, so an outdated one causes no wrong answer. */
   private ShardTables readOrRecallShardTables(TableDefinition distributed) {
     List<String> arguments = distributed.listEngineArguments();

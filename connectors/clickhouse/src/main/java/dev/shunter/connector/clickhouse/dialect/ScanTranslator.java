@@ -270,11 +270,22 @@ public final class ScanTranslator {
         conditions.add(pin.formatCondition());
       }
     }
-    return formatSubquery(scan, alias, item, conditions, restored) + " AS " + alias;
+    // Even a condition on parts can select a projection, unless the scan has FINAL.
+    boolean filtersAboveBarrier =
+        needsIndexBarrier(scan)
+            && (!table.isFinal() || (pin == null && table.pruning().readsMongoDb()));
+    return formatSubquery(scan, alias, item, conditions, restored, filtersAboveBarrier)
+        + " AS "
+        + alias;
   }
 
   private String formatSubquery(
-      Scan scan, String alias, String item, List<String> conditions, String restoredSettings) {
+      Scan scan,
+      String alias,
+      String item,
+      List<String> conditions,
+      String restoredSettings,
+      boolean filtersAboveBarrier) {
     StringJoiner columns = new StringJoiner(", ").setEmptyValue("1");
     StringJoiner outerColumns = new StringJoiner(", ").setEmptyValue("1");
     boolean hasHiddenColumn = false;
@@ -294,9 +305,9 @@ public final class ScanTranslator {
     }
     String condition = conditions.isEmpty() ? "TRUE" : String.join(" AND ", conditions);
     String settingsClause = restoredSettings.isEmpty() ? "" : " SETTINGS " + restoredSettings;
-    if (needsIndexBarrier(scan) && !getHandle(scan.table()).isFinal()) {
-      // Even a condition on parts can select a projection, unless the scan has FINAL.
-      return "(SELECT %s FROM (SELECT %s, %s AS _is_selected FROM %s%s%s) WHERE _is_selected)"
+    if (filtersAboveBarrier) {
+      // A Merge table over shards rejects a column that is constant only on the configured server.
+      return "(SELECT %s FROM (SELECT %s, materialize(%s) AS _is_selected FROM %s%s%s) WHERE _is_selected)"
           .formatted(outerColumns, columns, condition, item, BARRIER, settingsClause);
     }
     String subquery =

@@ -148,8 +148,8 @@ public interface Connector extends AutoCloseable {
 
   /**
    * Verifies that no row of {@code table} was updated or deleted since the state {@code
-   * snapshotId}, so that a scan of the current rows has seen each row of that state. Does nothing
-   * if the engine cannot tell.
+   * snapshotId}, so that a scan of the current rows has seen each fraction of that state. A
+   * connector may ignore the rows that had none. Does nothing if the engine cannot tell.
    *
    * @throws SnapshotChangedException if one may have been
    */

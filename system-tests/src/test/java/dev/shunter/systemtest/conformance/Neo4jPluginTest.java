@@ -2,6 +2,7 @@ package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.collect.MapDifference;
@@ -119,6 +120,43 @@ class Neo4jPluginTest extends Neo4jFixture {
   @AfterAll
   void closeConnector() {
     graph.close();
+  }
+
+  /** LIM12. Takes the steps of a query that divides a column, from its read to its last check. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          pallet | 0.5 | SET p.weight = 1 | true
+          crate  | 0.5 | DELETE p         | true
+          parcel | 2   | SET p.weight = 1 | false
+          barrel | 2.0 | DELETE p         | false
+          """)
+  void findsAFractionThatOnlyTheQuerysStateHas(
+      String label, String value, String update, boolean isFraction) {
+    runCypher("CREATE (:%1$s {id: 1, weight: 1}), (:%1$s {id: 2, weight: 7})".formatted(label));
+    Table table = harness.discoverTables().getTable(label);
+    runCypher("MATCH (p:%s {id: 1}) SET p.weight = %s".formatted(label, value));
+    String snapshotId;
+    try (BackendSession session = harness.openSession(false, 1)) {
+      String query = "SELECT weight / 2 FROM %s WHERE id = 2".formatted(label);
+      assertThat(harness.prepareQuery(query).readRows(session)).containsExactly("3");
+      snapshotId = session.findSnapshotId();
+    }
+    runCypher("MATCH (p:%s {id: 1}) %s".formatted(label, update));
+
+    Throwable failure =
+        catchThrowable(() -> harness.getConnector().verifyRowsRetained(table, snapshotId));
+
+    assertThat(harness.getConnector().findInferredSchema().isOutdated(table))
+        .as("the column has widened")
+        .isEqualTo(isFraction);
+    if (isFraction) {
+      assertThat(failure).isInstanceOf(SnapshotChangedException.class);
+    } else {
+      assertThat(failure).isNull();
+    }
   }
 
   @ParameterizedTest

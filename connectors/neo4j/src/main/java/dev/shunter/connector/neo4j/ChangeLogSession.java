@@ -51,9 +51,7 @@ final class ChangeLogSession extends Neo4jSession {
 
   @Override
   public @Nullable String findSnapshotId() {
-    return position.findPosition() instanceof LogPosition known
-        ? known.sequence() + ":" + Long.hashCode(known.signature())
-        : null;
+    return position.findPosition() instanceof LogPosition known ? known.formatSnapshotId() : null;
   }
 
   @Override

@@ -3,6 +3,9 @@ package dev.shunter.connector.neo4j;
 import dev.shunter.core.connector.TableState;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A committed state in the plugin's change log.
@@ -15,6 +18,20 @@ record LogPosition(long epochNumber, long sequence, long signature, long schemaV
     implements TableState.Position {
   private static final Comparator<LogPosition> ORDER =
       Comparator.comparingLong(LogPosition::epochNumber).thenComparingLong(LogPosition::sequence);
+
+  private static final Pattern SNAPSHOT_ID = Pattern.compile("log:(-?\\d+):(-?\\d+)");
+
+  /** Returns null for a bookmark. The result only serves to read the changes after it. */
+  static @Nullable LogPosition parseSnapshotId(String snapshotId) {
+    Matcher parts = SNAPSHOT_ID.matcher(snapshotId);
+    return parts.matches()
+        ? new LogPosition(0, Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), 0)
+        : null;
+  }
+
+  String formatSnapshotId() {
+    return "log:" + sequence + ":" + signature;
+  }
 
   /** Returns a value that differs after a constraint has been dropped. */
   Object identifySchema() {

@@ -123,6 +123,13 @@ final class Neo4jConnector implements Connector {
   }
 
   @Override
+  public void verifyRowsRetained(Table table, String snapshotId) {
+    if (LogPosition.parseSnapshotId(snapshotId) instanceof LogPosition position) {
+      new FormerFractions(backend, table).verifyNoneAt(position);
+    }
+  }
+
+  @Override
   public CopySource findCopySource() {
     return copySource;
   }

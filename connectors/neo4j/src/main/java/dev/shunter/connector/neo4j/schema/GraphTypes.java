@@ -96,6 +96,14 @@ public final class GraphTypes {
     return findValueType(value.value()) instanceof Type type && type.kind() == TypeKind.ARRAY;
   }
 
+  public static boolean canWiden(Type type) {
+    return WIDER_TYPES.containsKey(type);
+  }
+
+  public static boolean needsWiderType(Object value, Type type) {
+    return findWiderType(type, List.of(SampledValue.createSingle(value))) != null;
+  }
+
   /** Returns null unless one of {@code values} fits a wider type, but not {@code type}. */
   private static @Nullable Type findWiderType(Type type, Collection<SampledValue> values) {
     Type widerType = WIDER_TYPES.get(type);

@@ -121,9 +121,10 @@ public abstract class FailoverConnector implements Connector {
     return callCurrentHost(connector -> connector.searchRelations(names));
   }
 
+  /** The id of a session's snapshot starts with the endpoint of its host. */
   @Override
   public void verifyRowsRetained(Table table, String snapshotId) {
-    getConnector().verifyRowsRetained(table, snapshotId);
+    getConnector().verifyRowsRetained(table, snapshotId.substring(snapshotId.indexOf(' ') + 1));
   }
 
   @Override

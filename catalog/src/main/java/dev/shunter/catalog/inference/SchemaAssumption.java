@@ -17,7 +17,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * What a query assumes about an inferred table, beyond the values that it reads.
+ * What a query assumes about an inferred table, beyond the values that it reads. A table with an
+ * {@link dev.shunter.sql.AbsentField} has an assumption too.
  *
  * @param dependsOnNewRows whether the query reads all columns, as {@code *} does, or an untyped one
  * @param dividedColumnIndexes the columns that take part in an integer division, which one fraction
@@ -37,7 +38,9 @@ record SchemaAssumption(Table table, boolean dependsOnNewRows, Set<Integer> divi
           }
         });
     Map<Table, Set<Integer>> dividedIndexes = template.getDividedColumnIndexes();
-    return Sets.union(sampledTables, dividedIndexes.keySet()).stream()
+    Set<Table> tables = new LinkedHashSet<>(Sets.union(sampledTables, dividedIndexes.keySet()));
+    template.getAbsentFields().forEach(field -> tables.add(field.table()));
+    return tables.stream()
         .map(
             table ->
                 new SchemaAssumption(

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of a select list, followed by the hidden entries that ORDER BY and DISTINCT ON add.
@@ -84,11 +85,7 @@ final class SelectList {
    * name.
    */
   Expression resolveGroupKey(Term term, boolean hasSeveralSets) {
-    boolean namesInput =
-        term instanceof Term.Name(var parts, _)
-            && terms.scope.source().fields().stream()
-                .anyMatch(field -> field.name().equals(parts.getFirst()));
-    int index = namesInput ? -1 : findReferencedEntry(term, "GROUP BY");
+    int index = namesInput(term) ? -1 : findReferencedEntry(term, "GROUP BY");
     if (index < 0) {
       Expression key =
           locateErrors(
@@ -114,8 +111,8 @@ final class SelectList {
         return key;
       }
     }
-    if (!namesInput && term instanceof Term.Name(var parts, _) && parts.size() == 1) {
-      new AbsentNames(terms.context, terms.scope).recordLookup(terms.scope, null, parts.getFirst());
+    if (findGroupAlias(term) instanceof String alias) {
+      new AbsentNames(terms.context, terms.scope).recordLookup(terms.scope, null, alias);
     }
     for (var column : Expressions.collectColumns(values.get(index))) {
       switch (terms.scope.block().findPending(column)) {
@@ -143,6 +140,22 @@ final class SelectList {
     }
     groupedIndexes.add(index);
     return values.get(index);
+  }
+
+  /** Returns null unless {@code term}, an item of GROUP BY, means an entry by its output name. */
+  @Nullable String findGroupAlias(Term term) {
+    return term instanceof Term.Name(var parts, _)
+            && parts.size() == 1
+            && !namesInput(term)
+            && names.contains(parts.getFirst())
+        ? parts.getFirst()
+        : null;
+  }
+
+  private boolean namesInput(Term term) {
+    return term instanceof Term.Name(var parts, _)
+        && terms.scope.source().fields().stream()
+            .anyMatch(field -> field.name().equals(parts.getFirst()));
   }
 
   /** Returns the entry that {@code term} names or numbers, or -1 if it is an expression. */

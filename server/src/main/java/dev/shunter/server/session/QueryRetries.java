@@ -66,6 +66,10 @@ final class QueryRetries implements RequestSource {
   private int rebindCount;
   private boolean isBound;
   private @Nullable SqlException accessError;
+
+  /** The HV004 after which a query without hidden rows runs with late reads. */
+  private @Nullable SqlException mismatchError;
+
   private boolean isViewChanged;
   private boolean hasCheckedDefinitions;
 
@@ -218,6 +222,8 @@ final class QueryRetries implements RequestSource {
       restartWithCurrentQuery();
     } else if (findVariant(error) instanceof PreparedQuery found) {
       variant = found;
+    } else if (error instanceof RejectedFilterException && mismatchError != null) {
+      throw handle.redactError(mismatchError);
     } else {
       // An error in the binding of constants and parameters precedes the first row.
       throw isBound ? handle.redactError(error) : error;
@@ -228,6 +234,7 @@ final class QueryRetries implements RequestSource {
     catalogVersion = session.views.getCatalog().getVersion();
     handle.refreshQuery();
     variant = null;
+    mismatchError = null;
     laziness = Laziness.NONE;
   }
 
@@ -259,6 +266,7 @@ final class QueryRetries implements RequestSource {
     } else if (isBound
         && error.getState() == SqlState.FDW_INVALID_DATA_TYPE
         && InferredSchema.mayHoldFractions(handle.getQuery().getTemplate().getPlan())) {
+      mismatchError = error;
       needed = Laziness.HIDDEN_VALUES;
     } else if (error.getState().canDependOnValue()) {
       needed = isBound ? Laziness.selectFor(error.getState()) : Laziness.CONSTANTS;

@@ -33,6 +33,8 @@ final class MongoAbsentFieldTest extends MongoInferredFixture {
   @Test
   void bindsANewViewToTheField() throws Exception {
     String name = createPrices(ROW_COUNT);
+    // The first discovery after the collection's own would read the field as a new document's.
+    triggerDiscovery();
     getCollection(name).updateOne(Filters.eq(CHANGED_ID), Updates.set("z", 7));
 
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {

@@ -15,4 +15,8 @@
 | Either, with views on two servers, or after the first query of a client's transaction | Impossible: there are two times |
 | Refuse a query that calls `now()` and reads such a view | Also refuses `ended_at > now() - interval '1 day'`, and a catalog does not show `now()` inside functions |
 
+**No exact answer exists in general.** Two queries of one client's transaction must have the same `now()`. Each must also see the commits that precede it, and a transaction holds nothing in a backend between queries.
+So they run in two backend transactions, whose times differ, and the query's time can equal at most one of them. The same holds for views on two servers in one query.
+A view's rows do not show which values, or which omitted rows, depend on that time, so Shunter cannot correct them. For one query outside a transaction, the first option is possible, but was not built.
+
 **Test.** `PostgresSessionTest.usesOneTransactionTimeInAQueryAndInABackendView` is an expected failure.

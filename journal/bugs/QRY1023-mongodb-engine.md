@@ -13,4 +13,4 @@
 
 **Test.** `ClickHouseMongoEngineTest`.
 
-**Open as QRY1273,** from independent testing of the fix: the error remains for a view of a `Distributed` table over that engine, whose outer condition reaches the shards, and for `AS merge(...)`, whose tables are unknown. No fix was tried, and it has no test.
+[QRY1273](QRY1273-mongodb-engine-behind-other-tables.md) covers indirect reads.

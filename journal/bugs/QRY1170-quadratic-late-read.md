@@ -16,6 +16,14 @@ With several join columns and no key, or with a composite key, there was also on
 
 **Cost.** The single scan also decodes an excluded row if each of its values occurs in some remaining row, and HV004 then stands. A view must not reveal such a row, so it keeps its scan per combination.
 
-**Open.** With 900,000 remaining MongoDB documents, the query got HV004 after 26 s (one run); the cause was not examined.
+**Open.** The second run holds all remaining keys in one array, and fails if that is too large. With a 512 MB heap, one run each:
 
-**Tests.** `MongoLateReadTest`.
+| Keys | Outcome |
+|---|---|
+| 900,000 integers | The answer, after 9 s |
+| 900,000 object ids | 53200 after 3 s: the array is one row of 122 MB |
+| 20,000 strings of 900 bytes | The command exceeds MongoDB's size limit, so the query reads all documents and ends with HV004 ([QRY1401](QRY1401-missing-grant-after-a-mistyped-value.md)) |
+
+One run of 900,000 documents had got HV004 after 26 s. A fix must divide the keys into several arrays before they are aggregated; it was not built.
+
+**Tests.** `MongoLateReadTest`. `MongoLongKeyTest.ignoresTheMismatchOfAnExcludedRow` is an expected failure.

@@ -44,7 +44,7 @@ so the collection's count is subtracted from the inserts. After a change the que
 | 5 updates/s | Not measured | 10 answers, with a version that also counted inserts |
 | Up to 50 updates/s | 10 answers | 10 times 40001, after 0.7 s |
 
-Neo4j keeps the verdict above, since its bookmark does not tell inserts or other labels apart.
+Without [its plugin](LIM12-fraction-in-the-change-log.md), Neo4j keeps the verdict above, since its bookmark does not tell inserts or other labels apart.
 
 **Tests.** `MongoChangingCollectionsTest.rejectsASearchThatMayMissAFractionOfTheQuerysState` and `acceptsASearchBesideInserts`. `DivisionBesideNewFieldsTest` covers the planner's call, its repeat and its 40001.
 `Neo4jSnapshotTest.findsAFractionThatOnlyTheQuerysStateHas` is expected to fail.

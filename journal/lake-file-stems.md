@@ -29,4 +29,4 @@ query of one such table 94 ms, at a load average above 100.
 ## Limits
 
 Months in other languages, and short random words, are stems. Full exports that differ only in a date or a plain number equal the parts of one dataset, and are merged.
-Two stems with equal columns, no common word and files for the same period, such as `orders_2025` and `refunds_2025`, are served as two tables.
+Stems with agreeing columns need a declaration ([FILE1420](bugs/FILE1420-stems-with-equal-columns.md)), which now includes those tickers.

@@ -61,11 +61,11 @@ final class LakeSchemaChangeTest {
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       assertThat(Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance"))
           .isEqualTo("1");
-      lake.putFile("finance/refunds_2024.parquet", "SELECT 2 AS amount");
+      lake.putFile("finance/refunds_2024.parquet", "SELECT 2 AS refund");
       assertThatThrownBy(
               () -> Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance"))
           .hasMessageContaining("{\"finance\": {path: \"finance/\"}}");
-      assertThat(Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance_refunds"))
+      assertThat(Queries.readValue(connection, "SELECT sum(refund) FROM lake.finance_refunds"))
           .isEqualTo("2");
     }
   }

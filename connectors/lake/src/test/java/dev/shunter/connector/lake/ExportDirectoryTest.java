@@ -24,7 +24,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.time.LocalDate;
 import java.time.Month;
+import java.time.format.DateTimeFormatter;
 import java.time.format.TextStyle;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +49,7 @@ import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -72,8 +78,7 @@ final class ExportDirectoryTest extends DirectorySuite {
           (name, month) -> "2025-%02d %s".formatted(month, name),
           (name, month) -> "2025/%02d/%s".formatted(month, name),
           (name, month) -> "month=%d/%s".formatted(month, name),
-          (name, month) ->
-              name + "_" + Month.of(month).getDisplayName(TextStyle.SHORT, Locale.US) + "2025",
+          (name, month) -> name + "_" + formatMonth(month) + "2025",
           (name, month) -> name + "_" + UUID.nameUUIDFromBytes(new byte[] {month.byteValue()}));
 
   /** The path of a copy or another version of a file, from that without the extension. */
@@ -107,6 +112,51 @@ final class ExportDirectoryTest extends DirectorySuite {
           name -> name + "_export",
           name -> name + "_month",
           _ -> "extract");
+
+  /** The path of a file for the first day of a month. */
+  private static final List<String> MONTH_FORMATS =
+      List.of(
+          "MMMyy",
+          "MMM-yy",
+          "MMMyyyy",
+          "MMMM_yyyy",
+          "yyMM",
+          "MMyy",
+          "yyyyMM",
+          "MMyyyy",
+          "yyyy-MM",
+          "yy_MM",
+          "M_yy",
+          "MM.yyyy",
+          "yyyyMMdd",
+          "ddMMyyyy",
+          "yyMMdd",
+          "dd.MM.yy",
+          "dd-MM-yyyy",
+          "yyyy-MM-dd",
+          "ddMMMyy",
+          "ddMMMyyyy");
+
+  /** The name of a file, from the first and the last month that it holds. */
+  private static final List<BiFunction<Integer, Integer, String>> RANGE_SCHEMES =
+      List.of(
+          "orders_M%d-M%d"::formatted,
+          "orders_2025_w%02d-w%02d"::formatted,
+          "orders_week%d_to_week%d_2025"::formatted,
+          "orders_2025M%02d-2025M%02d"::formatted,
+          "orders_2025_%02d-%02d"::formatted,
+          "orders_%02d-%02d_2025"::formatted,
+          "orders_2025-%02d_2025-%02d"::formatted,
+          "orders_25%02d01-25%02d28"::formatted,
+          "orders_%d001_to_%d999"::formatted,
+          "%d001-%d999/orders"::formatted,
+          (first, last) -> "orders_%s-%s".formatted(formatMonth(first), formatMonth(last)),
+          (first, last) -> "%s to %s 2025".formatted(formatMonth(first), formatMonth(last)),
+          (first, last) -> "orders_%s2025_%s2025".formatted(formatMonth(first), formatMonth(last)));
+
+  static IntStream listRangeSeeds() {
+    return IntStream.range(0, 3 * RANGE_SCHEMES.size());
+  }
 
   static IntStream listSeeds() {
     return IntStream.range(0, 150);
@@ -166,15 +216,173 @@ final class ExportDirectoryTest extends DirectorySuite {
     }
   }
 
+  /** FILE1421. A series in one format is served, until one of its months is exported in another. */
+  @ParameterizedTest
+  @FieldSource("MONTH_FORMATS")
+  void countsNoMonthInTwoFormats(String format) throws Exception {
+    BiFunction<String, Integer, String> formatName =
+        (pattern, month) ->
+            "orders_"
+                + LocalDate.of(2025, month, 1)
+                    .format(DateTimeFormatter.ofPattern(pattern, Locale.US));
+    List<String> paths =
+        writeFiles(formatName.apply(format, 1) + " " + formatName.apply(format, 2));
+    assertThat(readTables(connector)).containsExactly(Set.copyOf(paths));
+    for (String otherFormat : MONTH_FORMATS) {
+      if (!otherFormat.equals(format)) {
+        String path = writeFiles(formatName.apply(otherFormat, 2)).getFirst();
+        assertThat(readTables(connector)).as("%s beside %s", path, paths).isEmpty();
+        assertThat(findChoice(paths.getFirst()) != null || findChoice(path) != null).isTrue();
+        Files.delete(directory.resolve(path));
+      }
+    }
+  }
+
+  /** FILE1422. Disjoint ranges are served, until a cumulative or a shifted one is added. */
+  @ParameterizedTest
+  @MethodSource("listRangeSeeds")
+  void countsNoMonthOfTwoRanges(int seed) throws Exception {
+    Random random = new Random(new Random(seed).nextLong());
+    BiFunction<Integer, Integer, String> scheme = RANGE_SCHEMES.get(seed % RANGE_SCHEMES.size());
+    int boundary = random.nextInt(2, 10);
+    List<String> paths =
+        writeFiles(
+            scheme.apply(1, boundary).replace(' ', '+')
+                + " "
+                + scheme.apply(boundary + 1, 12).replace(' ', '+'));
+    assertThat(readTables(connector)).containsExactly(Set.copyOf(paths));
+    Table table = createScan(connector, "t").table();
+
+    String name = scheme.apply(random.nextInt(1, boundary), random.nextInt(boundary + 1, 13));
+    String addedPath = writeFiles(name.replace(' ', '+')).getFirst();
+
+    assertThatThrownBy(() -> readPaths(table)).hasMessageContainingAll(addedPath, JOINING_TEXT);
+    assertThat(connector.discoverTables()).isEmpty();
+  }
+
+  /** FILE1420. Any of these files may be a part of the dataset of any other. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "north south east",
+        "north_2025 south_2025",
+        "2025/north 2025/south",
+        "januar februar maerz",
+        "spring2025 summer2025",
+        "orders late",
+        "orders_2025_01 backfill_2025_01 orders_2025_02",
+        "sales_2024 revenue_2025:amount,added",
+        "north south:amount,added"
+      })
+  void splitsNoFilesWithAgreeingColumns(String files) throws Exception {
+    List<String> paths = writeFiles(files);
+    assertThat(connector.discoverTables()).isEmpty();
+    assertDeclarationsSettle(paths.get(1), paths.getFirst());
+    try (Connector separated = openDeclared(findChoice(paths.get(1)), SEPARATING_TEXT)) {
+      assertThat(readTables(separated).stream().flatMap(Set::stream))
+          .containsExactlyInAnyOrderElementsOf(paths);
+    }
+  }
+
+  /** FILE1423. */
+  @ParameterizedTest
+  @CsvSource({
+    "orders_2025_01, orders_2025_02.csv, t",
+    "orders_jan, Orders Feb.xlsx, t",
+    "2025-01, 2025-02.csv.gz, t",
+    "orders_01 refunds:other, orders_02.json, t_orders",
+    "orders_01 refunds:other, Orders 02.xlsx, t_orders"
+  })
+  void refusesASeriesWithAFileInAnotherFormat(String files, String otherName, String tableName)
+      throws Exception {
+    String path = writeFiles(files).getFirst();
+    Table table = createScan(connector, tableName).table();
+    Files.writeString(directory.resolve("t/" + otherName), "source,amount\nlate,1\n");
+    assertThatThrownBy(() -> readPaths(table)).hasMessageContainingAll(otherName, path);
+    try (Connector declared = openDeclared(findReasons(connector).get(tableName), "tables: ")) {
+      assertThat(readPaths(declared, createScan(declared, tableName).table()))
+          .containsExactly(path);
+    }
+  }
+
+  /** FILE1423. */
+  @ParameterizedTest
+  @CsvSource({
+    "orders_2025_01, orders_2025_01.csv",
+    "orders_2025_01, orders_2025_01.parquet.sha256",
+    "orders_2025_01, orders.sql",
+    "orders_2025_01, manifest_2025_02.json",
+    "part-0, 0b5c7e1a-fade-4bee-a7c3-5d2f9e8a6b41.metadata"
+  })
+  void servesASeriesBesideItsSourcesAndMetadata(String file, String otherName) throws Exception {
+    List<String> paths = writeFiles(file);
+    Files.writeString(directory.resolve("t/" + otherName), "source,amount\nlate,1\n");
+    assertThat(readTables(connector)).containsExactly(Set.copyOf(paths));
+  }
+
+  /** FILE1420. */
+  @Test
+  void servesTablesWithEqualColumnsOfADatabaseExport() throws Exception {
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
+      statement.execute(
+          "CREATE TABLE colors AS SELECT 1 AS id; CREATE TABLE sizes AS SELECT 2 AS id; EXPORT DATABASE '%s' (FORMAT parquet)"
+              .formatted(directory.resolve("t")));
+    }
+    assertThat(readTables(connector)).containsExactlyInAnyOrder(Set.of("1"), Set.of("2"));
+  }
+
+  /** FILE1423. A manifest or a data dictionary can have such a name too. */
+  @Test
+  @KnownBug(id = "FILE1423", symptom = "tables that lack a file")
+  void refusesATableBesideRowsInAnotherFormatUnderAnotherName() throws Exception {
+    writeFiles("north");
+    Files.writeString(directory.resolve("t/south.csv"), "source,amount\nsouth,1\n");
+    assertThat(connector.discoverTables()).as("tables that lack a file").isEmpty();
+  }
+
+  /** FILE1424. The same names and rows are also those of a history, or of two parts. */
+  @ParameterizedTest
+  @ValueSource(strings = {"orders_ytd_jan orders_ytd_feb", "orders_run_1 orders_run_2"})
+  @KnownBug(id = "FILE1424", symptom = "tables that count a row twice")
+  void refusesExportsThatRepeatRowsUnderTheNamesOfASeries(String files) throws Exception {
+    int rowCount = 0;
+    for (String name : Splitter.on(' ').split(files)) {
+      LakeFixture.writeQuery(
+          directory.resolve("t/" + name + ".parquet"), "FROM range(%d)".formatted(++rowCount));
+    }
+    assertThat(connector.discoverTables()).as("tables that count a row twice").isEmpty();
+  }
+
   /**
-   * USER400, USER402, USER403, FILE301, FILE303, FILE560, FILE561 and LIM9. The first two files
-   * conflict.
+   * FILE1421, FILE1422, USER400, USER402, USER403, FILE301, FILE303, FILE560, FILE561 and LIM9. The
+   * first two files conflict.
    */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "revenue_by_day_2025 revenue_by_month_2025 revenue_by_week_2025",
         "invoices_2025 invoices_copy_2025",
+        "orders_jan25 orders_jan2025",
+        "orders_FY25 orders_FY2025",
+        "orders_jan orders_2025",
+        "orders_15-01-2025 orders_01-15-2025",
+        "orders_1736899200 orders_20250115",
+        "15012025 20250115",
+        "orders_Q1-Q2 orders_Q1-Q3",
+        "orders_Q1-Q2_2025 orders_Q2-Q3_2025",
+        "orders_Q1-Q2_2025-07-01 orders_Q1-Q4_2026-01-05",
+        "orders_Q1_25-Q2_25 orders_Q1_25-Q3_25",
+        "orders_Q1-2 orders_Q1-3",
+        "orders_jan1-jan15 orders_jan1-jan31",
+        "orders_jan_feb_mar orders_mar_apr_may",
+        "orders_nov-feb_2024 orders_jan-mar_2025",
+        "orders_2021-23 orders_2021-24",
+        "orders_2024-25 orders_2025",
+        "orders_1-12 orders_1-6 orders_7-12",
+        "data_1-100 data_1-200",
+        "orders_1.0 orders_1.1",
+        "orders_250115a orders_250115b",
         "orders_v1 orders_v2",
         "orders_v1.1 orders_v1.2",
         "v1 v2",
@@ -266,6 +474,22 @@ final class ExportDirectoryTest extends DirectorySuite {
   @ValueSource(
       strings = {
         "orders_2024 orders_2025_01 orders_2025_02",
+        "orders_Q1-25 orders_Q2-25 orders_Q1-26",
+        "orders_2024_Q1-Q2 orders_2025_Q1-Q3",
+        "orders_0-1000 orders_1000-2000",
+        "orders_1-1000 orders_1001-2000 orders_2001-3000",
+        "b2b_10 b2b_11",
+        "orders_2023-24 orders_2024-25",
+        "orders_1_of_3 orders_2_of_3",
+        "orders_0_0 orders_0_1 orders_0_2",
+        "store_1001_2025 store_1002_2025",
+        "sensor_7_1736899200 sensor_7_1736899300",
+        "orders_2025-01-15_16 orders_2025-01-15_17",
+        "orders_2025-01-15_10-15 orders_2025-01-15_10-30",
+        "orders_250115_2030 orders_250115_1210",
+        "orders_20250101T00_20250101T12 orders_20250101T12_20250102T00",
+        "orders_01Jan2025-31Jan2025 orders_01Feb2025-28Feb2025",
+        "part-0-1 part-0-2",
         "orders_2025_01_v1 orders_2025_02_v3",
         "orders_2025_01 orders-2025-02 orders_mar_2025",
         "orders_jan2025 orders_feb2025 orders_dec2025",
@@ -408,7 +632,7 @@ final class ExportDirectoryTest extends DirectorySuite {
   /** USER401 and USER406. */
   @Test
   void keepsTheTableOfAStemBesideAnUnrelatedDirectory() throws Exception {
-    writeFiles("orders_2025 refunds_2025 archive/stock_2019:item");
+    writeFiles("orders_2025 refunds_2025:other archive/stock_2019:item");
     assertThat(connector.discoverTables())
         .extracting(Table::name)
         .containsExactlyInAnyOrder("t_orders", "t_refunds", "t_archive");
@@ -417,7 +641,7 @@ final class ExportDirectoryTest extends DirectorySuite {
   /** USER406. */
   @Test
   void explainsTheNewNameOfTheOnlyRemainingStem() throws Exception {
-    writeFiles("orders_2025 refunds_2025");
+    writeFiles("orders_2025 refunds_2025:other");
     assertThat(connector.discoverTables()).hasSize(2);
     Files.delete(directory.resolve("t/refunds_2025.parquet"));
     try (Connector declared = openDeclared(findReasons(connector).get("t_orders"), "tables: ")) {
@@ -623,6 +847,10 @@ final class ExportDirectoryTest extends DirectorySuite {
         WriterVersion.PARQUET_1_0,
         1,
         (row, _) -> row.add("source", path));
+  }
+
+  private static String formatMonth(int month) {
+    return Month.of(month).getDisplayName(TextStyle.SHORT, Locale.US);
   }
 
   private static List<String> listColumns(String datasetName) {

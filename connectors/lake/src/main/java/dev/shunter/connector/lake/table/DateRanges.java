@@ -1,27 +1,18 @@
 package dev.shunter.connector.lake.table;
 
 import com.google.common.base.CharMatcher;
+import dev.shunter.connector.lake.table.NumberRanges.Interval;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Finds the files whose paths state overlapping ranges of dates. */
 final class DateRanges {
-  /**
-   * Two dates of one precision in the name of a file or its directory, as digits.
-   *
-   * @param group the depth, the precision and the text before the dates, which can name a share of
-   *     the dataset
-   */
-  private record DateRange(DataFile file, String group, String start, String end) {}
-
   private static final String YEAR = "(?:19|20)\\d\\d";
   private static final Pattern YEAR_START = Pattern.compile("(?<!\\d)" + YEAR);
 
@@ -41,10 +32,10 @@ final class DateRanges {
   private static final Pattern YEAR_LAST_DATE =
       Pattern.compile("(?<!\\d)(\\d\\d?)([-_.])(\\d\\d?)\\2(%s)(?!\\d)".formatted(YEAR));
 
-  /** One or two words that may be months, an optional day before them, and a year. */
+  /** A word that may be a month, an optional day before it, and a year. */
   private static final Pattern WORD_DATE =
       Pattern.compile(
-          "(?:(?<!\\d)(?<day>\\d\\d?)[-_ ]?)?(?:(?<first>%1$s)\\D{1,4}?)?(?<last>%1$s)[-_ ]?(?<year>%2$s)(?!\\d)"
+          "(?:(?<!\\d)(?<day>\\d\\d?)[-_ ]?)?(?<month>%s)[-_ ]?(?<year>%s)(?!\\d)"
               .formatted("(?:" + FileStems.CALENDAR_WORD.pattern() + ")", YEAR));
 
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
@@ -53,8 +44,8 @@ final class DateRanges {
   private DateRanges() {}
 
   /**
-   * Returns two of {@code files} whose ranges have different starts and overlap, or no file. A
-   * range may start where another ends, since an end can be exclusive.
+   * Returns two of {@code files} whose ranges differ and overlap, or no file. A range may start
+   * where another ends, since an end can be exclusive.
    *
    * @param directory that of the table
    */
@@ -63,7 +54,7 @@ final class DateRanges {
         files.stream()
             .flatMap(file -> YEAR_LAST_DATE.matcher(file.object().path()).results())
             .anyMatch(date -> Integer.parseInt(date.group(3)) > MONTH_COUNT);
-    List<DateRange> ranges = new ArrayList<>();
+    List<Interval> ranges = new ArrayList<>();
     for (DataFile file : files) {
       String[] names = file.object().path().substring(directory.length()).split("/", -1);
       for (int depth = 0; depth < names.length; depth++) {
@@ -72,25 +63,20 @@ final class DateRanges {
         }
       }
     }
-    ranges.sort(Comparator.comparing(DateRange::start).thenComparing(DateRange::end));
-    Map<String, DateRange> previousRanges = new HashMap<>();
-    for (DateRange range : ranges) {
-      if (previousRanges.put(range.group(), range) instanceof DateRange previous
-          && !previous.start().equals(range.start())
-          && previous.end().compareTo(range.start()) > 0) {
-        return List.of(previous.file(), range.file());
-      }
-    }
-    return List.of();
+    return NumberRanges.findIntervalOverlap(ranges);
   }
 
   /** Excludes most names at a fraction of the cost of {@link #normalizeDates}. */
   private static boolean canHoldRange(String name) {
     Matcher year = YEAR_START.matcher(name);
-    return year.find() && (year.find() || FileStems.CALENDAR_WORD.matcher(name).find());
+    return year.find() && year.find();
   }
 
-  private static void addRange(DataFile file, int depth, String name, List<DateRange> ranges) {
+  /**
+   * Adds two dates of one precision. Their group is the depth, the precision and the text before
+   * them, which can name a share of the dataset.
+   */
+  private static void addRange(DataFile file, int depth, String name, List<Interval> ranges) {
     MatchResult previous = null;
     for (Matcher date = DATE.matcher(name); date.find(); previous = date.toMatchResult()) {
       if (previous != null && DIGIT.matchesNoneOf(name.substring(previous.end(), date.start()))) {
@@ -98,7 +84,7 @@ final class DateRanges {
         String end = DIGIT.retainFrom(date.group());
         if (start.length() == end.length() && start.compareTo(end) <= 0) {
           String group = depth + "/" + start.length() + "/" + name.substring(0, previous.start());
-          ranges.add(new DateRange(file, group, start, end));
+          ranges.add(new Interval(file, group, new BigInteger(start), new BigInteger(end)));
           return;
         }
       }
@@ -119,15 +105,9 @@ final class DateRanges {
   }
 
   private static String formatWordDate(MatchResult date) {
-    String year = date.group("year");
-    String lastMonth = year + NameParts.padNumber(NameParts.formatCalendarWord(date.group("last")));
-    return date.group("first") == null
-        ? "_" + lastMonth + NameParts.padNumber(date.group("day"))
-        : "%s_%s%s_%s"
-            .formatted(
-                NameParts.padNumber(date.group("day")),
-                year,
-                NameParts.padNumber(NameParts.formatCalendarWord(date.group("first"))),
-                lastMonth);
+    return "_"
+        + date.group("year")
+        + NameParts.padNumber(NameParts.formatCalendarWord(date.group("month")))
+        + NameParts.padNumber(date.group("day"));
   }
 }

@@ -154,7 +154,9 @@ final class FileConflicts {
           .values()
           .forEach(namesakes -> rejectOtherPeriods(namesakes, nameOf));
       rejectRepeatedPositions(files, nameOf);
-      rejectOverlappingRanges(files);
+      if (files.size() > 1) {
+        rejectOverlappingPeriods(Maps.toMap(files, nameOf::apply));
+      }
       rejectOtherColumns(files, nameOf);
     }
     if (partitionConflicts.findCopy()
@@ -168,14 +170,30 @@ final class FileConflicts {
     }
   }
 
-  private void rejectOverlappingRanges(Collection<DataFile> files) {
-    List<DataFile> overlap = DateRanges.findOverlap(directory, files);
-    if (!overlap.isEmpty()) {
+  private void rejectOverlappingPeriods(Map<DataFile, NameParts> names) {
+    rejectPair(
+        DateRanges.findOverlap(directory, names.keySet()),
+        "their ranges of dates overlap, unless the second date is that of the export");
+    rejectPair(NumberRanges.findOverlap(names), "their names may state overlapping ranges");
+    // The bounds of ranges and a writer's two counters can have any values.
+    if (NumberRanges.findPairIntervals(names).isEmpty()) {
+      rejectPair(
+          DateFormats.findMismatch(
+              Maps.transformValues(
+                  Maps.filterValues(
+                      names, name -> !name.hasWriterPattern() || name.getNumbers().size() == 1),
+                  NameParts::getNumbers)),
+          "their numbers are dates in different formats");
+    }
+  }
+
+  private void rejectPair(List<DataFile> files, String cause) {
+    if (!files.isEmpty()) {
       throw createConflict(
-          overlap.getFirst(),
-          overlap.getLast(),
-          "may hold the same rows, since their ranges of dates overlap, unless the second date is that of the export",
-          overlap.getLast()::equals);
+          files.getFirst(),
+          files.getLast(),
+          "may hold the same rows, since " + cause,
+          files.getLast()::equals);
     }
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NameParts {
   private static final Pattern RUN = Pattern.compile("\\p{L}+|\\d+|\\(");
-  private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
+  static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
 
   /** Dates that consist of hexadecimal digits, such as {@code dec2024} and {@code 20250131b}. */
   private static final Pattern HEXADECIMAL_DATE =
@@ -70,6 +70,13 @@ final class NameParts {
   /** Counts as a word, since such a date cannot be compared with one that starts with its year. */
   private static final String YEAR_LAST_WORD = "year last";
 
+  /** The start of a number such as {@code 1.2}, which is no part of a date. */
+  private static final Pattern VERSION_NUMBER =
+      Pattern.compile("(?<!\\d[-.])\\d\\.\\d(?!\\d|\\.\\d\\d)");
+
+  /** A hexadecimal id that can also be a date with the letter of a version. */
+  private static final Pattern LETTERED_NUMBER = Pattern.compile("(?!00)(\\d{5,})[a-f]");
+
   private static final int MAXIMUM_COUNTER_LENGTH = 3;
 
   private final List<String> words = new ArrayList<>();
@@ -79,6 +86,8 @@ final class NameParts {
   private final List<String> versions = new ArrayList<>();
   private final List<String> ids = new ArrayList<>();
   private final String writerName;
+  private final boolean hasWriterPattern;
+  private final List<NameNumber> numbers;
 
   /** Whether the name has a year and a month, which another name may give without the century. */
   private final boolean hasMonthOfYear;
@@ -91,12 +100,15 @@ final class NameParts {
    */
   NameParts(
       DataFile file, String directory, @Nullable Pattern idPattern, boolean allowsWriterName) {
+    StringBuilder directories = new StringBuilder();
     for (String name :
         DataPaths.splitDirectories(file.object().path().substring(directory.length()))) {
       if (DataPaths.isUnionBranch(name)) {
         ids.add(name);
       } else if (!DataPaths.isPartition(name)) {
-        addRuns(removeIds(name, null).replaceAll("[TZ]", "-"));
+        String text = removeIds(name, null).replaceAll("[TZ]", "-");
+        addRuns(text);
+        directories.append(text).append('/');
       }
     }
     FileName name = FileName.parseName(file.object().getFileName());
@@ -107,10 +119,8 @@ final class NameParts {
     String lowerText = text.toLowerCase(Locale.ROOT);
     hasMonthOfYear =
         MONTH_OF_YEAR.matcher(lowerText).find() && !WRITER_NAME.matcher(lowerText).matches();
-    if (allowsWriterName
-        && (hasId
-            ? WRITER_NAME.matcher("0000" + lowerText).matches()
-            : WRITER_NAME.matcher(lowerText).matches() && !startsWithDate(lowerText))) {
+    hasWriterPattern = WRITER_NAME.matcher(hasId ? "0000" + lowerText : lowerText).matches();
+    if (allowsWriterName && hasWriterPattern && (hasId || !startsWithDate(lowerText))) {
       writerName = lowerText + "0".repeat(ids.size() - directoryIdCount);
     } else {
       writerName = "";
@@ -119,11 +129,33 @@ final class NameParts {
         words.add(YEAR_LAST_WORD);
       }
     }
+    numbers = NameNumber.parseNumbers(directories + (isWriterName() && hasId ? "" : lowerText));
+    // Beside a day and a year, the name of a month shows an order that another name need not have.
+    for (int index = 0; numbers.size() > 2 && index < numbers.size(); index++) {
+      if (numbers.get(index).isMonthName()) {
+        words.add(NameNumber.MONTH_LABEL + index);
+      }
+    }
+  }
+
+  /** Tests whether {@code word} labels a share or a version. */
+  static boolean isKnownLabel(String word) {
+    return SHARE_LABEL.matcher(word).matches() || VERSION_LABEL.matcher(word).matches();
+  }
+
+  /** Returns the numbers and months in their order, without those of a default name with an id. */
+  List<NameNumber> getNumbers() {
+    return numbers;
   }
 
   /** Tests for a default name such as {@code part-0}, whose words and numbers are ignored. */
   boolean isWriterName() {
     return !writerName.isEmpty();
+  }
+
+  /** Tests for a default name, even if its counters resemble a date. */
+  boolean hasWriterPattern() {
+    return hasWriterPattern;
   }
 
   /** Returns a default name without its ids, and otherwise the empty text. */
@@ -138,7 +170,15 @@ final class NameParts {
 
   /** Returns the range from the earliest to the latest year, or all years if the path has none. */
   Range<String> getYearRange() {
-    return years.isEmpty() ? Range.all() : Range.encloseAll(years);
+    if (years.isEmpty()) {
+      return Range.all();
+    }
+    Range<String> range = Range.encloseAll(years);
+    // A fiscal year, as in 2024-25.
+    String nextYear = Integer.toString(Integer.parseInt(range.upperEndpoint()) + 1);
+    return otherNumbers.contains(nextYear.substring(2))
+        ? range.span(Range.singleton(nextYear))
+        : range;
   }
 
   /** Returns the numbers that may denote a version or a quantity. */
@@ -221,7 +261,8 @@ final class NameParts {
         || HEXADECIMAL_DATE.matcher(token).matches()) {
       return token;
     }
-    ids.add(token);
+    Matcher lettered = LETTERED_NUMBER.matcher(token);
+    ids.add(lettered.matches() ? lettered.group(1) : token);
     return "_";
   }
 
@@ -246,6 +287,11 @@ final class NameParts {
             versionEnd >= 0 && run.start() == versionEnd + 1 && text.charAt(versionEnd) == '.';
         if (continuesVersion
             || followsSecondDate
+            || VERSION_NUMBER
+                .matcher(text)
+                .region(run.start(), text.length())
+                .useTransparentBounds(true)
+                .lookingAt()
             || (label != null && isVersion(label, run, followsDate))
             || isQuantity(text, run)) {
           versions.add(number);

@@ -5,13 +5,13 @@ import com.google.common.collect.Sets;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.FileSummaries.Summary;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -32,12 +32,6 @@ final class StemGroups {
     private final List<StoredObject> unreadableObjects = new ArrayList<>();
     private final Set<Set<String>> columnSets = new HashSet<>();
 
-    /** Each file's directory, followed by its {@link NameParts#getPosition} and ids. */
-    private final Set<List<String>> positions = new HashSet<>();
-
-    /** The positions, and their prefixes that have a number. */
-    private final Set<List<String>> outerPositions = new HashSet<>();
-
     private boolean hasDefaultName;
 
     Group(String stem) {
@@ -56,16 +50,6 @@ final class StemGroups {
         unreadableObjects.add(file.object());
       }
       hasDefaultName |= FileStems.hasStem(directory, file, "");
-      String path = file.object().path();
-      String parent = path.substring(0, path.lastIndexOf('/') + 1);
-      List<String> position = new ArrayList<>(List.of(parent));
-      NameParts name = new NameParts(file, parent, null, true);
-      position.addAll(name.getPosition());
-      position.addAll(name.getIds());
-      positions.add(position);
-      for (int length = Math.min(2, position.size()); length <= position.size(); length++) {
-        outerPositions.add(position.subList(0, length));
-      }
     }
 
     /** A default name identifies no dataset, so it is related to every name. */
@@ -86,27 +70,52 @@ final class StemGroups {
     }
 
     /**
-     * Related names need only most columns in common. Unrelated names with the same columns are two
-     * datasets if both have a file for one period, and otherwise one may continue the other.
+     * Related names need only most columns in common. Unrelated names, such as those of regions,
+     * need columns that agree as those of one table do.
      */
     boolean mayShareDataset(Group other) {
       if (!hasRelatedName(other)) {
-        return Collections.disjoint(positions, other.outerPositions)
-            && Collections.disjoint(outerPositions, other.positions)
-            && !Collections.disjoint(columnSets, other.columnSets);
+        return !isDatabaseExport && matchesColumns(other, StemGroups::hasAgreeingColumns);
       }
       return (letters.equals(other.letters) && !other.columnSets.isEmpty())
-          || Sets.cartesianProduct(columnSets, other.columnSets).stream()
-              .anyMatch(pair -> sharesMostColumns(pair.getFirst(), pair.getLast()));
+          || matchesColumns(other, StemGroups::sharesMostColumns);
+    }
+
+    private boolean matchesColumns(Group other, BiPredicate<Set<String>, Set<String>> test) {
+      for (Set<String> columns : columnSets) {
+        for (Set<String> otherColumns : other.columnSets) {
+          if (test.test(columns, otherColumns)) {
+            return true;
+          }
+        }
+      }
+      return false;
     }
   }
 
   private final String directory;
   private final List<StoredObject> objects = new ArrayList<>();
+  private final List<StoredObject> otherObjects;
   private final Map<String, Group> groupsByStem = new LinkedHashMap<>();
 
-  StemGroups(String directory, Map<DataFile, Summary> files) {
+  /** Whether DuckDB's {@code EXPORT DATABASE}, which writes one file per table, wrote them. */
+  private final boolean isDatabaseExport;
+
+  /** Takes the Parquet {@code files} among {@code allFiles}. */
+  StemGroups(String directory, Map<DataFile, Summary> files, List<DataFile> allFiles) {
     this.directory = directory;
+    Set<StoredObject> parquetObjects =
+        files.keySet().stream().map(DataFile::object).collect(Collectors.toSet());
+    otherObjects =
+        allFiles.stream()
+            .map(DataFile::object)
+            .filter(object -> !parquetObjects.contains(object) && !DataPaths.hasDataName(object))
+            .toList();
+    isDatabaseExport =
+        otherObjects.stream()
+            .map(StoredObject::path)
+            .toList()
+            .containsAll(List.of(directory + "load.sql", directory + "schema.sql"));
     files.forEach(
         (file, summary) -> {
           objects.add(file.object());
@@ -132,6 +141,10 @@ final class StemGroups {
       if (!related.isEmpty()) {
         throw createConflict(tableName, stem, related, "has another name but similar columns");
       }
+      OtherFormats.rejectOmittedFile(
+          own.objects,
+          otherObjects,
+          () -> new Declarations().addFiles(tableName, directory, own.objects, objects));
     }
   }
 
@@ -161,6 +174,9 @@ final class StemGroups {
               // Only a stem can name a table.
               if (other.isEmpty()) {
                 separated.addInnerTable(listObjects(other), objects);
+              } else if (related.size() <= MAXIMUM_JOINED_STEM_COUNT) {
+                separated.addFiles(
+                    (directory + other).replace('/', '_'), directory, listObjects(other), objects);
               }
             });
     return new UnservedTableException(
@@ -178,6 +194,12 @@ final class StemGroups {
 
   private List<StoredObject> listObjects(String stem) {
     return groupsByStem.get(stem) instanceof Group group ? group.objects : List.of();
+  }
+
+  /** Tests whether one set has all columns of the other, and those are most of its own. */
+  private static boolean hasAgreeingColumns(Set<String> first, Set<String> second) {
+    return (first.containsAll(second) || second.containsAll(first))
+        && 2 * Math.min(first.size(), second.size()) > Math.max(first.size(), second.size());
   }
 
   private static boolean sharesMostColumns(Set<String> first, Set<String> second) {

@@ -2,6 +2,7 @@ package dev.shunter.connector.lake.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.store.ObjectStore;
@@ -316,7 +317,6 @@ public final class TableFiles {
                 object ->
                     object.size() >= 0
                         && DataPaths.isFileCandidate(object)
-                        && !DataPaths.hasTextName(object)
                         && layout.findTablePrefix(object.path()) instanceof String owner
                         && !layout.isDeclared(owner)
                         && !exclusions.isExcludedFromOwner(object, owner))
@@ -325,8 +325,11 @@ public final class TableFiles {
     return new StemGroups(
         directory,
         Maps.filterValues(
-            summaries.summarizeFiles(candidates, scope),
-            summary -> !summary.hasFailed(ParquetFile.OTHER_FORMAT_STATE)));
+            summaries.summarizeFiles(
+                candidates.stream().filter(file -> !DataPaths.hasTextName(file.object())).toList(),
+                scope),
+            summary -> !summary.hasFailed(ParquetFile.OTHER_FORMAT_STATE)),
+        candidates);
   }
 
   /**
@@ -428,12 +431,15 @@ public final class TableFiles {
       }
     }
     Map<DataFile, Summary> files = summaries.summarizeFiles(candidates, scope);
-    files
-        .entrySet()
-        .removeIf(
-            entry ->
-                entry.getValue().hasFailed(ParquetFile.OTHER_FORMAT_STATE)
-                    && !DataPaths.hasDataName(entry.getKey().object()));
+    List<DataFile> otherFiles =
+        List.copyOf(
+            Maps.filterEntries(
+                    files,
+                    entry ->
+                        entry.getValue().hasFailed(ParquetFile.OTHER_FORMAT_STATE)
+                            && !DataPaths.hasDataName(entry.getKey().object()))
+                .keySet());
+    otherFiles.forEach(files::remove);
     files.forEach(
         (file, summary) -> {
           if (summary.format() != null) {
@@ -448,6 +454,12 @@ public final class TableFiles {
             rejectNamedDirectory(prefix, file.object().path(), files.keySet());
           }
         });
+    if (!layout.isDeclared(prefix)) {
+      OtherFormats.rejectOmittedFile(
+          Lists.transform(List.copyOf(files.keySet()), DataFile::object),
+          Lists.transform(otherFiles, DataFile::object),
+          () -> declareTable(prefix, files.keySet()));
+    }
     return files;
   }
 

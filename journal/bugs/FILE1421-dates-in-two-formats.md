@@ -7,7 +7,7 @@
 **Fix.** `DateFormats` converts nothing. If a number can be a date in every name, one format must fit all names. A single other value shows that the numbers are counters or ids, so a counter can pass 2025 ([FILE563](FILE563-names-classified-by-chance.md)).
 Names with a day must also have the name of the month at one index. `1.0` and `1.1`, and `250115a` and `250115b`, are versions, and `2024-25` overlaps `2025`.
 
-**Failed attempts.** The first version read the bounds of `1-1000` and `1001-2000`, and the counters of `part-25-10` and `part-2025-10`, as dates. Both are exempt.
+**Failed attempts.** The first version read the bounds of `1-1000` and `1001-2000`, and the counters of `part-25-10` and `part-2025-10`, as dates. Both are exempt. It also refused the stores 1001 to 1035, since its short years started at 10.
 
 **Cost.** A series that changes its format needs a declaration even if no period repeats. So do a few ids that all resemble dates, such as `store_17` beside only `store_2025`.
 

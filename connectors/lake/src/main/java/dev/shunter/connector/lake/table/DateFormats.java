@@ -130,7 +130,7 @@ final class DateFormats {
     return Pattern.compile(
         format
             .replace("Y", NameParts.YEAR.pattern())
-            .replace("y", "[1-3]\\d")
+            .replace("y", "(0[1-9]|[1-3]\\d)")
             .replace("M", "(0[1-9]|1[0-2])")
             .replace("D", "(0[1-9]|[12]\\d|3[01])"));
   }

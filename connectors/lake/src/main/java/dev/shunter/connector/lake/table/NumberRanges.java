@@ -36,7 +36,9 @@ final class NumberRanges {
 
     /** Returns the end, with the century that {@code 2021-23} omits. */
     String getFullEnd() {
-      return getStart().isYear() && END_YEAR.matcher(getEnd().digits()).matches()
+      return getStart().isYear()
+              && getEnd().gap().equals("-")
+              && END_YEAR.matcher(getEnd().digits()).matches()
           ? getStart().digits().substring(0, 2) + getEnd().digits()
           : getEnd().digits();
     }

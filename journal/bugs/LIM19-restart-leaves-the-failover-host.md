@@ -10,6 +10,6 @@
 so a planner that starts, or that missed the outage, reads that host too. A restart no longer returns to `host`, so `shunter.reset_primary` does.
 A running planner that cannot reach the recorded host keeps its own and records nothing; otherwise two planners with different routes would change the record in turn.
 
-**Cost.** One planner's failover moves all planners. The commit follows the move, so a planner that stops between the two, or that has no majority, leaves the earlier record. A recorded host that is down is replaced like any other.
+**Cost.** One planner's failover moves all planners, [unless a peer still reads the host](OPS1481-one-planner-moves-the-cluster.md). The commit follows the move, so a planner that stops between the two, or that has no majority, leaves the earlier record. A recorded host that is down is replaced like any other.
 
 **Test.** `ClickHouseReplicaTest.keepsTheFailoverHostAfterARestartOfThePlanner` and `FailoverConnectorTest.followsTheRecordedHostUntilItIsReset`.

@@ -11,6 +11,7 @@ import dev.shunter.catalog.ViewColumnCache;
 import dev.shunter.catalog.backend.BackendRegistry;
 import dev.shunter.catalog.backend.ClusterState;
 import dev.shunter.catalog.backend.LeaseExchange;
+import dev.shunter.catalog.backend.PeerHostCheck;
 import dev.shunter.catalog.backend.PrimaryResets;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.cluster.ClusterNode;
@@ -236,6 +237,7 @@ public final class PlannerNode implements AutoCloseable {
     own(new LeaseExchange(root.node().name(), cluster, backends, executor.getUserShares()));
     backends.setDistributor(
         new ClusterDistributor(root.node().name(), cluster, backends, executor));
+    backends.setHostCheck(new PeerHostCheck(cluster, root.node().name(), backends));
     live.addConfigurationListener(
         configuration -> {
           backends.applyConfiguration(configuration.backends(), configuration.createViews());

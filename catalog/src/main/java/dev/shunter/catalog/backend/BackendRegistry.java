@@ -75,6 +75,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private volatile Map<String, ManagedBackend> backends = Map.of();
   private volatile CatalogSnapshot catalog;
   private @Nullable FragmentDistributor distributor;
+  private @Nullable PeerHostCheck hostCheck;
   private List<View> views = List.of();
 
   /** Whether a configuration is in service, so that the next one can be rejected. */
@@ -171,6 +172,11 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   /** Must precede the first configuration. */
   public void setDistributor(FragmentDistributor newDistributor) {
     distributor = newDistributor;
+  }
+
+  /** Must precede the first configuration. */
+  public void setHostCheck(PeerHostCheck newHostCheck) {
+    hostCheck = newHostCheck;
   }
 
   /**
@@ -455,6 +461,10 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     if (distributor != null
         && candidate.backend.getConnector() instanceof SplittingConnector connector) {
       connector.setDistributor(distributor);
+    }
+    if (hostCheck instanceof PeerHostCheck check
+        && candidate.backend.getConnector() instanceof PrimaryTrackingConnector connector) {
+      connector.setPeerCheck(host -> check.isHostInUse(name, host));
     }
     candidates.add(candidate);
     return candidate;

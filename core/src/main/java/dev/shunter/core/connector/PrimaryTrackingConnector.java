@@ -1,6 +1,7 @@
 package dev.shunter.core.connector;
 
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A connector that reads only the one of its hosts that the cluster has accepted as the primary.
@@ -49,6 +50,17 @@ public interface PrimaryTrackingConnector extends Connector {
 
   /** Called before the first discovery, and only in a planner. */
   void setPrimaryStore(PrimaryStore store);
+
+  /** Sets a blocking test of whether {@link #isReadingHost} holds on any planner. */
+  default void setPeerCheck(Predicate<String> isHostInUse) {}
+
+  /**
+   * Tests whether this planner reads the address {@code host}, and that accepts a new connection.
+   * Only an engine without roles needs to answer.
+   */
+  default boolean isReadingHost(String host) {
+    return false;
+  }
 
   /**
    * Replaces the record with the only host that responds as a primary, or with the first host of an

@@ -32,6 +32,9 @@ final class HostRecord {
   /** A record of another configured host, which this planner found at its start and removes. */
   private volatile @Nullable List<Primary> obsoleteRecord;
 
+  /** The host that the cluster reads, while this planner cannot reach it and reads another. */
+  private volatile @Nullable String unreachedAddress;
+
   /** A digest of the configured host, stored as the record's {@code systemId}. */
   private final long configurationId;
 
@@ -51,8 +54,7 @@ final class HostRecord {
     }
     synchronized (this) {
       List<Primary> recorded = current.getPrimaries();
-      boolean isApplicable =
-          !recorded.isEmpty() && recorded.getFirst().systemId() == configurationId;
+      boolean isApplicable = isApplicable(recorded);
       if (isApplicable && appliedRecord == null) {
         // The planner chose that address without the record.
         uncommittedAddress.set(null);
@@ -61,6 +63,7 @@ final class HostRecord {
       }
       // Any other change of this planner is later than the record.
       if (isApplicable && !recorded.equals(appliedRecord) && uncommittedAddress.get() == null) {
+        unreachedAddress = null;
         listener.applyAddress(recorded.getFirst().host(), appliedRecord == null);
       }
       // An empty record of a store that is not writable may not be loaded yet.
@@ -70,9 +73,42 @@ final class HostRecord {
     }
   }
 
+  private boolean isApplicable(List<Primary> recorded) {
+    return !recorded.isEmpty() && recorded.getFirst().systemId() == configurationId;
+  }
+
   /** Sets the address for the next {@link #commitAddress}. */
   void proposeAddress(String address) {
+    unreachedAddress = null;
     uncommittedAddress.set(address);
+  }
+
+  /**
+   * Discards the proposal {@code address}, because a peer reads {@code peerAddress}. A record takes
+   * precedence over that, since it can be later than the peer's response.
+   */
+  synchronized void withdrawAddress(String address, String peerAddress) {
+    if (uncommittedAddress.compareAndSet(address, null)) {
+      List<Primary> recorded =
+          store instanceof PrimaryStore current ? current.getPrimaries() : List.of();
+      unreachedAddress = isApplicable(recorded) ? recorded.getFirst().host() : peerAddress;
+    }
+  }
+
+  void setUnreachedAddress(String address) {
+    unreachedAddress = address;
+  }
+
+  @Nullable String findUnreachedAddress() {
+    return unreachedAddress;
+  }
+
+  /** Runs {@code move}, unless a proposal or a new record has made {@code address} obsolete. */
+  synchronized void applyUnreachedAddress(String address, Runnable move) {
+    if (address.equals(unreachedAddress) && uncommittedAddress.get() == null) {
+      unreachedAddress = null;
+      move.run();
+    }
   }
 
   boolean hasUncommittedChange() {

@@ -8,6 +8,8 @@ import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -17,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * Reads the host that the cluster has recorded, or else the first. It keeps a host until that
  * fails, another planner records a change, or a {@link FailbackPolicy} allows a return. It serves
  * engines whose copies cannot be proved current, so the configuration must allow stale reads.
+ *
+ * <p>A planner that alone cannot reach the cluster's host reads another one without recording it,
+ * and returns when it can.
  */
 public final class PreferredHostConnector extends FailoverConnector
     implements PrimaryTrackingConnector {
@@ -41,6 +47,8 @@ public final class PreferredHostConnector extends FailoverConnector
   private CompletableFuture<?> latestCheck = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> latestFailback = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> latestCommit = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> latestReturn = CompletableFuture.completedFuture(null);
+  private volatile Predicate<String> peerCheck = _ -> false;
   private boolean hasPreviousCheckFailed;
   private final HostRecord hostRecord;
 
@@ -94,6 +102,25 @@ public final class PreferredHostConnector extends FailoverConnector
     hostRecord.setStore(store);
   }
 
+  @Override
+  public void setPeerCheck(Predicate<String> isHostInUse) {
+    peerCheck = isHostInUse;
+  }
+
+  @Override
+  public boolean isReadingHost(String address) {
+    Host host = getHost();
+    if (!host.endpoint().toString().equals(address)) {
+      return false;
+    }
+    try {
+      host.connector().checkNewConnection();
+      return host.equals(getHost());
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
   /** Returns all planners to the first host. */
   @Override
   public String resetPrimary() {
@@ -143,6 +170,11 @@ public final class PreferredHostConnector extends FailoverConnector
             CompletableFuture.runAsync(
                 () -> returnToFirstHost(policy), createExecutor(FAILBACK_INTERVAL));
       }
+      if (latestReturn.isDone() && hostRecord.findUnreachedAddress() != null) {
+        latestReturn =
+            CompletableFuture.runAsync(
+                this::returnToClusterHost, createExecutor(FAILBACK_INTERVAL));
+      }
       if (latestCommit.isDone() && hostRecord.hasUncommittedChange()) {
         latestCommit =
             CompletableFuture.runAsync(hostRecord::commitAddress, Thread::startVirtualThread);
@@ -168,7 +200,51 @@ public final class PreferredHostConnector extends FailoverConnector
 
   @Override
   protected void replaceFailedHost(Host failedHost, BackendUnavailableException failure) {
-    moveToHost(failedHost, findReplacement(failedHost, failure), failure.getReason());
+    Host replacement = findReplacement(failedHost, failure);
+    synchronized (this) {
+      if (failedHost.equals(getHost())) {
+        String clusterAddress =
+            Objects.requireNonNullElse(
+                hostRecord.findUnreachedAddress(), failedHost.endpoint().toString());
+        replaceHost(failedHost, replacement, failure.getReason());
+        recordHostUnlessInUse(clusterAddress);
+      }
+    }
+  }
+
+  /**
+   * Records the current host in the background, unless a peer still reads {@code clusterAddress}.
+   * The peers are asked only once: later, that host may respond again without its data.
+   */
+  private synchronized void recordHostUnlessInUse(String clusterAddress) {
+    String address = getHost().endpoint().toString();
+    hostRecord.proposeAddress(address);
+    latestCommit =
+        CompletableFuture.runAsync(
+            () -> {
+              if (!address.equals(clusterAddress) && peerCheck.test(clusterAddress)) {
+                hostRecord.withdrawAddress(address, clusterAddress);
+              } else {
+                hostRecord.commitAddress();
+              }
+            },
+            Thread::startVirtualThread);
+  }
+
+  /** Throws {@link SqlException} while this planner cannot reach that host. */
+  private void returnToClusterHost() {
+    Host current = getHost();
+    if (hostRecord.findUnreachedAddress() instanceof String address) {
+      Host target = findHost(address).orElse(current);
+      prepareHost(target);
+      followRecord();
+      hostRecord.applyUnreachedAddress(
+          address, () -> replaceHost(current, target, "the other planners read it"));
+    }
+  }
+
+  private Optional<Host> findHost(String address) {
+    return hosts.stream().filter(host -> host.endpoint().toString().equals(address)).findFirst();
   }
 
   /** As {@link #replaceHost}, and records the result in the background. */
@@ -184,11 +260,7 @@ public final class PreferredHostConnector extends FailoverConnector
     hostRecord.applyNewAddress(
         (address, isFirst) -> {
           Host current = getHost();
-          Host recorded =
-              hosts.stream()
-                  .filter(host -> host.endpoint().toString().equals(address))
-                  .findFirst()
-                  .orElse(current);
+          Host recorded = findHost(address).orElse(current);
           if (recorded.equals(current)) {
             return;
           }
@@ -200,7 +272,9 @@ public final class PreferredHostConnector extends FailoverConnector
                 "Backend {} cannot read its recorded host {}", backendName, address, failure);
             // Otherwise two planners that reach different hosts would change the record in turn.
             if (isFirst) {
-              hostRecord.proposeAddress(current.endpoint().toString());
+              recordHostUnlessInUse(address);
+            } else {
+              hostRecord.setUnreachedAddress(address);
             }
           }
         });

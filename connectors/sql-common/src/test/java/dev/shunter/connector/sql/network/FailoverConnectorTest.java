@@ -16,6 +16,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
@@ -105,6 +106,72 @@ final class FailoverConnectorTest {
     isFirstHostDiscoverable = true;
     assertThat(started.resetPrimary()).isEqualTo(FIRST_HOST);
     assertThat(getCurrentHost(running)).isEqualTo(FIRST_HOST);
+  }
+
+  /** OPS1363. One planner cannot reach the first host during the reset. */
+  @Test
+  @Timeout(60)
+  void followsTheRecordOnceItReachesTheRecordedHost() throws InterruptedException {
+    AtomicReference<Object> record = new AtomicReference<>(List.of());
+    PrimaryTrackingConnector failing = createTrackingConnector(createStore(record));
+    assertThat(getCurrentHost(failing)).isEqualTo(FIRST_HOST);
+    failOver(failing);
+    while (record.get().equals(List.of())) {
+      Thread.sleep(10);
+    }
+    AtomicReference<Object> isolatedRecord = new AtomicReference<>(record.get());
+    PrimaryTrackingConnector isolated = createTrackingConnector(createStore(isolatedRecord));
+    assertThat(getCurrentHost(isolated)).isEqualTo("localhost:2");
+    isFirstHostDiscoverable = true;
+    AtomicReference<Object> resetRecord = new AtomicReference<>(List.of());
+    createTrackingConnector(createStore(resetRecord)).resetPrimary();
+    isolatedRecord.set(resetRecord.get());
+    isFirstHostDiscoverable = false;
+    assertThat(getCurrentHost(isolated)).isEqualTo("localhost:2");
+
+    isFirstHostDiscoverable = true;
+
+    waitForFirstHost(isolated);
+  }
+
+  /** OPS1481. Only one planner loses its connection to the first host. */
+  @Test
+  @Timeout(60)
+  void recordsNoFailoverWhileAPeerReadsTheHost() throws InterruptedException {
+    AtomicReference<Object> record = new AtomicReference<>(List.of());
+    PrimaryTrackingConnector peer = createTrackingConnector(createStore(record));
+    PrimaryTrackingConnector isolated = createTrackingConnector(createStore(record));
+    CompletableFuture<?> repair = new CompletableFuture<>();
+    isolated.setPeerCheck(host -> repair.thenApply(_ -> peer.isReadingHost(host)).join());
+    assertThat(getCurrentHost(isolated)).isEqualTo(FIRST_HOST);
+    failOver(isolated);
+
+    isFirstHostDiscoverable = true;
+    repair.complete(null);
+
+    waitForFirstHost(isolated);
+    assertThat(record).hasValue(List.of());
+    assertThat(getCurrentHost(peer)).isEqualTo(FIRST_HOST);
+    firstHostCheck = FailoverConnectorTest::throwTimeout;
+    assertThat(peer.isReadingHost(FIRST_HOST)).as("a failed host is in use").isFalse();
+  }
+
+  private void failOver(Connector connector) {
+    firstHostCheck = FailoverConnectorTest::throwTimeout;
+    connector.checkNewConnection();
+    firstHostCheck = () -> {};
+    assertThat(getCurrentHost(connector)).isEqualTo("localhost:2");
+  }
+
+  private static void throwTimeout() {
+    throw new BackendUnavailableException("shop", "timed out", null);
+  }
+
+  private static void waitForFirstHost(Connector connector) throws InterruptedException {
+    while (!getCurrentHost(connector).equals(FIRST_HOST)) {
+      connector.checkHealth();
+      Thread.sleep(10);
+    }
   }
 
   /** LIM19. The planner fails over before it has loaded the catalog. */

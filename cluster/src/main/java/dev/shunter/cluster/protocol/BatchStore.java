@@ -12,6 +12,9 @@ import java.util.function.Consumer;
 
 /** The untrained batches that this node holds, of every origin. */
 final class BatchStore {
+  /** Bounds memory: a node then refuses statements, and while its disk stalls, all batches. */
+  static final int MAXIMUM_UNTRAINED_MEGABYTES = 128;
+
   /** A disk that is this far behind gets no more batches, and so acknowledges none. */
   private static final long MAXIMUM_UNSYNCED_BYTES = 32 << 20;
 
@@ -25,6 +28,7 @@ final class BatchStore {
 
   private long byteCount;
   private long unsyncedByteCount;
+  private boolean isDiskStalled;
 
   BatchStore(Environment environment, BatchSet inherited) {
     this.environment = environment;
@@ -40,8 +44,13 @@ final class BatchStore {
     return batches.containsKey(id);
   }
 
-  long getByteCount() {
-    return byteCount;
+  boolean isFull() {
+    return byteCount >> 20 >= MAXIMUM_UNTRAINED_MEGABYTES;
+  }
+
+  /** A stalled disk may still complete batches, while its Raft log reports none as trained. */
+  void setDiskStalled(boolean isStalled) {
+    isDiskStalled = isStalled;
   }
 
   BatchSet getInventory() {
@@ -94,7 +103,7 @@ final class BatchStore {
       onDurable.run();
       return false;
     }
-    if (unsyncedByteCount > MAXIMUM_UNSYNCED_BYTES) {
+    if (unsyncedByteCount > MAXIMUM_UNSYNCED_BYTES || (isDiskStalled && isFull())) {
       return false;
     }
     long size = batch.getByteCount();

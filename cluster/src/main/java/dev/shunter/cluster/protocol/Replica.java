@@ -49,9 +49,6 @@ import org.jspecify.annotations.Nullable;
 public final class Replica<M> {
   private static final int HEARTBEAT_TICKS = Ticks.convertMillis(250);
 
-  /** Bounds memory when the trainer cannot keep up, by refusing statements. */
-  private static final int MAXIMUM_UNTRAINED_MEGABYTES = 128;
-
   private final Environment environment;
   private final Peers peers;
   private final RaftRecovery raftRecovery;
@@ -379,6 +376,7 @@ public final class Replica<M> {
     peers.advanceTick();
     diskMonitor.handleTick();
     peers.setDiskStalled(diskMonitor.isStalled());
+    store.setDiskStalled(diskMonitor.isStalled());
     raftRecovery.handleTick(
         trainer.isStalled() || diskMonitor.isStalled() || status.state() == State.SLOW);
     if (trainer.needsSuccessor()) {
@@ -513,9 +511,11 @@ public final class Replica<M> {
       state = State.NO_QUORUM;
       isContested = true;
       refusal = RecoveryMessages.describeConflict(peers, rivalNames);
-    } else if (store.getByteCount() >> 20 >= MAXIMUM_UNTRAINED_MEGABYTES) {
+    } else if (store.isFull()) {
       state = State.LAGGING;
-      refusal = "%d MB of observations wait for training".formatted(MAXIMUM_UNTRAINED_MEGABYTES);
+      refusal =
+          "%d MB of observations wait for training"
+              .formatted(BatchStore.MAXIMUM_UNTRAINED_MEGABYTES);
     } else if (versions.isLagging()) {
       state = State.LAGGING;
       refusal = "node %s has not received model version %d".formatted(name, versions.getFloor());

@@ -44,6 +44,10 @@ public record UsersFile(
       @Range(minimum = 0) @Nullable Integer connectionLimit) {
     static final String CREATION_PREFIX = "created_at=";
 
+    public UserEntry withPassword(ScramVerifier newPassword) {
+      return new UserEntry(newPassword, administrator, roles, grants, connectionLimit);
+    }
+
     UserEntry withGrants(List<String> newGrants) {
       return new UserEntry(password, administrator, roles, newGrants, connectionLimit);
     }

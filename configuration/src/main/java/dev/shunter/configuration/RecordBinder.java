@@ -117,6 +117,11 @@ public final class RecordBinder {
     return referenceTexts;
   }
 
+  /** Returns the secret files that the bound value of the dotted key {@code path} names. */
+  public List<Path> listSecretFiles(String path) {
+    return scalarParser.listSecretFiles(referenceTexts.getOrDefault(path, ""));
+  }
+
   /** Returns the text of each readable {@code authority_file} that was bound below {@code path}. */
   List<String> readAuthorityFiles(String path) {
     List<String> texts = new ArrayList<>();

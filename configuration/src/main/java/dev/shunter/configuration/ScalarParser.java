@@ -14,11 +14,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the text of a YAML scalar to the type of its record component. The target type decides,
@@ -73,6 +75,23 @@ final class ScalarParser {
     throw new IllegalStateException("configuration records cannot contain " + type);
   }
 
+  /** Returns the file of each {@code ${file:PATH}} in {@code rawText}. */
+  List<Path> listSecretFiles(String rawText) {
+    return REFERENCE
+        .matcher(rawText)
+        .results()
+        .map(this::findSecretFile)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private @Nullable Path findSecretFile(MatchResult match) {
+    String reference = match.group(1);
+    return reference != null && !match.group(2).isEmpty() && reference.startsWith("file:")
+        ? resolvePath(reference.substring("file:".length()))
+        : null;
+  }
+
   private String expand(MatchResult match) {
     String reference = match.group(1);
     if (reference == null) {
@@ -87,9 +106,8 @@ final class ScalarParser {
       }
       return value;
     }
-    if (isClosed && reference.startsWith("file:")) {
-      return secretsByFile.computeIfAbsent(
-          resolvePath(reference.substring("file:".length())), this::readSecretFile);
+    if (findSecretFile(match) instanceof Path file) {
+      return secretsByFile.computeIfAbsent(file, this::readSecretFile);
     }
     throw new IllegalArgumentException(
         "expected ${env:NAME} or ${file:PATH}; write $${ for a literal ${");

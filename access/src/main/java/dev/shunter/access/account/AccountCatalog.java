@@ -46,7 +46,7 @@ record AccountCatalog(
       new CatalogSection<>("imports", EntryDigests.class, 8 << 20);
   static final String IMPORT_KEY = "users_file";
 
-  /** Under {@link #IMPORT_KEY}, the latest modification time of an imported file. */
+  /** The modification times of the last imported files; see {@link ImportTimeCheck}. */
   static final CatalogSection<Instant> IMPORT_TIMES =
       new CatalogSection<>("import_times", Instant.class, 1 << 10);
 

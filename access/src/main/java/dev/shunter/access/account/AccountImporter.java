@@ -6,6 +6,7 @@ import dev.shunter.access.Adoption;
 import dev.shunter.access.LdapAccount;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.access.UsersFile;
+import dev.shunter.access.UsersFileTimes;
 import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.cluster.ClusterNode;
@@ -66,7 +67,12 @@ final class AccountImporter {
               LocalUsers local = source.getLocalUsers();
               return List.of(
                   new MemberUsers(
-                      nodeName, local.digests(), local.names(), source.listLocalLdapNames(), true));
+                      nodeName,
+                      local.digests(),
+                      local.names(),
+                      source.listLocalLdapNames(),
+                      true,
+                      local.times()));
             });
   }
 
@@ -99,7 +105,8 @@ final class AccountImporter {
           return;
         }
       }
-      UsersImport founding = prepareImport(file, null, true, members);
+      UsersFileTimes times = MemberUsers.findEarliestTimes(members, local.digests());
+      UsersImport founding = prepareImport(file, times, true, members);
       store.commitChanges(
           transaction -> {
             if (AccountCatalog.read(transaction).importedFile() == null) {
@@ -114,9 +121,9 @@ final class AccountImporter {
 
   /** Commits the edits of {@code file}, and returns a report for the operator. */
   List<String> importFile(
-      UsersFile file, @Nullable Instant modifiedAt, boolean isAdopting, CommandRevision revision) {
+      UsersFile file, UsersFileTimes times, boolean isAdopting, CommandRevision revision) {
     store.requireWritable(AccountCatalog.ACCOUNTS);
-    UsersImport change = prepareImport(file, modifiedAt, isAdopting, gatherMembers());
+    UsersImport change = prepareImport(file, times, isAdopting, gatherMembers());
     List<String> lines = new ArrayList<>();
     revision.commitChanges(
         store,
@@ -205,7 +212,7 @@ final class AccountImporter {
   }
 
   private UsersImport prepareImport(
-      UsersFile file, @Nullable Instant modifiedAt, boolean isAdopting, List<MemberUsers> members) {
+      UsersFile file, UsersFileTimes times, boolean isAdopting, List<MemberUsers> members) {
     Set<String> ldapNames = new TreeSet<>();
     members.forEach(member -> ldapNames.addAll(member.ldapNames()));
     listViews().stream()
@@ -217,7 +224,7 @@ final class AccountImporter {
       ldapNames.clear();
     }
     ldapNames.removeAll(Sets.union(file.users().keySet(), source.getCatalog().accounts().keySet()));
-    return new UsersImport(file, modifiedAt, isAdopting, members, ldap.findAccounts(ldapNames));
+    return new UsersImport(file, times, isAdopting, members, ldap.findAccounts(ldapNames));
   }
 
   /** Any member can be the only one that knows of a user, or of the reuse of a name. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.shunter.access.AccountChange;
 import dev.shunter.access.UsersFile;
+import dev.shunter.access.UsersFileTimes;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.admin.ClusterAdmin;
@@ -14,6 +15,7 @@ import dev.shunter.peers.Json;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -26,8 +28,17 @@ sealed interface AccountRequest {
 
   record ChangeAccounts(AccountChange change) implements AccountRequest {}
 
-  record ImportFile(UsersFile file, @Nullable Instant modifiedAt, boolean isAdopting)
-      implements AccountRequest {}
+  /** The components of {@link UsersFileTimes} are null from a release that does not send them. */
+  record ImportFile(
+      UsersFile file,
+      @Nullable Instant modifiedAt,
+      @Nullable Map<String, Instant> secretTimes,
+      boolean isAdopting)
+      implements AccountRequest {
+    UsersFileTimes createTimes() {
+      return new UsersFileTimes(modifiedAt, secretTimes == null ? Map.of() : secretTimes);
+    }
+  }
 
   record AdoptRecords(String userName) implements AccountRequest {}
 

@@ -142,7 +142,7 @@ public final class AccountService implements AutoCloseable {
     revision.requireCurrent(store);
     importer.importFoundingFile();
     return importer.importFile(
-        request.file(), request.modifiedAt(), request.isAdopting(), revision);
+        request.file(), request.createTimes(), request.isAdopting(), revision);
   }
 
   void adoptRecords(String userName, CommandRevision revision) {

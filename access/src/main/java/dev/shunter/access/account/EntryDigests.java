@@ -26,18 +26,7 @@ record EntryDigests(Map<String, String> digestsByLabel) {
   static EntryDigests compute(Map<String, Account> accounts, Map<String, RoleEntry> roles) {
     Map<String, String> digests = new TreeMap<>();
     accounts.forEach(
-        (name, account) -> {
-          UserEntry user = account.entry();
-          digests.put(
-              formatUserLabel(name),
-              hashValues(
-                  account.id(),
-                  user.password(),
-                  user.administrator(),
-                  new TreeSet<>(user.roles()),
-                  new TreeSet<>(user.grants()),
-                  user.connectionLimit()));
-        });
+        (name, account) -> digests.put(formatUserLabel(name), computeUserDigest(account)));
     roles.forEach(
         (name, role) ->
             digests.put(
@@ -48,6 +37,17 @@ record EntryDigests(Map<String, String> digestsByLabel) {
                     role.concurrentQueries(),
                     role.queueShare())));
     return new EntryDigests(digests);
+  }
+
+  static String computeUserDigest(Account account) {
+    UserEntry user = account.entry();
+    return hashValues(
+        account.id(),
+        user.password(),
+        user.administrator(),
+        new TreeSet<>(user.roles()),
+        new TreeSet<>(user.grants()),
+        user.connectionLimit());
   }
 
   static String formatUserLabel(String name) {

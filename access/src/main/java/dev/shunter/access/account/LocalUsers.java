@@ -5,6 +5,7 @@ import dev.shunter.access.Adoption;
 import dev.shunter.access.LdapAccount;
 import dev.shunter.access.UsersFile;
 import dev.shunter.access.UsersFile.UserEntry;
+import dev.shunter.access.UsersFileTimes;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param file null without {@code security.users_file}, as is {@code digests}
  */
-record LocalUsers(@Nullable UsersFile file, @Nullable EntryDigests digests, EarlierNames names) {
-  static LocalUsers create(@Nullable UsersFile file, EarlierNames previousNames) {
+record LocalUsers(
+    @Nullable UsersFile file,
+    @Nullable EntryDigests digests,
+    UsersFileTimes times,
+    EarlierNames names) {
+  static LocalUsers create(
+      @Nullable UsersFile file, UsersFileTimes times, EarlierNames previousNames) {
     return new LocalUsers(
         file,
         file == null ? null : EntryDigests.compute(file.convertUsers(), file.roles()),
+        times,
         previousNames.applyFile(file));
   }
 

@@ -1,20 +1,19 @@
 package dev.shunter.access.account;
 
-import com.google.common.collect.Comparators;
 import dev.shunter.access.AccountChange;
 import dev.shunter.access.ListEdit;
 import dev.shunter.access.UsersFile;
+import dev.shunter.access.UsersFileTimes;
 import dev.shunter.configuration.ConfigurationException;
 import dev.shunter.configuration.ConnectionOptions;
+import dev.shunter.configuration.RecordBinder;
 import dev.shunter.pgwire.ScramVerifier;
 import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -129,11 +128,10 @@ public final class UserCommand {
                   "Gives each user the views and queries that store only its name, unless a planner knows that they are an earlier account's.")
           boolean isAdopting)
       throws IOException {
-    UsersFile content = UsersFile.read(file);
-    // A time in the future would make every later file outdated.
-    Instant modifiedAt =
-        Comparators.min(Files.getLastModifiedTime(file).toInstant(), Instant.now());
-    new AccountRequest.ImportFile(content, modifiedAt, isAdopting)
+    RecordBinder binder = new RecordBinder(file);
+    UsersFile content = UsersFile.read(binder);
+    UsersFileTimes times = UsersFileTimes.readTimes(file, binder, content);
+    new AccountRequest.ImportFile(content, times.modifiedAt(), times.secretTimes(), isAdopting)
         .sendTo(connection)
         .forEach(specification.commandLine().getOut()::println);
   }

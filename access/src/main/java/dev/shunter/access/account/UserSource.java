@@ -54,7 +54,10 @@ public final class UserSource {
     this.store = store;
     dataDirectory = configuration.getConfiguration().node().dataDirectory();
     localUsers =
-        LocalUsers.create(configuration.getStartUsersFile(), EarlierNames.read(dataDirectory));
+        LocalUsers.create(
+            configuration.getStartUsersFile(),
+            configuration.getUsersFileTimes(),
+            EarlierNames.read(dataDirectory));
     writtenNames = localUsers.names();
     snapshot = createSnapshot(store.getRevision(), AccountCatalog.read(store));
   }
@@ -105,7 +108,7 @@ public final class UserSource {
   /** Writes outside the monitor, which {@link #getUsers} needs after each catalog change. */
   void setFile(UsersFile file) {
     synchronized (this) {
-      localUsers = LocalUsers.create(file, localUsers.names());
+      localUsers = LocalUsers.create(file, configuration.getUsersFileTimes(), localUsers.names());
       rebuildUsers();
     }
     try {

@@ -7,6 +7,7 @@ import dev.shunter.access.Adoption;
 import dev.shunter.access.LdapAccount;
 import dev.shunter.access.UsersFile;
 import dev.shunter.access.UsersFile.UserEntry;
+import dev.shunter.access.UsersFileTimes;
 import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.store.CatalogTransaction;
 import dev.shunter.core.error.SqlException;
@@ -17,19 +18,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One import of a users file. It applies the entries that were edited since the previous import, so
  * an old file undoes no command.
  *
- * @param modifiedAt of the file; null for a founding import, and from an earlier release
  * @param isAdopting whether hand-written and LDAP accounts get the records of their names
  * @param ldapAccounts the LDAP users that the members serve, or that views name
  */
 record UsersImport(
     UsersFile file,
-    @Nullable Instant modifiedAt,
+    UsersFileTimes times,
     boolean isAdopting,
     List<MemberUsers> members,
     List<LdapAccount> ldapAccounts) {
@@ -60,20 +59,10 @@ record UsersImport(
         .forEach(
             (name, account) ->
                 problems.addAll(findAccountProblems(name, account, catalog, labels, removedIds)));
-    Instant lastModifiedAt =
-        transaction.getEntries(AccountCatalog.IMPORT_TIMES).get(AccountCatalog.IMPORT_KEY);
-    Instant now = Instant.now();
-    // A time in the future came from a wrong clock.
-    boolean isOutdated =
-        modifiedAt != null
-            && lastModifiedAt != null
-            && modifiedAt.isBefore(lastModifiedAt)
-            && !lastModifiedAt.isAfter(now);
-    if (isOutdated && !labels.isEmpty()) {
-      problems.add(
-          "the file is older than the last imported one (%s, %s), so it may be an outdated copy that would undo the changes of %s: replace it with that file, or save it again if that is intended"
-              .formatted(modifiedAt, lastModifiedAt, String.join(", ", labels)));
-    }
+    var timeCheck =
+        new ImportTimeCheck(
+            transaction, times, MemberUsers.findEarliestTimes(members, catalog.importedFile()));
+    problems.addAll(timeCheck.findProblems(labels, accounts, catalog));
     // The file of an earlier release can have a user and a role of one name.
     if (catalog.importedFile() != null) {
       problems.addAll(findNewSharedNames(catalog, labels));
@@ -110,11 +99,7 @@ record UsersImport(
       catalog.addLdapAccount(account, transaction);
       writeAdoption(transaction, account.name(), account.formatId());
     }
-    if (modifiedAt != null) {
-      // The return to an older file outdates every copy of the newer one.
-      transaction.putEntry(
-          AccountCatalog.IMPORT_TIMES, AccountCatalog.IMPORT_KEY, isOutdated ? now : modifiedAt);
-    }
+    timeCheck.writeTimes();
     transaction.putEntry(AccountCatalog.IMPORTS, AccountCatalog.IMPORT_KEY, edited);
     changedLabels.forEach(label -> transaction.removeEntry(AccountCatalog.CHANGED_ENTRIES, label));
     if (members.stream().allMatch(MemberUsers::recordsChangedEntries)) {

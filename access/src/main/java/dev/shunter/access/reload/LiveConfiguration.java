@@ -6,11 +6,13 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.shunter.access.LdapSettings;
 import dev.shunter.access.UsersFile;
+import dev.shunter.access.UsersFileTimes;
 import dev.shunter.configuration.ConfigurationException;
 import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.configuration.LdapConfiguration;
 import dev.shunter.configuration.RecordBinder;
 import dev.shunter.configuration.ServerConfiguration;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,7 @@ public final class LiveConfiguration {
   private final LoadedFiles configurationFiles = new LoadedFiles("configuration");
   private final LoadedFiles usersFiles = new LoadedFiles("users");
   private volatile ServerConfiguration configuration;
+  private volatile UsersFileTimes usersFileTimes = UsersFileTimes.UNKNOWN;
   private volatile @Nullable LdapSettings ldapSettings;
 
   /** Reads both files, or throws {@link ConfigurationException}. */
@@ -59,6 +62,11 @@ public final class LiveConfiguration {
   /** Returns null without {@code security.users_file}. */
   public @Nullable UsersFile getStartUsersFile() {
     return startUsersFile;
+  }
+
+  /** Returns the times that the last valid users file had when it was read. */
+  public UsersFileTimes getUsersFileTimes() {
+    return usersFileTimes;
   }
 
   /** Returns null without {@code security.ldap}. */
@@ -144,7 +152,15 @@ public final class LiveConfiguration {
 
   private UsersFile readUsers(Path file) {
     usersFiles.addFile(file);
-    return UsersFile.read(new RecordBinder(file, usersFiles::addFile));
+    RecordBinder binder = new RecordBinder(file, usersFiles::addFile);
+    UsersFile users = UsersFile.read(binder);
+    try {
+      usersFileTimes = UsersFileTimes.readTimes(file, binder, users);
+    } catch (IOException _) {
+      // A file was removed after it was read.
+      usersFileTimes = UsersFileTimes.UNKNOWN;
+    }
+    return users;
   }
 
   private void reloadUsers(Path file) {

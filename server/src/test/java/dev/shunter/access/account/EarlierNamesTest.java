@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.access.UserDirectory;
 import dev.shunter.access.UsersFile;
+import dev.shunter.access.UsersFileTimes;
 import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.server.store.InMemoryDefinitionStore;
@@ -50,7 +51,9 @@ class EarlierNamesTest {
   @Test
   void givesANameThatWasReusedBeforeTheUpgradeNothingUntilTheImport() throws Exception {
     Files.createDirectories(directory.resolve("cluster"));
-    LocalUsers local = LocalUsers.create(readUsers(BASE_USERS), EarlierNames.read(directory));
+    LocalUsers local =
+        LocalUsers.create(
+            readUsers(BASE_USERS), UsersFileTimes.UNKNOWN, EarlierNames.read(directory));
     var users = new UserDirectory(local.createAccountSet(List.of()), null, _ -> null);
 
     assertThat(users.resolveOwner("ana", false, CREATED_AT))
@@ -104,10 +107,12 @@ class EarlierNamesTest {
       UsersFile loaded, UsersFile imported, boolean isAdopting, Instant viewTime)
       throws IOException {
     Files.createDirectories(directory.resolve("cluster"));
-    LocalUsers local = LocalUsers.create(loaded, EarlierNames.read(directory));
-    var member = new MemberUsers("planner1", local.digests(), local.names(), List.of(), true);
+    LocalUsers local =
+        LocalUsers.create(loaded, UsersFileTimes.UNKNOWN, EarlierNames.read(directory));
+    var member = new MemberUsers("planner1", local.digests(), local.names(), List.of(), true, null);
     store.commitChanges(
-        new UsersImport(imported, null, isAdopting, List.of(member), List.of())::writeChanges);
+        new UsersImport(imported, UsersFileTimes.UNKNOWN, isAdopting, List.of(member), List.of())
+            ::writeChanges);
     return new UserDirectory(AccountCatalog.read(store).createAccountSet(), null, _ -> null)
         .resolveOwner("ana", false, viewTime);
   }

@@ -35,6 +35,23 @@ class OutdatedUsersFileTest {
     }
   }
 
+  /** OPS1361. */
+  @Test
+  void refusesACopyFromBeforeTheFoundingFile() throws Exception {
+    Path copy = Files.writeString(directory.resolve("copy.yaml"), BASE_USERS);
+    Files.setLastModifiedTime(copy, FileTime.from(Instant.now().minusSeconds(60)));
+    Files.writeString(directory.resolve("users.yaml"), BASE_USERS.replace("sales.orders, ", ""));
+    try (TestNode first = new TestNode(directory)) {
+      first.connect("admin").close();
+      first.writeUsers(BASE_USERS.replace("sales.orders, reports", "hr"));
+    }
+    try (TestNode node = new TestNode(directory)) {
+      assertThatThrownBy(() -> node.runCommands("user import " + copy))
+          .hasMessageContainingAll("an outdated copy", "role \"analysts\"");
+      assertThat(node.importUsers()).contains("changed role \"analysts\"");
+    }
+  }
+
   /** OPS1193. */
   @Test
   void refusesACopyFromBeforeTheImportOfARestoredFile() throws Exception {

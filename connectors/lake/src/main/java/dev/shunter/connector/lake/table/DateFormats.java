@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake.table;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -108,7 +110,7 @@ final class DateFormats {
     DataFile narrowingFile = values.keySet().iterator().next();
     for (Map.Entry<DataFile, String> entry : values.entrySet()) {
       int previousCount = commonFormats.cardinality();
-      commonFormats.and(formatsByValue.get(entry.getValue()));
+      commonFormats.and(requireNonNull(formatsByValue.get(entry.getValue())));
       if (commonFormats.isEmpty()) {
         return List.of(narrowingFile, entry.getKey());
       } else if (commonFormats.cardinality() < previousCount) {

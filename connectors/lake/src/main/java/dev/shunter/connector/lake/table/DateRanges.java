@@ -68,8 +68,7 @@ final class DateRanges {
 
   /** Excludes most names at a fraction of the cost of {@link #normalizeDates}. */
   private static boolean canHoldRange(String name) {
-    Matcher year = YEAR_START.matcher(name);
-    return year.find() && year.find();
+    return YEAR_START.matcher(name).results().count() > 1;
   }
 
   /**

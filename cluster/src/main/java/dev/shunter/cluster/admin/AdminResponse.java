@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param differingKeys see {@link DefinitionComparison#checkDifferences}
  * @param unavailableNames see {@link AvailabilityCheck}; only if a {@link AdminRequest.Describe}
  *     asks for them
+ * @param failedLinks the pairs of members that report no direct link at this moment
  */
 record AdminResponse(
     @Nullable String refusal,
@@ -32,10 +33,12 @@ record AdminResponse(
     List<Member> rivalMembers,
     boolean isClusterDropped,
     List<String> differingKeys,
-    List<String> unavailableNames) {
+    List<String> unavailableNames,
+    List<String> failedLinks) {
   static final Codec<AdminResponse> CODEC = new Codec<>(AdminResponse.class);
 
   AdminResponse {
+    failedLinks = Objects.requireNonNullElse(failedLinks, List.of());
     unavailableNames = Objects.requireNonNullElse(unavailableNames, List.of());
     differingKeys = Objects.requireNonNullElse(differingKeys, List.of());
     rivalMembers = Objects.requireNonNullElse(rivalMembers, List.of());

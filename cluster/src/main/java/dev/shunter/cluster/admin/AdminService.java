@@ -17,6 +17,7 @@ import dev.shunter.cluster.protocol.ForeignNodes;
 import dev.shunter.cluster.protocol.Message.Status;
 import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.protocol.ReplicaStatus;
+import dev.shunter.cluster.protocol.ReportedLinks;
 import dev.shunter.cluster.raft.RaftLog;
 import dev.shunter.cluster.runtime.Incarnation;
 import dev.shunter.cluster.runtime.MemberInspector;
@@ -124,7 +125,12 @@ public final class AdminService<M> {
             listRivalMembers(),
             recoveryService.isClusterDropped(),
             List.copyOf(differingKeys),
-            unavailableNames));
+            unavailableNames,
+            getLinks().listFailedLinks(getStatus().view().getMemberNames())));
+  }
+
+  private ReportedLinks getLinks() {
+    return new ReportedLinks(localName, getStatus().heartbeats());
   }
 
   /** Omits the members that a rival still lists, but that belong to this cluster. */
@@ -224,6 +230,25 @@ public final class AdminService<M> {
               .formatted(
                   name, availableCount, memberCount + 1, String.join(", ", unavailableNames)));
     }
+    List<String> availableNames = new ArrayList<>(getStatus().view().getMemberNames());
+    availableNames.removeAll(unavailableNames);
+    requireLinkedMajority("with " + name, availableNames, memberCount + 1);
+  }
+
+  /**
+   * Statements need direct links to a majority, whereas {@link AvailabilityCheck} accepts relays.
+   * The client retries this failure, since a link may only be slow or not yet connected.
+   */
+  private void requireLinkedMajority(String change, List<String> availableNames, int memberCount)
+      throws IOException {
+    ReportedLinks links = getLinks();
+    long linkedCount = links.countMostLinkedNames(availableNames);
+    List<String> failedLinks = links.listFailedLinks(availableNames);
+    if (!failedLinks.isEmpty() && linkedCount <= memberCount / 2) {
+      throw new IOException(
+          "%s, a member would have direct links to %d of %d members at most, itself included, which is no majority; first repair the network between %s"
+              .formatted(change, linkedCount, memberCount, String.join(", ", failedLinks)));
+    }
   }
 
   private synchronized void removeMember(String name, boolean isDryRun) throws IOException {
@@ -231,13 +256,17 @@ public final class AdminService<M> {
     ReplicaStatus status = getStatus();
     List<Member> members = new ArrayList<>(status.view().members());
     members.removeIf(member -> member.name().equals(name));
-    long availableCount =
-        members.stream().filter(member -> !unavailableNames.contains(member.name())).count();
-    if (availableCount <= members.size() / 2) {
+    List<String> availableNames =
+        members.stream()
+            .map(Member::name)
+            .filter(Predicate.not(unavailableNames::contains))
+            .toList();
+    if (availableNames.size() <= members.size() / 2) {
       throw new RefusedException(
           "without %s, %d of %d members would be available, which is no majority"
-              .formatted(name, availableCount, members.size()));
+              .formatted(name, availableNames.size(), members.size()));
     }
+    requireLinkedMajority("without " + name, availableNames, members.size());
     if (isDryRun) {
       return;
     }

@@ -38,6 +38,9 @@ public final class ClusterAdmin implements AutoCloseable {
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
+  /** Exceeds the time in which a member detects a broken connection and dials again. */
+  private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(10);
+
   private final List<Member> contacts;
   private final Duration timeout;
   private final Client client;
@@ -155,6 +158,25 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Asks the leader of {@code members} once for the names that await {@link #forgetMember}. */
   public Set<String> listLostNames(List<MemberStatus> members) throws IOException {
     return new TreeSet<>(describeNode(findLeader(members)).lostNames());
+  }
+
+  /**
+   * Returns the pairs of members that have no direct link throughout {@link #RECONNECTION_TIMEOUT},
+   * or none if the leader of {@code members} does not respond. Returns once no such pair is left.
+   */
+  public List<String> listFailedLinks(List<MemberStatus> members) {
+    try {
+      Member leader = findLeader(members);
+      List<String> links = new ArrayList<>(describeNode(leader).failedLinks());
+      long deadlineNanos = System.nanoTime() + RECONNECTION_TIMEOUT.toNanos();
+      while (!links.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+        waitBeforeRetry();
+        links.retainAll(describeNode(leader).failedLinks());
+      }
+      return links;
+    } catch (IOException _) {
+      return List.of();
+    }
   }
 
   /** Asks once for the members of the clusters that conflict with that of {@code members}. */
@@ -495,12 +517,16 @@ public final class ClusterAdmin implements AutoCloseable {
           throw e;
         }
       }
-      try {
-        Thread.sleep(RETRY_DELAY);
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("the operation was interrupted");
-      }
+      waitBeforeRetry();
+    }
+  }
+
+  private static void waitBeforeRetry() throws InterruptedIOException {
+    try {
+      Thread.sleep(RETRY_DELAY);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the operation was interrupted");
     }
   }
 

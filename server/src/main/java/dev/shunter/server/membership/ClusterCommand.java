@@ -71,6 +71,12 @@ public final class ClusterCommand {
             throw new IOException(
                 "%d of %d members are ready".formatted(readyCount, members.size()));
           }
+          List<String> failedLinks = admin.listFailedLinks(members);
+          if (!failedLinks.isEmpty()) {
+            throw new IOException(
+                "there is no direct link between %s; repair the network before you stop a member"
+                    .formatted(String.join(", ", failedLinks)));
+          }
         });
   }
 

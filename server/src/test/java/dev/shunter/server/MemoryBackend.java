@@ -80,6 +80,9 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
   public volatile CompletableFuture<Boolean> statementStart =
       CompletableFuture.completedFuture(true);
 
+  /** Runs whenever the planner prepares a fragment. */
+  public volatile Runnable preparationListener = () -> {};
+
   /** Discoveries wait until this completes. */
   public volatile CompletableFuture<Boolean> discoveryStart =
       CompletableFuture.completedFuture(true);
@@ -187,6 +190,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
     @Override
     public PreparedFragment prepareFragment(PlanNode fragment) {
+      preparationListener.run();
       return fragment instanceof PlanNode.Scan scan ? new Scan(scan) : null;
     }
 

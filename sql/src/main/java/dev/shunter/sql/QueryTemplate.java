@@ -36,7 +36,6 @@ public final class QueryTemplate {
       List<View> views,
       List<View> nestedViews,
       Map<Table, Set<Integer>> dividedColumnIndexes,
-      List<AbsentField> absentFields,
       int relationHash,
       BarrierVerdicts barrierVerdicts) {}
 
@@ -133,10 +132,6 @@ public final class QueryTemplate {
     return description.dividedColumnIndexes();
   }
 
-  public List<AbsentField> getAbsentFields() {
-    return description.absentFields();
-  }
-
   /** Estimates the heap that the template retains. */
   public long estimateByteCount() {
     return byteCount;
@@ -168,7 +163,6 @@ public final class QueryTemplate {
             description.views(),
             description.nestedViews(),
             description.dividedColumnIndexes(),
-            description.absentFields(),
             getRelationHash(),
             getBarrierVerdicts());
     return new QueryTemplate(

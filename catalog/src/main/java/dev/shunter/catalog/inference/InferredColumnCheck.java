@@ -16,7 +16,6 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.inference.InferredColumns;
 import dev.shunter.executor.Backend;
-import dev.shunter.sql.AbsentField;
 import dev.shunter.sql.QueryTemplate;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,19 +44,12 @@ public final class InferredColumnCheck {
   private final List<SchemaAssumption> assumptions;
   private final SharedCheck newRowSample = new SharedCheck();
   private final FractionSearch fractionSearch;
-  private final AbsentFieldSearch absentFieldSearch;
 
-  private InferredColumnCheck(
-      List<Table> inferredTables,
-      List<SchemaAssumption> allAssumptions,
-      List<AbsentField> allAbsentFields) {
+  private InferredColumnCheck(List<Table> inferredTables, List<SchemaAssumption> allAssumptions) {
     this.inferredTables = inferredTables;
     assumptions =
         allAssumptions.stream().filter(one -> inferredTables.contains(one.table())).toList();
     fractionSearch = new FractionSearch(assumptions);
-    absentFieldSearch =
-        new AbsentFieldSearch(
-            allAbsentFields.stream().filter(one -> inferredTables.contains(one.table())).toList());
   }
 
   private static List<InferredColumnCheck> createChecks(QueryTemplate template) {
@@ -67,7 +59,7 @@ public final class InferredColumnCheck {
         .collect(Collectors.groupingBy(Table::backend))
         .values()
         .stream()
-        .map(tables -> new InferredColumnCheck(tables, allAssumptions, template.getAbsentFields()))
+        .map(tables -> new InferredColumnCheck(tables, allAssumptions))
         .toList();
   }
 
@@ -103,27 +95,17 @@ public final class InferredColumnCheck {
         && !listOutdatedTables(schema, SchemaAssumption::dependsOnNewRows).isEmpty();
   }
 
-  /** Proposes the {@link AbsentField}s that the current rows have; a refresh shows the result. */
-  public void searchAbsentFields(BackendRegistry backends) {
-    Backend backend = backends.getBackend(getBackendName());
-    if (backend.isAvailable()
-        && backend.getConnector().findInferredSchema() instanceof InferredSchema schema) {
-      absentFieldSearch.searchFields(
-          schema.getColumnSearch(), new SharedCheck.Reading(null, System.nanoTime()));
-    }
-  }
-
   /**
    * Returns once the catalog has the columns that the tables' current rows imply.
    *
-   * @param scansTables false to omit the searches that scan the tables
+   * @param searchesFractions false to omit the search that scans the tables
    * @param snapshotIds the states that the query has read, by backend; empty before it runs
    * @param timeout zero for none
    * @return a state that the query can read without another search for fractions
    */
   public Optional<PinnedSnapshot> updateCatalog(
       BackendRegistry backends,
-      boolean scansTables,
+      boolean searchesFractions,
       Map<String, String> snapshotIds,
       CancellationToken cancellation,
       Duration timeout) {
@@ -146,10 +128,7 @@ public final class InferredColumnCheck {
           } else {
             SharedCheck.Reading reading = new SharedCheck.Reading(null, System.nanoTime());
             sampleNewRows(search, reading);
-            if (scansTables && snapshotIds.isEmpty()) {
-              absentFieldSearch.searchFields(search, reading);
-            }
-            if (scansTables && hasIntegerDivision()) {
+            if (searchesFractions && hasIntegerDivision()) {
               snapshot = fractionSearch.searchCurrentState(search, connector::pinSnapshot, reading);
             }
           }

@@ -17,8 +17,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * What a query assumes about an inferred table, beyond the values that it reads. A table with an
- * {@link dev.shunter.sql.AbsentField} has an assumption too.
+ * What a query assumes about an inferred table, beyond the values that it reads.
  *
  * @param dependsOnNewRows whether the query reads all columns, as {@code *} does, or an untyped one
  * @param dividedColumnIndexes the columns that take part in an integer division, which one fraction
@@ -38,9 +37,7 @@ record SchemaAssumption(Table table, boolean dependsOnNewRows, Set<Integer> divi
           }
         });
     Map<Table, Set<Integer>> dividedIndexes = template.getDividedColumnIndexes();
-    Set<Table> tables = new LinkedHashSet<>(Sets.union(sampledTables, dividedIndexes.keySet()));
-    template.getAbsentFields().forEach(field -> tables.add(field.table()));
-    return tables.stream()
+    return Sets.union(sampledTables, dividedIndexes.keySet()).stream()
         .map(
             table ->
                 new SchemaAssumption(

@@ -34,16 +34,6 @@ public final class InferredSchema {
     /** Proposes the field that would be {@code columnName}, if {@code table} has one. */
     void searchColumn(Table table, String columnName, long deadlineNanos);
 
-    /**
-     * Proposes a field of any row that a scan which {@link #readsAllFields} would propose as {@code
-     * columnName}. Returns false if {@code timeout} ended the search.
-     *
-     * @param columnName null for any name
-     */
-    default boolean searchAbsentField(Table table, @Nullable String columnName, Duration timeout) {
-      throw new UnsupportedOperationException("table " + table + " has no search for fields");
-    }
-
     /** Proposes the fields of the rows that {@code table} has gained since its last sample. */
     void sampleNewRows(Table table);
 

@@ -1,10 +1,8 @@
 package dev.shunter.server.session;
 
 import com.google.common.base.Suppliers;
-import dev.shunter.access.GrantCheck;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.catalog.Relation;
-import dev.shunter.catalog.inference.InferredColumnCheck;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelationException;
 import dev.shunter.core.catalog.View;
@@ -199,12 +197,6 @@ final class SessionAnalysis {
     updateViews();
     discoverShadowingTables(analyzeTemplate(text));
     QueryTemplate cached = analyzeTemplate(text);
-    if (!cached.getAbsentFields().isEmpty()
-        && !GrantCheck.readsUngrantedTable(session.getUser(), cached)) {
-      for (InferredColumnCheck check : InferredColumnCheck.listChecks(cached)) {
-        WorkMeter.getCurrent().runBlocking(() -> check.searchAbsentFields(services.backends()));
-      }
-    }
     if (dependsOnAllColumns(cached, text.getText())) {
       services.backends().requireCurrentTables(listBackends(cached));
     } else {

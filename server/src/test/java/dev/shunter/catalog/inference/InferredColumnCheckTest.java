@@ -19,9 +19,7 @@ import dev.shunter.core.inference.MemoryTableStore;
 import dev.shunter.core.inference.SchemaKey;
 import dev.shunter.core.type.Type;
 import dev.shunter.pgcatalog.SystemFunctions;
-import dev.shunter.sql.AbsentField;
 import dev.shunter.sql.AnalysisContext;
-import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementText;
 import dev.shunter.sql.analyzer.StatementAnalyzer;
@@ -30,11 +28,9 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,11 +60,6 @@ final class InferredColumnCheckTest {
   private static class TimedOutSearch implements InferredSchema.ColumnSearch {
     @Override
     public void searchColumn(Table table, String columnName, long deadlineNanos) {}
-
-    @Override
-    public boolean searchAbsentField(Table table, @Nullable String columnName, Duration timeout) {
-      return false;
-    }
 
     @Override
     public void sampleNewRows(Table table) {}
@@ -163,57 +154,6 @@ final class InferredColumnCheckTest {
         .containsExactly(new SchemaAssumption(TABLE, true, Set.of()));
   }
 
-  /** QRY1211 and QRY1021. Each listed field costs a scan; {@code *} stands for any name. */
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          z  | SELECT (SELECT max(a) FROM t WHERE b = z) FROM (VALUES (1)) o(z)
-          '' | SELECT (SELECT max(a) FROM t WHERE b = o.z) FROM (VALUES (1)) o(z)
-          '' | SELECT (SELECT max(a) FROM (SELECT a FROM t) s WHERE a = z) FROM (VALUES (1)) o(z)
-          '' | SELECT z FROM t, (VALUES (1)) o(z)
-          '' | SELECT a + 1 AS z, count(*) FROM t GROUP BY z ORDER BY z
-          '' | SELECT a + 1 AS y, a + 2 AS z FROM t GROUP BY ROLLUP (y, z)
-          '' | SELECT a + b AS z FROM t GROUP BY a, z, z
-          z  | SELECT a + b AS z FROM t GROUP BY a, b, z
-          z  | SELECT a + 1 AS z FROM t GROUP BY z, a + 1
-          z  | SELECT 'all' AS z, count(*) FROM t GROUP BY z
-          *  | SELECT count(*) FROM t WHERE t IS NOT NULL
-          '' | SELECT count(*) FROM t WHERE t IS NULL
-          '' | SELECT * FROM t WHERE (a, b) IS NOT NULL AND c IS NOT NULL
-          """)
-  void listsOnlyTheAbsentFieldsThatGiveAnotherAnswer(String expectedNames, String query) {
-    assertThat(
-            analyzeQuery(query).getAbsentFields().stream()
-                .map(field -> Objects.requireNonNullElse(field.columnName(), "*"))
-                .collect(Collectors.joining()))
-        .isEqualTo(expectedNames);
-  }
-
-  @Test
-  void repeatsTheSearchForAnAbsentFieldUnlessItTimedOut() {
-    List<String> searchedNames = new ArrayList<>();
-    var columnSearch =
-        new TimedOutSearch() {
-          @Override
-          public boolean searchAbsentField(
-              Table table, @Nullable String columnName, Duration timeout) {
-            searchedNames.add(columnName);
-            return "fast".equals(columnName);
-          }
-        };
-    var search =
-        new AbsentFieldSearch(
-            List.of(new AbsentField(TABLE, "slow"), new AbsentField(TABLE, "fast")));
-
-    for (int runCount = 0; runCount < 2; runCount++) {
-      search.searchFields(columnSearch, new SharedCheck.Reading(null, System.nanoTime()));
-    }
-
-    assertThat(searchedNames).containsExactly("slow", "fast", "fast");
-  }
-
   @Test
   void refusesADivisionWhoseSearchTimesOut() {
     FractionSearch search = new FractionSearch(listAssumptions("SELECT a / 2 FROM t"));
@@ -272,10 +212,6 @@ final class InferredColumnCheckTest {
   }
 
   private static List<SchemaAssumption> listAssumptions(String query) {
-    return SchemaAssumption.listAssumptions(analyzeQuery(query));
-  }
-
-  private static QueryTemplate analyzeQuery(String query) {
     CatalogSnapshot catalog =
         new CatalogSnapshot(
             1, List.of("store"), List.of(new Discovery(List.of(TABLE))), List.of(), Map.of());
@@ -284,6 +220,6 @@ final class InferredColumnCheckTest {
             .analyze(
                 new StatementText(query),
                 new AnalysisContext(catalog, List.of("store"), ZoneOffset.UTC, List.of()));
-    return ((Statement.Query) statement).query().getTemplate();
+    return SchemaAssumption.listAssumptions(((Statement.Query) statement).query().getTemplate());
   }
 }

@@ -98,7 +98,6 @@ final class TemplateCompiler {
             binding.getTables().stream().anyMatch(InferredSchema::isInferred)
                 ? DivisionOperands.findColumnIndexes(boundPlan, factory)
                 : Map.of(),
-            binding.getAbsentFields(),
             List.of(tableDefinitions, binding.getViews()).toString().hashCode(),
             normalized.barrierVerdicts());
     // The catalog version is local to a node, so the tables' definitions take its place.

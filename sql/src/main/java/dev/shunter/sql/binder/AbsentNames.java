@@ -7,9 +7,6 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.inference.InferredColumns;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.core.type.Type;
-import dev.shunter.core.type.TypeDefinition.RelationRow;
-import dev.shunter.sql.AbsentField;
 import dev.shunter.sql.UndefinedColumnException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,57 +42,15 @@ record AbsentNames(BindingContext context, Scope scope) {
    * {@code level}, gains the column {@code name}.
    */
   void recordLookup(Scope level, @Nullable RangeVariable variable, String name) {
-    for (Table table : listTablesWithout(level, variable, name)) {
-      if (table.handle() instanceof Table.ColumnVerification) {
+    int fieldCount = (variable == null ? level.source().fields() : variable.fields()).size();
+    for (Table table : listVisibleTables(level, variable)) {
+      // With fewer fields, a select list without * lies between the table and the name.
+      if (table.handle() instanceof Table.ColumnVerification
+          && table.columns().size() <= fieldCount
+          && table.columns().stream().noneMatch(column -> column.name().equals(name))) {
         context.getVerifiedTables().add(table);
       }
     }
-  }
-
-  /**
-   * Records that {@code name} has another valid meaning if an inferred table of {@code level} has a
-   * field of that name.
-   */
-  void recordHidingField(Scope level, String name) {
-    for (Table table : listTablesWithout(level, null, name)) {
-      if (InferredSchema.isInferred(table)) {
-        context.recordAbsentField(new AbsentField(table, name));
-      }
-    }
-  }
-
-  /**
-   * Records that a value of the record type {@code rowType} is tested for a NULL in any field.
-   * Unless that is a table's row type, it can have the columns of any table that is not wider.
-   */
-  void recordRowNullTest(Type rowType) {
-    if (!context.getFactory().hasImplicitColumns()) {
-      return;
-    }
-    List<Table> tables = context.getTables();
-    List<Table> namedTables =
-        tables.stream()
-            .filter(
-                table ->
-                    rowType.definition() instanceof RelationRow row
-                        && row.name().equals(new RelationRow(table.schema(), table.name()).name()))
-            .toList();
-    for (Table table : namedTables.isEmpty() ? tables : namedTables) {
-      if (InferredSchema.isInferred(table)
-          && table.columns().size() <= rowType.components().size()) {
-        context.recordAbsentField(new AbsentField(table, null));
-      }
-    }
-  }
-
-  private List<Table> listTablesWithout(
-      Scope level, @Nullable RangeVariable variable, String name) {
-    int fieldCount = (variable == null ? level.source().fields() : variable.fields()).size();
-    // With fewer fields, a select list without * lies between the table and the name.
-    return listVisibleTables(level, variable).stream()
-        .filter(table -> table.columns().size() <= fieldCount)
-        .filter(table -> table.columns().stream().noneMatch(column -> column.name().equals(name)))
-        .toList();
   }
 
   /** Records that the statement's meaning can change if a table in scope gains any column. */

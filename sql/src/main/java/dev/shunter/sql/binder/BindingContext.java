@@ -10,7 +10,6 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeDefinition;
-import dev.shunter.sql.AbsentField;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
@@ -58,7 +57,6 @@ public final class BindingContext {
   private final Set<Table> tables = new LinkedHashSet<>();
   private final Set<Table> verifiedTables = new HashSet<>(0);
   private final Set<Table> starTables = new HashSet<>(0);
-  private final Set<AbsentField> absentFields = new LinkedHashSet<>(0);
   private final List<RelationUse> uses = new ArrayList<>();
   private final Map<Column, Runnable> useRecorders = new HashMap<>();
   private final Deque<View> openViews = new ArrayDeque<>();
@@ -94,14 +92,6 @@ public final class BindingContext {
   /** Returns the tables in which a new column could change the meaning of a name. */
   Set<Table> getVerifiedTables() {
     return verifiedTables;
-  }
-
-  public List<AbsentField> getAbsentFields() {
-    return List.copyOf(absentFields);
-  }
-
-  void recordAbsentField(AbsentField field) {
-    absentFields.add(field);
   }
 
   /** Records that a {@code *} has expanded the current columns of {@code tables}. */

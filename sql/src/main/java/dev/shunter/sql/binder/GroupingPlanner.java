@@ -161,7 +161,11 @@ final class GroupingPlanner {
     sets.forEach(common::and);
     List<Expression> commonKeys = common.stream().mapToObj(keys::get).toList();
     for (RangeVariable variable : scope.source().variables()) {
-      if (variable.plan() instanceof Scan scan && containsPrimaryKey(commonKeys, scan)) {
+      if (variable.plan() instanceof Scan scan
+          && !scan.table().primaryKey().isEmpty()
+          && scan.table().primaryKey().stream()
+              .allMatch(
+                  index -> commonKeys.contains(new ColumnReference(scan.columns().get(index))))) {
         for (Column column : scan.columns()) {
           Expression reference = new ColumnReference(column);
           if (scope.block().getColumnsUsedAfterGrouping().contains(column)
@@ -172,31 +176,6 @@ final class GroupingPlanner {
         }
       }
     }
-  }
-
-  private static boolean containsPrimaryKey(List<Expression> groupKeys, Scan scan) {
-    return !scan.table().primaryKey().isEmpty()
-        && scan.table().primaryKey().stream()
-            .allMatch(index -> groupKeys.contains(new ColumnReference(scan.columns().get(index))));
-  }
-
-  /** Returns true only if {@code expression} is invalid in a block with just {@code groupKeys}. */
-  boolean hasUngroupedColumn(Expression expression, List<Expression> groupKeys) {
-    if (groupKeys.stream().anyMatch(key -> matcher.areEquivalent(key, expression))) {
-      return false;
-    }
-    if (!(expression instanceof ColumnReference(var column))) {
-      return Expressions.getChildren(expression).stream()
-          .anyMatch(child -> hasUngroupedColumn(child, groupKeys));
-    }
-    return inputFields.containsKey(column)
-        && context.findMergedValue(column) == null
-        && scope.source().variables().stream()
-            .noneMatch(
-                variable ->
-                    variable.plan() instanceof Scan scan
-                        && scan.columns().contains(column)
-                        && containsPrimaryKey(groupKeys, scan));
   }
 
   private int addKey(Expression expression) {

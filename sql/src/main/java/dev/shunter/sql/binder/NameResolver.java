@@ -15,7 +15,6 @@ import dev.shunter.core.type.Type;
 import dev.shunter.sql.UndefinedColumnException;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.Predicates;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +44,6 @@ final class NameResolver {
     List<String> qualifier = parts.subList(0, parts.size() - 1);
     String name = parts.getLast();
     AbsentNames absentNames = new AbsentNames(context, scope);
-    List<Scope> skippedLevels = new ArrayList<>(0);
     for (Scope level : scope.getLevels()) {
       RangeVariable variable = findVariable(level, qualifier, offset);
       if (variable == null && !qualifier.isEmpty()) {
@@ -59,14 +57,12 @@ final class NameResolver {
             SqlState.AMBIGUOUS_COLUMN, offset, "column reference " + quote(name) + " is ambiguous");
       }
       if (!matches.isEmpty()) {
-        skippedLevels.forEach(skipped -> absentNames.recordHidingField(skipped, name));
         return useField(level, matches.getFirst(), offset);
       }
       absentNames.rejectDormantName(level, variable, name, offset);
       if (variable != null) {
         throw createUndefinedColumn(variable.name() + "." + name, name, offset);
       }
-      skippedLevels.add(level);
     }
     if (qualifier.isEmpty()
         && scope.getLevels().stream()

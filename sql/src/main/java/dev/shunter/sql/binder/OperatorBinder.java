@@ -246,9 +246,6 @@ final class OperatorBinder {
 
   /** A row IS NULL if all its fields are, and IS NOT NULL if none is. */
   Expression createNullTest(Expression operand, boolean isNegated) {
-    if (isNegated && operand.type().kind() == TypeKind.RECORD) {
-      new AbsentNames(terms.context, terms.scope).recordRowNullTest(operand.type());
-    }
     List<Expression> values =
         operand.type().kind() == TypeKind.RECORD
             ? new CompositeBinder(terms)

@@ -3,7 +3,6 @@ package dev.shunter.sql.binder;
 import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 
-import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
@@ -44,7 +43,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -219,34 +217,8 @@ final class SelectBinder {
                 .toList(),
             groupBy.isDistinct());
       }
-      if (context.getTables().stream().anyMatch(InferredSchema::isInferred)) {
-        recordHidingFields(groupBy.sets().stream().flatMap(List::stream).toList(), keys, grouping);
-      }
     }
     return grouping;
-  }
-
-  /**
-   * Records the aliases in GROUP BY that an inferred field could replace. Where the alias's entry
-   * needs its key, such a field would only make the statement invalid.
-   */
-  private void recordHidingFields(
-      List<Term> items, Map<Term, Expression> keys, GroupingPlanner grouping) {
-    Map<Term, Expression> remainingKeys = new IdentityHashMap<>(keys);
-    List<Term> distinctItems =
-        items.stream().filter(item -> remainingKeys.remove(item) != null).toList();
-    for (Term item : distinctItems) {
-      if (entries.findGroupAlias(item) instanceof String alias) {
-        List<Expression> otherKeys =
-            distinctItems.stream()
-                .filter(other -> !alias.equals(entries.findGroupAlias(other)))
-                .map(keys::get)
-                .toList();
-        if (!grouping.hasUngroupedColumn(Objects.requireNonNull(keys.get(item)), otherKeys)) {
-          new AbsentNames(context, terms.scope).recordHidingField(terms.scope, alias);
-        }
-      }
-    }
   }
 
   /** Returns the entries that DISTINCT compares, after checking them against ORDER BY. */

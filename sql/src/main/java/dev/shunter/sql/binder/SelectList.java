@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of a select list, followed by the hidden entries that ORDER BY and DISTINCT ON add.
@@ -85,7 +84,11 @@ final class SelectList {
    * name.
    */
   Expression resolveGroupKey(Term term, boolean hasSeveralSets) {
-    int index = namesInput(term) ? -1 : findReferencedEntry(term, "GROUP BY");
+    boolean namesInput =
+        term instanceof Term.Name(var parts, _)
+            && terms.scope.source().fields().stream()
+                .anyMatch(field -> field.name().equals(parts.getFirst()));
+    int index = namesInput ? -1 : findReferencedEntry(term, "GROUP BY");
     if (index < 0) {
       Expression key =
           locateErrors(
@@ -111,8 +114,8 @@ final class SelectList {
         return key;
       }
     }
-    if (findGroupAlias(term) instanceof String alias) {
-      new AbsentNames(terms.context, terms.scope).recordLookup(terms.scope, null, alias);
+    if (!namesInput && term instanceof Term.Name(var parts, _) && parts.size() == 1) {
+      new AbsentNames(terms.context, terms.scope).recordLookup(terms.scope, null, parts.getFirst());
     }
     for (var column : Expressions.collectColumns(values.get(index))) {
       switch (terms.scope.block().findPending(column)) {
@@ -140,22 +143,6 @@ final class SelectList {
     }
     groupedIndexes.add(index);
     return values.get(index);
-  }
-
-  /** Returns null unless {@code term}, an item of GROUP BY, means an entry by its output name. */
-  @Nullable String findGroupAlias(Term term) {
-    return term instanceof Term.Name(var parts, _)
-            && parts.size() == 1
-            && !namesInput(term)
-            && names.contains(parts.getFirst())
-        ? parts.getFirst()
-        : null;
-  }
-
-  private boolean namesInput(Term term) {
-    return term instanceof Term.Name(var parts, _)
-        && terms.scope.source().fields().stream()
-            .anyMatch(field -> field.name().equals(parts.getFirst()));
   }
 
   /** Returns the entry that {@code term} names or numbers, or -1 if it is an expression. */

@@ -13,6 +13,7 @@ import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.neo4j.driver.Driver;
 
 /** One of 3,000 rows gains the field {@code z} after the discovery of its table. */
@@ -61,7 +61,7 @@ final class UndiscoveredFieldTest {
         .isEqualTo("1");
   }
 
-  /** QRY1021, and QRY1270 for GROUP BY. */
+  /** A periodic sample can find the property, and so hide the bug. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -73,13 +73,11 @@ final class UndiscoveredFieldTest {
           routes | SELECT count(*) FROM %s t WHERE (SELECT u IS NOT NULL FROM (SELECT t.*) u) | 1
           routes | SELECT count(*) FROM generate_series(1499, 1501) i LEFT JOIN %s t ON t.k = i WHERE t IS NOT NULL | 1
           routes | SELECT t IS NOT NULL FROM %s t WHERE k < 1501 GROUP BY t IS NOT NULL ORDER BY 1 LIMIT 1 | f
-          routes | SELECT count(*) FROM (SELECT t AS r FROM %s t) s WHERE r IS NOT NULL | 1
-          routes | WITH w AS MATERIALIZED (SELECT * FROM %s) SELECT count(*) FROM w WHERE w IS NOT NULL | 1
-          routes | SELECT t IS NOT NULL FROM %s t WHERE k = 5 | f
-          routes | SELECT (k, 1) IS NOT NULL FROM %s t GROUP BY (k, 1) IS NOT NULL HAVING bool_or(t IS NOT NULL) | t
-          events | SELECT count(*) FROM %s t WHERE NOT (t IS NOT NULL) | 2999
-          events | SELECT t IS NOT NULL FROM %s t WHERE k = 5 | f
           """)
+  @KnownBug(
+      id = "QRY1021",
+      symptom = "new column.*but was: \"(3000|3|0|t)\"",
+      isIntermittent = true)
   void findsTheFieldForATestOfTheWholeRow(String backend, String template, String expectedValue)
       throws Exception {
     assertThat(readValue(template.formatted(createTable(backend))))
@@ -87,7 +85,7 @@ final class UndiscoveredFieldTest {
         .isEqualTo(expectedValue);
   }
 
-  /** QRY1211. */
+  /** A periodic sample can find the field, and so hide the bug. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -96,11 +94,8 @@ final class UndiscoveredFieldTest {
           events | SELECT (SELECT count(*) FROM %s WHERE z = 7) FROM (VALUES (7)) o(z) | 1
           routes | SELECT (SELECT count(*) FROM %s WHERE z = 7) FROM (VALUES (7)) o(z) | 1
           events | SELECT count(*) FROM (SELECT k > 0 AS z FROM %s GROUP BY z, k > 0) s | 2
-          routes | SELECT count(*) FROM (SELECT 1 AS z FROM %s GROUP BY z) s | 2
-          events | SELECT (SELECT count(*) FROM %s WHERE z = 7) FROM (VALUES (8)) o(z) | 1
-          events | SELECT (SELECT count(z) FROM (SELECT * FROM %s WHERE k = 5) s) FROM (VALUES (7)) o(z) | 0
-          routes | SELECT n FROM (VALUES (7)) o(z), LATERAL (SELECT count(*) n FROM %s WHERE z = 7) s | 1
           """)
+  @KnownBug(id = "QRY1211", symptom = "the value with the new column", isIntermittent = true)
   void prefersTheFieldToAnOuterColumnOrAnAlias(
       String backend, String template, String expectedValue) throws Exception {
     assertThat(readValue(template.formatted(createTable(backend))))
@@ -108,23 +103,21 @@ final class UndiscoveredFieldTest {
         .isEqualTo(expectedValue);
   }
 
+  /** A periodic sample can find the field, and so hide the bug. */
   @ParameterizedTest
-  @ValueSource(strings = {"events", "routes"})
-  void usesAnOuterColumnOrAnAliasThatNoFieldHides(String backend) throws Exception {
-    String table = createTable(backend);
-
-    assertThat(
-            readValue(
-                "SELECT (SELECT count(*) FROM %s WHERE k <= y) FROM (VALUES (7)) o(y)"
-                    .formatted(table)))
-        .isEqualTo("7");
-    assertThat(
-            readValue(
-                "SELECT count(*) FROM (SELECT k > 5 AS y FROM %s GROUP BY y) s".formatted(table)))
-        .isEqualTo("2");
-    assertThat(
-            readValue("SELECT count(*) FROM (SELECT 1 AS y FROM %s GROUP BY y) s".formatted(table)))
-        .isEqualTo("1");
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          events | SELECT count(*) FROM %s NATURAL JOIN (VALUES (5, 7)) v(k, z)
+          routes | SELECT count(*) FROM %s NATURAL JOIN (VALUES (5, 7)) v(k, z)
+          events | SELECT count(*) FROM %1$s a, %1$s b WHERE a.k = 5 AND b.k = 5 AND ROW(a.*) = ROW(b.*)
+          """)
+  @KnownBug(id = "QRY1533", symptom = "new column.*but was: \"1\"", isIntermittent = true)
+  void comparesTheFieldInANaturalJoinOrARow(String backend, String template) throws Exception {
+    assertThat(readValue(template.formatted(createTable(backend))))
+        .as("the value with the new column")
+        .isEqualTo("0");
   }
 
   private static String createTable(String backend) throws Exception {

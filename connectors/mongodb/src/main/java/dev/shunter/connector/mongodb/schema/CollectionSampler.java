@@ -493,41 +493,13 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
     CollectionHandle handle = getHandle(table);
     if (handle.schemaKey() != null
         && searchName(handle.name(), getFields(handle), columnName, deadlineNanos)) {
-      recordFoundName(handle, columnName);
+      foundColumnNames
+          .asMap()
+          .merge(
+              handle.name(),
+              Set.of(columnName),
+              (known, added) -> Sets.union(known, added).immutableCopy());
     }
-  }
-
-  @Override
-  public boolean searchAbsentField(Table table, @Nullable String columnName, Duration timeout) {
-    CollectionHandle handle = getHandle(table);
-    InferredFields fields = getFields(handle);
-    if (columnName == null) {
-      Shape sample = fields.createSample(List.of());
-      Bson filter = SampleFilters.selectOtherKeys(fields.listKeysByParent());
-      boolean isInTime = searchMatches(handle.name(), filter, timeout, sample);
-      fields.addSample(sample);
-      return isInTime;
-    }
-    List<String> paths =
-        fields.listMissingPaths(columnName).stream().filter(fields::lacksColumn).toList();
-    if (paths.isEmpty()) {
-      return true;
-    }
-    Shape sample = fields.createSample(paths);
-    boolean isInTime = searchPaths(handle.name(), paths, timeout, sample);
-    if (fields.addNamedColumn(sample, paths)) {
-      recordFoundName(handle, columnName);
-    }
-    return isInTime;
-  }
-
-  private void recordFoundName(CollectionHandle handle, String columnName) {
-    foundColumnNames
-        .asMap()
-        .merge(
-            handle.name(),
-            Set.of(columnName),
-            (known, added) -> Sets.union(known, added).immutableCopy());
   }
 
   /** Returns whether the search has proposed a column for {@code columnName}. */
@@ -542,36 +514,28 @@ public final class CollectionSampler implements InferredSchema.ColumnSearch {
   private Shape searchPaths(
       String name, InferredFields fields, List<String> paths, long deadlineNanos) {
     Shape sample = fields.createSample(paths);
-    searchPaths(name, paths, Duration.ofNanos(deadlineNanos - System.nanoTime()), sample);
-    return sample;
-  }
-
-  private boolean searchPaths(String name, List<String> paths, Duration timeout, Shape sample) {
-    Bson filter = Filters.or(paths.stream().map(SampleFilters::selectPresence).toList());
-    return searchMatches(name, filter, timeout, sample);
-  }
-
-  /** Returns false if {@code timeout} expired before the first match. */
-  private boolean searchMatches(String name, Bson filter, Duration timeout, Shape sample) {
     try {
-      return readMatches(name, filter, timeout, sample);
+      readMatches(
+          name,
+          Filters.or(paths.stream().map(SampleFilters::selectPresence).toList()),
+          Duration.ofNanos(deadlineNanos - System.nanoTime()),
+          sample);
     } catch (MongoException exception) {
       if (errorTranslator.apply(exception) instanceof BackendUnavailableException outage) {
         throw outage;
       }
       LOGGER.warn("Cannot search {} for a field: {}", name, exception.getMessage());
-      return true;
     }
+    return sample;
   }
 
   /** A cursor returns nothing until its batch is full, so a rare match needs a limit of 1. */
-  private boolean readMatches(String name, Bson filter, Duration timeout, Shape sample) {
-    boolean isInTime = readSample(findDocuments(name, timeout).filter(filter).limit(1), sample);
+  private void readMatches(String name, Bson filter, Duration timeout, Shape sample) {
+    readSample(findDocuments(name, timeout).filter(filter).limit(1), sample);
     if (!sample.listPaths().isEmpty()) {
       readSample(
           findDocuments(name, NewDocumentSampler.TIMEOUT).filter(filter).limit(sampleSize), sample);
     }
-    return isInTime;
   }
 
   private long countDocuments(String name) {

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.bson.BsonValue;
 
@@ -94,28 +93,6 @@ public final class InferredFields {
 
   Set<String> getPaths() {
     return isEmpty() ? Set.of(ID_PATH) : typesByPath.keySet();
-  }
-
-  /**
-   * Returns the keys that have columns, by the path of their flattened subdocument. The path of the
-   * document itself is empty.
-   */
-  Map<String, Set<String>> listKeysByParent() {
-    Map<String, Set<String>> keysByParent = new TreeMap<>();
-    for (String path : getPaths()) {
-      if (hasTypedParent(path)) {
-        continue;
-      }
-      String parent = "";
-      for (String key :
-          Field.isLiteral(path)
-              ? new String[] {Field.decodeLiteralName(path)}
-              : path.split("\\.", -1)) {
-        keysByParent.computeIfAbsent(parent, _ -> new TreeSet<>()).add(key);
-        parent = parent.isEmpty() ? key : parent + '.' + key;
-      }
-    }
-    return keysByParent;
   }
 
   List<String> listIntegerPaths() {
@@ -253,7 +230,7 @@ public final class InferredFields {
   }
 
   /** Tests whether no column holds {@code path}, a parent or a child of it. */
-  boolean lacksColumn(String path) {
+  private boolean lacksColumn(String path) {
     return !typesByPath.containsKey(path)
         && !hasTypedParent(path)
         && listDescendants(path).isEmpty();

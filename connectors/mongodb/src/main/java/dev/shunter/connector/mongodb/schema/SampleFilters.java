@@ -1,10 +1,7 @@
 package dev.shunter.connector.mongodb.schema;
 
 import com.mongodb.client.model.Filters;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.bson.BsonArray;
 import org.bson.BsonNull;
 import org.bson.Document;
@@ -28,24 +25,6 @@ final class SampleFilters {
     return Field.isLiteral(path)
         ? Filters.expr(new Document("$ne", List.of(value, List.of())))
         : Filters.nin(path, BsonNull.VALUE, new BsonArray());
-  }
-
-  /** Selects the documents with a key that {@link InferredFields#listKeysByParent} lacks. */
-  static Bson selectOtherKeys(Map<String, Set<String>> keysByParent) {
-    List<Document> tests = new ArrayList<>();
-    keysByParent.forEach(
-        (parent, knownKeys) -> {
-          String value = "$" + (parent.isEmpty() ? "$ROOT" : parent);
-          Document isObject = new Document("$eq", List.of(new Document("$type", value), "object"));
-          Document entries =
-              new Document(
-                  "$cond", List.of(isObject, new Document("$objectToArray", value), List.of()));
-          Document keys =
-              new Document("$map", new Document("input", entries).append("in", "$$this.k"));
-          tests.add(
-              new Document("$setIsSubset", List.of(keys, new Document("$literal", knownKeys))));
-        });
-    return Filters.expr(new Document("$not", List.of(new Document("$and", tests))));
   }
 
   /** Selects the documents with a fraction at {@code path}, or in an array there. */

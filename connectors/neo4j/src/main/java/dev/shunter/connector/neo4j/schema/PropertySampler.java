@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -262,33 +261,8 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
             + " WITH name, entity[name] AS value"
             + " WHERE any(one IN [] + value WHERE NOT coalesce(toIntegerOrNull(one) = one, false))"
             + " RETURN name, max(value), count(*), valueType(value)";
-    return names.isEmpty() || scanElements(schemaKey, query, names, timeout);
-  }
-
-  @Override
-  public boolean searchAbsentField(Table table, @Nullable String columnName, Duration timeout) {
-    GraphTable handle = getHandle(table);
-    SchemaKey schemaKey = requireNonNull(handle.schemaKey());
-    String match = "MATCH " + handle.declaration().formatPattern("entity", "", "");
-    return columnName == null
-        ? scanElements(
-            schemaKey,
-            match + " WHERE any(key IN keys(entity) WHERE NOT key IN $names)" + SUMMARY_CLAUSES,
-            List.copyOf(getTypeNames(schemaKey).keySet()),
-            timeout)
-        : scanElements(
-            schemaKey,
-            "%s WHERE entity[$names[0]] IS NOT NULL WITH entity LIMIT %d%s"
-                .formatted(match, SAMPLE_SIZE, SUMMARY_CLAUSES),
-            List.of(columnName),
-            timeout);
-  }
-
-  /** Adds the rows of {@code query} to a sample. Returns false after {@code timeout}. */
-  private boolean scanElements(
-      SchemaKey schemaKey, String query, List<String> names, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (deadlineNanos - System.nanoTime() > 0) {
+    while (!names.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
       try {
         Duration remainingTime = Duration.ofNanos(deadlineNanos - System.nanoTime());
         addRows(schemaKey, queries.queryRows(query, Map.of("names", names), remainingTime));
@@ -302,7 +276,7 @@ public final class PropertySampler implements InferredSchema.ColumnSearch {
         return false;
       }
     }
-    return false;
+    return names.isEmpty();
   }
 
   @Override

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Searches for inferred columns on the current host of a backend. */
 record FailoverSearch(FailoverConnector backend) implements ColumnSearch {
@@ -17,11 +16,6 @@ record FailoverSearch(FailoverConnector backend) implements ColumnSearch {
           search.searchColumn(table, columnName, deadlineNanos);
           return true;
         });
-  }
-
-  @Override
-  public boolean searchAbsentField(Table table, @Nullable String columnName, Duration timeout) {
-    return runSearch(search -> search.searchAbsentField(table, columnName, timeout));
   }
 
   @Override

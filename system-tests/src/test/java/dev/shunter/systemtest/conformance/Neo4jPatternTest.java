@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins of the freight graph's node and relationship tables, which include orphan keys. */
@@ -77,6 +78,60 @@ final class Neo4jPatternTest {
     assertThat(harness.prepareQuery("SELECT lane_id FROM lanes WHERE " + condition)).isNull();
   }
 
+  /** QRY1330. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s + lane_id",
+        "greatest(%s, transit_hours)",
+        "CASE WHEN transit_hours = %2$d THEN 0 ELSE %1$s END"
+      })
+  void declinesAnExpressionThatWouldOverflowTheStackOfNeo4j(String template) throws SQLException {
+    String query = "SELECT lane_id FROM lanes WHERE lane_id < 50 AND %s > 5";
+    assertThat(harness.prepareQuery(query.formatted(nestExpression(template, "lane_id", 70))))
+        .isNull();
+    answersAsTheReferenceWithOneStatement(query.formatted(nestExpression(template, "lane_id", 18)));
+  }
+
+  /** QRY1520. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(transit_hours = %2$d OR mode > 'm' AND %1$s)",
+        "coalesce(transit_hours > %2$d AND %1$s, false)"
+      })
+  void declinesNestedConnectivesThatNeo4jWouldPlanForMinutes(String template) throws SQLException {
+    String query = "SELECT lane_id FROM lanes WHERE lane_id < 50 AND %s";
+    assertThat(harness.prepareQuery(query.formatted(nestExpression(template, "lane_id > 3", 25))))
+        .isNull();
+    answersAsTheReferenceWithOneStatement(
+        query.formatted(nestExpression(template, "lane_id > 3", 5)));
+  }
+
+  /** QRY1331. */
+  @Test
+  void readsTheOperandOfNestedNullIfOnce() throws SQLException {
+    String query =
+        "SELECT lane_id FROM lanes WHERE %s IS NULL"
+            .formatted(nestExpression("nullif(%s, 'x%d')", "nullif(mode, 'air')", 7));
+    assertThat(harness.prepareQuery(query).prepared().getNativeText())
+        .containsOnlyOnce("IS :: STRING");
+    answersAsTheReferenceWithOneStatement(query);
+  }
+
+  /** QRY1331. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT %s FROM lanes | sum(transit_hours) FILTER (WHERE from_hub_id = %d)",
+        "SELECT count(*) FROM lanes GROUP BY %s | transit_hours + %d"
+      })
+  void declinesAnAggregationThatNeo4jWouldAnalyzeForMinutes(String query, String template) {
+    assertThat(harness.prepareQuery(query.formatted(formatList(template, 200)))).isNull();
+    assertThat(harness.prepareQuery(query.formatted(formatList(template, 24)))).isNotNull();
+  }
+
   @Test
   void sharesTheNodeOfJoinedPatterns() {
     String text =
@@ -85,5 +140,20 @@ final class Neo4jPatternTest {
             .prepared()
             .getNativeText();
     assertThat(text).containsPattern("(?s)\\((v\\d+):`Hub`\\).*\\(\\1:`Hub`\\)");
+  }
+
+  /** Formats {@code template} with the previous level's expression and the level's index. */
+  private static String nestExpression(String template, String operand, int depth) {
+    String expression = operand;
+    for (int level = 0; level < depth; level++) {
+      expression = template.formatted(expression, level);
+    }
+    return expression;
+  }
+
+  private static String formatList(String template, int itemCount) {
+    return IntStream.rangeClosed(1, itemCount)
+        .mapToObj(template::formatted)
+        .collect(Collectors.joining(", "));
   }
 }

@@ -41,6 +41,7 @@ public final class BoltConnection extends BackendConnection {
   private static final int LOGON = 0x6A;
   private static final int SUCCESS = 0x70;
   private static final int RECORD = 0x71;
+  private static final int IGNORED = 0x7E;
   private static final int FAILURE = 0x7F;
   private static final String AGENT = "shunter/1";
   private static final int GRACE_MILLIS = 500;
@@ -218,8 +219,13 @@ public final class BoltConnection extends BackendConnection {
         case Map<?, ?> metadata when message.tag() == FAILURE ->
             throw new BoltFailureException(
                 String.valueOf(metadata.get("code")), String.valueOf(metadata.get("message")));
+        // The server omits a FAILURE that it cannot encode, such as one for a stack overflow.
         case null, default ->
-            throw new ProtocolException("unexpected Bolt message " + message.tag());
+            throw message.tag() == IGNORED
+                ? new BoltFailureException(
+                    "Neo.DatabaseError.Statement.ExecutionFailed",
+                    "the statement failed without an error message; see the server's debug.log")
+                : new ProtocolException("unexpected Bolt message " + message.tag());
       }
     }
   }

@@ -140,11 +140,10 @@ public final class CypherGenerator {
                 : RowExpression.formatParameterized(terms, context))
             + unknownProperties
             + identity.formatSuffix(generator.scanVariables);
+    String text = clauses + "\nRETURN " + row + " AS row" + block.getOrderClause();
+    NestingLimits.checkStatement(text);
     return context.createStatement(
-        clauses + "\nRETURN " + row + " AS row" + block.getOrderClause(),
-        isRowList ? clauses + RowList.formatReturn(row) : null,
-        outputs,
-        isRowWise(fragment));
+        text, isRowList ? clauses + RowList.formatReturn(row) : null, outputs, isRowWise(fragment));
   }
 
   /** The first id of each element of {@link #completeTables} extends {@code unknownProperties}. */

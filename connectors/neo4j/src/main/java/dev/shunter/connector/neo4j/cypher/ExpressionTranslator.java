@@ -181,7 +181,10 @@ final class ExpressionTranslator {
           new Term(Type.BOOLEAN, "(NOT " + translateToText(operand) + ")");
       case Expression.IsNull(var operand) ->
           new Term(Type.BOOLEAN, "(" + translateToText(operand) + " IS NULL)");
-      case Expression.Case choice -> translateCase(choice);
+      case Expression.Case choice ->
+          findNullIfTest(choice) instanceof Expression.Comparison test
+              ? translateNullIf(test, choice.type())
+              : translateCase(choice);
       case Expression.Coalesce(var operands, Type type) -> {
         List<Term> terms = operands.stream().map(this::translate).toList();
         String text =
@@ -194,6 +197,31 @@ final class ExpressionTranslator {
 
   private Term joinOperands(List<Expression> operands, String connective) {
     return new Term(Type.BOOLEAN, Block.joinOperands(operands, this::translateToText, connective));
+  }
+
+  /** Returns {@code x = y} if {@code choice} is the expansion of {@code NULLIF(x, y)}. */
+  private static Expression.@Nullable Comparison findNullIfTest(Expression.Case choice) {
+    return choice.conditions().size() == 1
+            && choice.results().getFirst() instanceof Expression.Literal result
+            && result.value() == null
+            && choice.conditions().getFirst() instanceof Expression.Comparison test
+            && test.operator() == ComparisonOperator.EQUAL
+            && test.left().equals(choice.otherwise())
+        ? test
+        : null;
+  }
+
+  /** Binds the first operand, whose repetition would double the text at each level of nesting. */
+  private Term translateNullIf(Expression.Comparison test, Type type) {
+    Term value = translate(test.left());
+    String isExcluded =
+        formatComparison(
+            ComparisonOperator.EQUAL, value.rename("operand"), translate(test.right()));
+    return new Term(
+        type,
+        "[operand IN [%s] | CASE WHEN %s THEN null ELSE operand END][0]"
+            .formatted(value.getText(), isExcluded),
+        value.scale());
   }
 
   private Term translateCase(Expression.Case choice) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.systemtest.conformance.ConnectorHarness.PushedRun;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
@@ -41,6 +42,9 @@ final class Neo4jPatternTest {
         "SELECT kind, min(city), max(code), count(DISTINCT country), sum(hub_id) FROM hubs GROUP BY kind",
         "SELECT date_trunc('week', planned_at), count(*) FROM shipment_stops WHERE extract(dow FROM planned_at) < 3 GROUP BY 1",
         "SELECT * FROM shipment_stops",
+        "SELECT nullif(transit_hours, from_hub_id), nullif(transit_hours * 0.5, 12), nullif(transit_hours, 24.00),"
+            + " nullif(-(transit_hours % 2)::float8, 0), nullif(mode = 'air', true) FROM lanes",
+        "SELECT nullif(planned_at::date, '2026-12-20'), nullif(count(nullif(stop_number, 1)), 3) FROM shipment_stops GROUP BY 1",
         "SELECT s.shipment_id, h.city FROM shipment_stops s JOIN hubs h USING (hub_id)",
         "SELECT s.shipment_id, s.stop_number, h.code FROM shipment_stops s LEFT JOIN hubs h USING (hub_id)",
         "SELECT count(*) FROM shipment_stops s WHERE NOT EXISTS (SELECT FROM hubs h WHERE h.hub_id = s.hub_id)",
@@ -125,11 +129,22 @@ final class Neo4jPatternTest {
       delimiter = '|',
       value = {
         "SELECT %s FROM lanes | sum(transit_hours) FILTER (WHERE from_hub_id = %d)",
-        "SELECT count(*) FROM lanes GROUP BY %s | transit_hours + %d"
+        "SELECT count(*) FROM lanes GROUP BY %s | transit_hours + %d",
+        "SELECT lane_id FROM lanes ORDER BY %s LIMIT 1 | transit_hours + %d"
       })
-  void declinesAnAggregationThatNeo4jWouldAnalyzeForMinutes(String query, String template) {
+  void declinesAnAggregationOrSortWithTooManyItems(String query, String template) {
     assertThat(harness.prepareQuery(query.formatted(formatList(template, 200)))).isNull();
     assertThat(harness.prepareQuery(query.formatted(formatList(template, 24)))).isNotNull();
+  }
+
+  @Test
+  @KnownBug(id = "QRY1521", symptom = "but it appeared 256 times")
+  void readsTheOperandOfNestedSimpleCaseOnce() {
+    String template = "CASE %s WHEN 'x%d' THEN 'a' WHEN 'b' THEN 'c' ELSE 'd' END";
+    String query =
+        "SELECT lane_id FROM lanes WHERE %s = 'd'".formatted(nestExpression(template, "mode", 8));
+    assertThat(harness.prepareQuery(query).prepared().getNativeText())
+        .containsOnlyOnce("IS :: STRING");
   }
 
   @Test

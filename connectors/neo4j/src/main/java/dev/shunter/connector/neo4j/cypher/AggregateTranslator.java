@@ -13,9 +13,6 @@ import java.util.List;
 
 /** Translates an aggregation into a WITH clause. */
 final class AggregateTranslator {
-  /** Neo4j's analysis grows faster than linearly with the items, and ignores a termination. */
-  private static final int MAXIMUM_ITEM_COUNT = 64;
-
   private final StatementContext context;
   private final Block input;
   private final List<String> items = new ArrayList<>();
@@ -100,7 +97,7 @@ final class AggregateTranslator {
   }
 
   private String addItem(String expression) {
-    requireSupport(items.size() < MAXIMUM_ITEM_COUNT, "an aggregation of this size");
+    requireSupport(items.size() < Block.MAXIMUM_ITEM_COUNT, "an aggregation of this size");
     String variable = context.createVariable();
     items.add(expression + " AS " + variable);
     return variable;

@@ -332,6 +332,7 @@ public final class CypherGenerator {
       }
       keys.add(term.getComparedText() + (key.isDescending() ? " DESC" : ""));
     }
+    requireSupport(keys.size() <= Block.MAXIMUM_ITEM_COUNT, "a sort of this size");
     block.setOrderClause(keys.isEmpty() ? "" : " ORDER BY " + String.join(", ", keys));
     return block;
   }

@@ -65,6 +65,7 @@ class PrimaryChangeTest {
                   store = (PrimaryStore) arguments[0];
                   yield null;
                 }
+                case "setPeerCheck" -> null;
                 case "openSession" -> wrapSession(method.invoke(connector, arguments));
                 default -> method.invoke(connector, arguments);
               });

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -58,6 +59,11 @@ final class MockS3Server implements AutoCloseable {
 
   private final Queue<Integer> errorStatuses = new ConcurrentLinkedQueue<>();
 
+  private final Set<InetSocketAddress> clientAddresses = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Void> droppedRequest = new CompletableFuture<>();
+  private final CompletableFuture<Void> closure = new CompletableFuture<>();
+
+  private volatile Set<InetSocketAddress> droppedAddresses = Set.of();
   private volatile String lastAuthorization;
   private volatile boolean hasEmptyListings;
   private volatile String forbiddenKeyPrefix;
@@ -136,14 +142,27 @@ final class MockS3Server implements AutoCloseable {
     cutCount.set(count);
   }
 
+  /** Stops responding on the open connections. The result completes at a request on one of them. */
+  CompletableFuture<Void> dropConnections() {
+    droppedAddresses = Set.copyOf(clientAddresses);
+    return droppedRequest;
+  }
+
   @Override
   public void close() {
+    closure.complete(null);
     server.stop(0);
     files.close();
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
+      clientAddresses.add(exchange.getRemoteAddress());
+      if (droppedAddresses.contains(exchange.getRemoteAddress())) {
+        droppedRequest.complete(null);
+        closure.join();
+        return;
+      }
       lastAuthorization = exchange.getRequestHeaders().getFirst("Authorization");
       if (errorStatuses.poll() instanceof Integer status) {
         exchange.sendResponseHeaders(status, -1);

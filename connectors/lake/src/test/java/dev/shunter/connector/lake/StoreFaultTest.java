@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,37 @@ final class StoreFaultTest extends MockS3Suite {
     assertThatThrownBy(connector::checkHealth).isInstanceOf(BackendUnavailableException.class);
     pause.released().complete(null);
     connector.checkHealth();
+  }
+
+  /** HIST1300. The query, the health check and one idle connection are dropped. */
+  @Test
+  void replacesSilentlyDroppedConnections() {
+    Scan scan = createScan(connector, "t");
+    openIdleConnections(3);
+    CompletableFuture<Void> droppedRequest = server.dropConnections();
+    var result =
+        CompletableFuture.supplyAsync(() -> readRows(connector, scan), Thread::startVirtualThread);
+    droppedRequest.join();
+    assertThatThrownBy(connector::checkHealth).isInstanceOf(BackendUnavailableException.class);
+    connector.checkHealth();
+    assertThat(result.join()).containsExactly("1");
+  }
+
+  private void openIdleConnections(int connectionCount) {
+    var requestCount = new AtomicInteger();
+    var lastRequest = new CompletableFuture<Void>();
+    server.setPageListener(
+        _ -> {
+          if (requestCount.incrementAndGet() == connectionCount) {
+            lastRequest.complete(null);
+          }
+          lastRequest.join();
+        });
+    Stream.generate(
+            () -> CompletableFuture.runAsync(connector::checkHealth, Thread::startVirtualThread))
+        .limit(connectionCount)
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   /** HIST307: a statement that needs no file proves nothing about the store. */

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.TlsTrust;
+import dev.shunter.core.error.SqlException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,8 +17,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.hc.client5.http.classic.methods.HttpGet;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -71,6 +75,13 @@ final class S3Client implements AutoCloseable {
 
   private record SignedRequest(URI uri, Map<String, List<String>> headers) {}
 
+  private record PendingRequest(HttpGet request, ReadScope scope, AtomicBoolean isDropped) {
+    void cancelAsDropped() {
+      isDropped.set(true);
+      request.cancel();
+    }
+  }
+
   /** A signature covers neither Range nor If-Match, and S3 accepts it for 15 minutes. */
   private final Cache<Resource, SignedRequest> signedRequests =
       Caffeine.newBuilder()
@@ -83,6 +94,9 @@ final class S3Client implements AutoCloseable {
   private volatile Duration clockOffset = Duration.ZERO;
 
   private volatile long lastResponseNanos = System.nanoTime();
+
+  /** The requests that have no response header yet and can be repeated. */
+  private final Set<PendingRequest> pendingRequests = ConcurrentHashMap.newKeySet();
 
   private final String backendName;
   private final String region;
@@ -140,8 +154,12 @@ final class S3Client implements AutoCloseable {
               SILENCE_TIMEOUT.toMillis(), Math.max(0, scope.getRemainingNanos()) / 1_000_000 + 2);
       request.setConfig(
           RequestConfig.custom().setResponseTimeout(timeoutMillis, TimeUnit.MILLISECONDS).build());
+      PendingRequest pending = new PendingRequest(request, scope, new AtomicBoolean());
+      if (attempt < MAXIMUM_ATTEMPT_COUNT) {
+        pendingRequests.add(pending);
+      }
       try {
-        Response response = scope.runAbortable(request::cancel, () -> executeRequest(request));
+        Response response = scope.runAbortable(request::cancel, () -> executeRequest(pending));
         if (response.status() < HttpStatus.SC_REDIRECTION) {
           lastResponseNanos = System.nanoTime();
         }
@@ -154,12 +172,42 @@ final class S3Client implements AutoCloseable {
         }
         LockSupport.parkNanos(RETRY_DELAY.toNanos() * attempt);
       } catch (UncheckedIOException e) {
+        if (pending.isDropped.get()) {
+          continue;
+        }
         // The idle connections probably ended with this one.
         connections.closeIdle(TimeValue.ZERO_MILLISECONDS);
         if (attempt == MAXIMUM_ATTEMPT_COUNT || e.getCause() instanceof InterruptedIOException) {
           throw new BackendUnavailableException(backendName, String.valueOf(e.getMessage()), e);
         }
+      } catch (IllegalStateException e) {
+        // HttpClient reports a cancellation in this way before it has sent the request.
+        if (!pending.isDropped.get()) {
+          throw e;
+        }
+      } finally {
+        pendingRequests.remove(pending);
       }
+    }
+  }
+
+  /**
+   * Closes the idle connections, and repeats a silent listing of {@code scope} on a new one. If
+   * that is answered before {@code scope} ends, a firewall has probably dropped the older
+   * connections, so the requests of other scopes that still wait on them are repeated too.
+   */
+  void replaceDroppedConnections(Map<String, String> listParameters, ReadScope scope) {
+    connections.closeIdle(TimeValue.ZERO_MILLISECONDS);
+    List<PendingRequest> olderRequests =
+        pendingRequests.stream().filter(pending -> !pending.scope.equals(scope)).toList();
+    try {
+      if (sendGet("", listParameters, Map.of(), scope).status() == HttpStatus.SC_OK) {
+        olderRequests.stream()
+            .filter(pendingRequests::contains)
+            .forEach(PendingRequest::cancelAsDropped);
+      }
+    } catch (SqlException | IllegalStateException _) {
+      // The silent listing reports the state of the store, or this client is closed.
     }
   }
 
@@ -174,9 +222,14 @@ final class S3Client implements AutoCloseable {
     client.close(CloseMode.IMMEDIATE);
   }
 
-  private Response executeRequest(HttpGet request) {
+  private Response executeRequest(PendingRequest pending) {
     try {
-      return client.execute(request, this::readResponse);
+      return client.execute(
+          pending.request,
+          response -> {
+            pendingRequests.remove(pending);
+            return readResponse(response);
+          });
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }

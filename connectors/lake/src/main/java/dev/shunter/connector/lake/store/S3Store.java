@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ImmutableSortedSet;
+import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
@@ -12,6 +13,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The objects under a prefix of an S3 bucket. A version is an ETag, which every read asserts. */
 public final class S3Store implements ObjectStore {
+  /** A health check that is silent for this time may be waiting on a dropped connection. */
+  private static final Duration DROP_PROBE_DELAY = Duration.ofSeconds(1);
 
   private final String backendName;
   private final String keyPrefix;
@@ -173,6 +178,12 @@ public final class S3Store implements ObjectStore {
     parameters.put("max-keys", "1");
     ReadScope scope =
         ReadScope.createWithDeadline(System.nanoTime() + Connector.HEALTH_TIMEOUT.toNanos());
+    Future<?> dropProbe =
+        Timeouts.scheduleAction(
+            () ->
+                Thread.startVirtualThread(
+                    () -> client.replaceDroppedConnections(parameters, scope)),
+            DROP_PROBE_DELAY.toNanos());
     try {
       if (requestListing(parameters, scope).isEmpty()
           && knownPaths.ceiling("") instanceof String path
@@ -187,6 +198,10 @@ public final class S3Store implements ObjectStore {
           ? new BackendUnavailableException(
               backendName, "no response within " + Connector.HEALTH_TIMEOUT.toSeconds() + " s", e)
           : e;
+    } finally {
+      if (!dropProbe.cancel(false)) {
+        scope.abort(new SqlException(SqlState.QUERY_CANCELED, "the health check has ended"));
+      }
     }
   }
 

@@ -190,11 +190,12 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     createdViews = source;
   }
 
-  /** Waits for the first discovery of each of {@code names} that is reachable, or its outage. */
+  /** Waits for a discovery of each reachable one of {@code names} whose tables are unknown. */
   public void waitForFirstDiscoveries(List<String> names) {
     names.stream()
         .flatMap(this::findDiscovery)
-        .forEach(one -> waitInStatement(one.getFirstRunUntilOutage().exceptionally(_ -> null)));
+        .forEach(
+            one -> waitInStatement(one.requestFirstResultUntilOutage().exceptionally(_ -> null)));
   }
 
   public CatalogSnapshot getCatalog() {

@@ -45,6 +45,7 @@ final class TableDiscovery implements AutoCloseable {
   private final Semaphore requests = new Semaphore(0);
   private final Semaphore searchPermit = new Semaphore(1);
   private final CompletableFuture<@Nullable Void> firstRun = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> firstResult = new CompletableFuture<>();
   private final Thread thread;
   private volatile CompletableFuture<@Nullable Void> nextRun = firstRun;
   private volatile @Nullable Discovery result;
@@ -96,12 +97,22 @@ final class TableDiscovery implements AutoCloseable {
     return limitToOutage(requestRun());
   }
 
-  CompletableFuture<@Nullable Void> getFirstRunUntilOutage() {
-    return limitToOutage(firstRun);
+  /**
+   * Returns the completion of the first run, or of a later one if that has failed. A failure ends
+   * the wait only if its run starts after this call, since an earlier run may have met an outage
+   * that is over. Fails with HV00N once the backend is unavailable.
+   */
+  CompletableFuture<?> requestFirstResultUntilOutage() {
+    if (firstResult.isDone()) {
+      return firstResult;
+    }
+    CompletableFuture<?> laterRun = failureReason == null ? nextRun : requestRun();
+    return limitToOutage(CompletableFuture.anyOf(firstResult, laterRun));
   }
 
-  private CompletableFuture<@Nullable Void> limitToOutage(CompletableFuture<@Nullable Void> run) {
-    CompletableFuture<@Nullable Void> copy = run.copy();
+  private <T extends @Nullable Object> CompletableFuture<T> limitToOutage(
+      CompletableFuture<T> run) {
+    CompletableFuture<T> copy = run.copy();
     backend.failOnOutage(copy);
     return copy;
   }
@@ -254,6 +265,7 @@ final class TableDiscovery implements AutoCloseable {
         isPublished = true;
       }
       updateCoreCount();
+      firstResult.complete(null);
     } catch (RuntimeException | Error exception) {
       String reason = ManagedBackend.describeFailure(exception);
       if (!reason.equals(failureReason) && !isClosed) {

@@ -141,6 +141,29 @@ class BackendReloadTest {
     }
   }
 
+  /** HIST1590. */
+  @Test
+  void delaysAQueryUntilTheDiscoveryAfterAnOutageAtTheStart() throws Exception {
+    MemoryBackend backend = new MemoryBackend();
+    backend.isDown = true;
+    try (TestNode node = new TestNode(directory, BASE_CONFIGURATION, backend);
+        Connection connection = node.connect("admin")) {
+      assertThat(catchState(connection, "TABLE sales.orders")).isEqualTo("HV00N");
+      backend.discoveryStart = new CompletableFuture<>();
+      backend.isDown = false;
+      TestNode.waitUntil(
+          () ->
+              assertThat(
+                      catchState(connection, "SET statement_timeout = 500", "TABLE sales.orders"))
+                  .isEqualTo("57014"));
+      runSql(connection, "RESET statement_timeout");
+      backend.discoveryStart.completeOnTimeout(true, 1, TimeUnit.SECONDS);
+      assertThat(runSql(connection, "TABLE sales.orders")).hasSize(MemoryBackend.ROW_COUNT);
+    } finally {
+      backend.discoveryStart.complete(true);
+    }
+  }
+
   /** ADM15. */
   @Test
   void delaysAQueryUntilTheFirstDiscoveryOfAReachableBackend() throws Exception {

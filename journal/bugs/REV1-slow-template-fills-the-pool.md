@@ -50,3 +50,7 @@ Admitted long queries still compete for the cores of a machine that all engines 
 
 **Tests.** `TemplateAdmissionTest`, `SlowTemplateTest`, and `SiteQueueTest.slowTemplateLeavesItsPoolToTheOthers` and `repeatedPausesCauseNoRefusal`.
 The small pool, the start and several templates are expected failures of `SiteQueueTest`, and the second pool is one of `TemplateAdmissionTest`.
+
+**At 1,200 queries/s.** [Three alternating runs](../../docs/performance-cluster.md#overload-and-restarts) of `79cc9b44` and `95c7bc85` with 9 planners show no gain from this rule. It refused 66, 12 and 0 of the template's 635 queries,
+and the others' median was 21, 22 and 44 s. In the third run 1,682 of them failed in the client, for want of a connection or a response within 60 s. The cause was not traced.
+The others' p99 was already 5.5 to 8.5 s without the template, so the machine was close to saturation.

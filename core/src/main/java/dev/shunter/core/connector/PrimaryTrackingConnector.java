@@ -48,17 +48,27 @@ public interface PrimaryTrackingConnector extends Connector {
     boolean replacePrimaries(List<Primary> expected, List<Primary> updated);
   }
 
+  /**
+   * A host that a planner could not reach.
+   *
+   * @param outageMillis the time since then; a more recent connector cannot have seen the outage
+   */
+  record FailedHost(String address, long outageMillis) {}
+
   /** Called before the first discovery, and only in a planner. */
   void setPrimaryStore(PrimaryStore store);
 
-  /** Sets a blocking test of whether {@link #isReadingHost} holds on any planner. */
-  default void setPeerCheck(Predicate<String> isHostInUse) {}
+  /**
+   * Sets a blocking test of whether {@link #isReadingHost} holds on any planner. It throws {@link
+   * BackendUnavailableException} instead of returning false if no majority has responded.
+   */
+  default void setPeerCheck(Predicate<FailedHost> isHostInUse) {}
 
   /**
-   * Tests whether this planner reads the address {@code host}, and that accepts a new connection.
-   * Only an engine without roles needs to answer.
+   * Tests whether this connector precedes the outage and reads {@code host}, and that accepts a new
+   * connection. Only an engine without roles needs to answer.
    */
-  default boolean isReadingHost(String host) {
+  default boolean isReadingHost(FailedHost host) {
     return false;
   }
 

@@ -2,11 +2,15 @@ package dev.shunter.connector.sql.network;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.PrimaryTrackingConnector.FailedHost;
 import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +26,15 @@ final class HostRecord {
     void applyAddress(String address, boolean isFirst);
   }
 
-  private final AtomicReference<@Nullable String> uncommittedAddress = new AtomicReference<>();
+  /** The state of the record, and {@link System#nanoTime}, when this planner failed over. */
+  private record Failover(List<Primary> initialRecord, long startNanos) {}
+
+  /** An address to commit; {@code failover} is null if it needs no check by the peers. */
+  private record Proposal(String address, @Nullable Failover failover) {}
+
+  private final AtomicReference<@Nullable Proposal> uncommittedProposal = new AtomicReference<>();
+  private final String configuredAddress;
+  private volatile Predicate<FailedHost> peerCheck = _ -> false;
   private final Object commitLock = new Object();
   private volatile @Nullable PrimaryStore store;
 
@@ -39,12 +51,17 @@ final class HostRecord {
   private final long configurationId;
 
   HostRecord(Endpoint configuredHost) {
+    configuredAddress = configuredHost.toString();
     configurationId =
-        UUID.nameUUIDFromBytes(configuredHost.toString().getBytes(UTF_8)).getMostSignificantBits();
+        UUID.nameUUIDFromBytes(configuredAddress.getBytes(UTF_8)).getMostSignificantBits();
   }
 
   void setStore(PrimaryStore newStore) {
     store = newStore;
+  }
+
+  void setPeerCheck(Predicate<FailedHost> isHostInUse) {
+    peerCheck = isHostInUse;
   }
 
   /** Calls {@code listener} once per change of the record. Concurrent callers wait for it. */
@@ -57,12 +74,12 @@ final class HostRecord {
       boolean isApplicable = isApplicable(recorded);
       if (isApplicable && appliedRecord == null) {
         // The planner chose that address without the record.
-        uncommittedAddress.set(null);
+        uncommittedProposal.set(null);
       } else if (!recorded.isEmpty() && appliedRecord == null) {
         obsoleteRecord = recorded;
       }
       // Any other change of this planner is later than the record.
-      if (isApplicable && !recorded.equals(appliedRecord) && uncommittedAddress.get() == null) {
+      if (isApplicable && !recorded.equals(appliedRecord) && uncommittedProposal.get() == null) {
         unreachedAddress = null;
         listener.applyAddress(recorded.getFirst().host(), appliedRecord == null);
       }
@@ -80,19 +97,53 @@ final class HostRecord {
   /** Sets the address for the next {@link #commitAddress}. */
   void proposeAddress(String address) {
     unreachedAddress = null;
-    uncommittedAddress.set(address);
+    uncommittedProposal.set(new Proposal(address, null));
+  }
+
+  /** As {@link #proposeAddress}, but the commit requires that no peer reads the cluster's host. */
+  void proposeFailover(String address) {
+    unreachedAddress = null;
+    uncommittedProposal.set(new Proposal(address, new Failover(getRecord(), System.nanoTime())));
+  }
+
+  private List<Primary> getRecord() {
+    return store instanceof PrimaryStore current ? current.getPrimaries() : List.of();
+  }
+
+  private String getClusterAddress(List<Primary> recorded) {
+    return isApplicable(recorded) ? recorded.getFirst().host() : configuredAddress;
+  }
+
+  private synchronized void withdrawProposal(Proposal proposal) {
+    if (uncommittedProposal.compareAndSet(proposal, null)) {
+      unreachedAddress = getClusterAddress(getRecord());
+    }
   }
 
   /**
-   * Discards the proposal {@code address}, because a peer reads {@code peerAddress}. A record takes
-   * precedence over that, since it can be later than the peer's response.
+   * Tests whether {@code proposal} may replace {@code recorded}. Withdraws it if the cluster keeps
+   * its host. Without responses from a majority, it remains until the record changes.
    */
-  synchronized void withdrawAddress(String address, String peerAddress) {
-    if (uncommittedAddress.compareAndSet(address, null)) {
-      List<Primary> recorded =
-          store instanceof PrimaryStore current ? current.getPrimaries() : List.of();
-      unreachedAddress = isApplicable(recorded) ? recorded.getFirst().host() : peerAddress;
+  private boolean confirmProposal(Proposal proposal, List<Primary> recorded) {
+    String clusterAddress = getClusterAddress(recorded);
+    if (!(proposal.failover() instanceof Failover failover)
+        || proposal.address().equals(clusterAddress)) {
+      return true;
     }
+    boolean hasLaterRecord = isApplicable(recorded) && !recorded.equals(failover.initialRecord());
+    // A peer that started after the failover may read a host that has since lost its data.
+    long outageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - failover.startNanos());
+    try {
+      if (!peerCheck.test(new FailedHost(clusterAddress, hasLaterRecord ? 0 : outageMillis))) {
+        return true;
+      }
+    } catch (BackendUnavailableException _) {
+      if (!hasLaterRecord) {
+        return false;
+      }
+    }
+    withdrawProposal(proposal);
+    return false;
   }
 
   void setUnreachedAddress(String address) {
@@ -105,14 +156,14 @@ final class HostRecord {
 
   /** Runs {@code move}, unless a proposal or a new record has made {@code address} obsolete. */
   synchronized void applyUnreachedAddress(String address, Runnable move) {
-    if (address.equals(unreachedAddress) && uncommittedAddress.get() == null) {
+    if (address.equals(unreachedAddress) && uncommittedProposal.get() == null) {
       unreachedAddress = null;
       move.run();
     }
   }
 
   boolean hasUncommittedChange() {
-    return uncommittedAddress.get() != null || obsoleteRecord != null;
+    return uncommittedProposal.get() != null || obsoleteRecord != null;
   }
 
   /**
@@ -127,14 +178,19 @@ final class HostRecord {
         var _ = current.replacePrimaries(obsolete, List.of());
         obsoleteRecord = null;
       }
-      while (store instanceof PrimaryStore current
-          && current.isWritable()
-          && appliedRecord != null
-          && uncommittedAddress.get() instanceof String address) {
-        List<Primary> recorded = current.getPrimaries();
-        List<Primary> updated = List.of(new Primary(address, configurationId, 0, 0));
-        if (recorded.equals(updated) || current.replacePrimaries(recorded, updated)) {
-          uncommittedAddress.compareAndSet(address, null);
+    }
+    while (store instanceof PrimaryStore current
+        && uncommittedProposal.get() instanceof Proposal proposal) {
+      List<Primary> recorded = current.getPrimaries();
+      if (!confirmProposal(proposal, recorded) || !current.isWritable() || appliedRecord == null) {
+        return;
+      }
+      List<Primary> updated = List.of(new Primary(proposal.address(), configurationId, 0, 0));
+      synchronized (commitLock) {
+        if (proposal.equals(uncommittedProposal.get())
+            && recorded.equals(current.getPrimaries())
+            && (recorded.equals(updated) || current.replacePrimaries(recorded, updated))) {
+          uncommittedProposal.compareAndSet(proposal, null);
         }
       }
     }

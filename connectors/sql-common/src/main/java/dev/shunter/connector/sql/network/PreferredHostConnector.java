@@ -8,7 +8,6 @@ import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +47,7 @@ public final class PreferredHostConnector extends FailoverConnector
   private CompletableFuture<?> latestFailback = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> latestCommit = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> latestReturn = CompletableFuture.completedFuture(null);
-  private volatile Predicate<String> peerCheck = _ -> false;
+  private final long creationNanos = System.nanoTime();
   private boolean hasPreviousCheckFailed;
   private final HostRecord hostRecord;
 
@@ -103,14 +102,16 @@ public final class PreferredHostConnector extends FailoverConnector
   }
 
   @Override
-  public void setPeerCheck(Predicate<String> isHostInUse) {
-    peerCheck = isHostInUse;
+  public void setPeerCheck(Predicate<FailedHost> isHostInUse) {
+    hostRecord.setPeerCheck(isHostInUse);
   }
 
   @Override
-  public boolean isReadingHost(String address) {
+  public boolean isReadingHost(FailedHost failedHost) {
     Host host = getHost();
-    if (!host.endpoint().toString().equals(address)) {
+    long uptimeMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - creationNanos);
+    if (!host.endpoint().toString().equals(failedHost.address())
+        || uptimeMillis < failedHost.outageMillis()) {
       return false;
     }
     try {
@@ -203,32 +204,17 @@ public final class PreferredHostConnector extends FailoverConnector
     Host replacement = findReplacement(failedHost, failure);
     synchronized (this) {
       if (failedHost.equals(getHost())) {
-        String clusterAddress =
-            Objects.requireNonNullElse(
-                hostRecord.findUnreachedAddress(), failedHost.endpoint().toString());
         replaceHost(failedHost, replacement, failure.getReason());
-        recordHostUnlessInUse(clusterAddress);
+        recordHostUnlessInUse();
       }
     }
   }
 
-  /**
-   * Records the current host in the background, unless a peer still reads {@code clusterAddress}.
-   * The peers are asked only once: later, that host may respond again without its data.
-   */
-  private synchronized void recordHostUnlessInUse(String clusterAddress) {
-    String address = getHost().endpoint().toString();
-    hostRecord.proposeAddress(address);
+  /** Records the current host in the background, unless a peer still reads the cluster's host. */
+  private synchronized void recordHostUnlessInUse() {
+    hostRecord.proposeFailover(getHost().endpoint().toString());
     latestCommit =
-        CompletableFuture.runAsync(
-            () -> {
-              if (!address.equals(clusterAddress) && peerCheck.test(clusterAddress)) {
-                hostRecord.withdrawAddress(address, clusterAddress);
-              } else {
-                hostRecord.commitAddress();
-              }
-            },
-            Thread::startVirtualThread);
+        CompletableFuture.runAsync(hostRecord::commitAddress, Thread::startVirtualThread);
   }
 
   /** Throws {@link SqlException} while this planner cannot reach that host. */
@@ -272,7 +258,7 @@ public final class PreferredHostConnector extends FailoverConnector
                 "Backend {} cannot read its recorded host {}", backendName, address, failure);
             // Otherwise two planners that reach different hosts would change the record in turn.
             if (isFirst) {
-              recordHostUnlessInUse(address);
+              recordHostUnlessInUse();
             } else {
               hostRecord.setUnreachedAddress(address);
             }

@@ -10,6 +10,7 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.InferredSchema.ColumnSearch;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
+import dev.shunter.core.connector.PrimaryTrackingConnector.FailedHost;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -153,7 +154,83 @@ final class FailoverConnectorTest {
     assertThat(record).hasValue(List.of());
     assertThat(getCurrentHost(peer)).isEqualTo(FIRST_HOST);
     firstHostCheck = FailoverConnectorTest::throwTimeout;
-    assertThat(peer.isReadingHost(FIRST_HOST)).as("a failed host is in use").isFalse();
+    assertThat(peer.isReadingHost(new FailedHost(FIRST_HOST, 0)))
+        .as("a failed host is in use")
+        .isFalse();
+  }
+
+  /** OPS1550. The planner loses the first host and its peers at once. */
+  @Test
+  @Timeout(60)
+  void repeatsThePeerCheckAfterAPartition() throws InterruptedException {
+    AtomicReference<Object> record = new AtomicReference<>(List.of());
+    PrimaryTrackingConnector peer = createTrackingConnector(createStore(record));
+    PrimaryTrackingConnector isolated = failOverWithoutMajority(record);
+
+    isFirstHostDiscoverable = true;
+    isolated.setPeerCheck(peer::isReadingHost);
+
+    waitForFirstHost(isolated);
+    assertThat(record).hasValue(List.of());
+  }
+
+  /** OPS1550. Peers of an earlier release change the record, but never respond to the check. */
+  @Test
+  @Timeout(60)
+  void followsARecordThatIsLaterThanAnUnconfirmedFailover() throws InterruptedException {
+    AtomicReference<Object> record = new AtomicReference<>(List.of());
+    PrimaryTrackingConnector isolated = failOverWithoutMajority(record);
+
+    isFirstHostDiscoverable = true;
+    createTrackingConnector(createStore(record)).resetPrimary();
+    Object resetRecord = record.get();
+
+    waitForFirstHost(isolated);
+    assertThat(record).hasValue(resetRecord);
+  }
+
+  /** LIM19, OPS1550. The peers were down together with the first host, which may now be empty. */
+  @Test
+  @Timeout(60)
+  void recordsAFailoverThatPrecedesTheStartOfThePeers() throws InterruptedException {
+    AtomicReference<Object> record = new AtomicReference<>(List.of());
+    PrimaryTrackingConnector survivor = failOverWithoutMajority(record);
+    Thread.sleep(100);
+
+    PrimaryTrackingConnector started = createTrackingConnector(createStore(record));
+    CompletableFuture<FailedHost> request = new CompletableFuture<>();
+    survivor.setPeerCheck(
+        host -> {
+          request.complete(host);
+          return false;
+        });
+    while (getCurrentHost(started).equals(FIRST_HOST)) {
+      survivor.checkHealth();
+      Thread.sleep(10);
+    }
+
+    assertThat(request.join().outageMillis()).isPositive();
+    assertThat(started.isReadingHost(new FailedHost("localhost:2", 0))).isTrue();
+    assertThat(started.isReadingHost(new FailedHost("localhost:2", 3_600_000))).isFalse();
+  }
+
+  /** Returns a planner that has failed over, and whose peers have not responded to two checks. */
+  private PrimaryTrackingConnector failOverWithoutMajority(AtomicReference<Object> record)
+      throws InterruptedException {
+    PrimaryTrackingConnector connector = createTrackingConnector(createStore(record));
+    CountDownLatch remainingChecks = new CountDownLatch(2);
+    connector.setPeerCheck(
+        _ -> {
+          remainingChecks.countDown();
+          throw new BackendUnavailableException("shop", "no majority has responded", null);
+        });
+    assertThat(getCurrentHost(connector)).isEqualTo(FIRST_HOST);
+    failOver(connector);
+    do {
+      connector.checkHealth();
+      assertThat(record).hasValue(List.of());
+    } while (!remainingChecks.await(10, TimeUnit.MILLISECONDS));
+    return connector;
   }
 
   private void failOver(Connector connector) {

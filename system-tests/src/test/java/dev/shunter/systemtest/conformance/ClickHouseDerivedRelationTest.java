@@ -456,6 +456,29 @@ final class ClickHouseDerivedRelationTest extends ClickHouseFixture {
     }
   }
 
+  /** QRY1535. The pattern applies to the current database of the CREATE statement. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", " COMMENT 'sums'"})
+  void findsTheSumsBelowAMergeCallWithoutADatabase(String comment) throws Exception {
+    createPartialSums();
+    executeStatements(
+        "CREATE TABLE default.@_sums AS @.t",
+        "INSERT INTO default.@_sums VALUES (1, 0, 2), (3, 1, 1)",
+        "CREATE TABLE @.complete AS merge('^@_sums$')" + comment,
+        "CREATE TABLE @.partial (k Int32, a Int32) AS merge('^@_sums$')" + comment,
+        "CREATE TABLE @.above AS @.input ENGINE = Distributed(local_shards, @, partial)");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRows("SELECT k FROM complete ORDER BY k")).containsExactly("1", "3");
+      assertThat(own.getConnector().discoverRelations(RelationFilter.ALL).unservedRelations())
+          .allSatisfy(
+              relation ->
+                  assertThat(relation.toString())
+                      .contains("lacks the summed columns `b`", "name the database in merge()"))
+          .extracting(UnservedRelation::name)
+          .containsExactlyInAnyOrder("partial", "above");
+    }
+  }
+
   /** REL44. */
   @Test
   void refusesAMaterializedViewWhoseSummingTargetIsInvisible() throws Exception {

@@ -2,6 +2,7 @@ package dev.shunter.systemtest.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.sandbox.support.Http;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -41,7 +42,13 @@ final class ClickHouseMongoEngineTest extends ClickHouseFixture {
         "CREATE TABLE shard2.people AS @.people",
         "CREATE TABLE @.remote (id Int32, n Int32, s String) ENGINE = Distributed(shards, '', people)",
         "CREATE VIEW @.remote_view AS SELECT * FROM @.remote",
+        "CREATE TABLE @.nested_call AS merge('@', '^merge_call$')",
+        "CREATE TABLE @.merged_call (id Int32, n Int32, s String) ENGINE = Merge('@', '^nested_call$')",
         "CREATE TABLE @.amounts ORDER BY n AS SELECT toInt32(0) AS n");
+    Http.postText(
+        "http://127.0.0.1:%d/?database=%s"
+            .formatted(getServer().getAddress().port(), getDatabase()),
+        "CREATE TABLE one_argument AS merge('^people$')");
   }
 
   @AfterAll
@@ -76,10 +83,20 @@ final class ClickHouseMongoEngineTest extends ClickHouseFixture {
     }
   }
 
-  /** QRY1273. Both shards read the same collection. */
+  /** QRY1273 and QRY1534. Both shards read the same collection. */
   @ParameterizedTest
   @ValueSource(
-      strings = {"merge_call", "merge_view", "sharded", "sharded_view", "remote", "remote_view"})
+      strings = {
+        "merge_call",
+        "merge_view",
+        "sharded",
+        "sharded_view",
+        "remote",
+        "remote_view",
+        "one_argument",
+        "nested_call",
+        "merged_call"
+      })
   void evaluatesAConditionAboveAnIndirectRead(String relation) {
     for (String user : List.of("without_indexes", "exact_read_only")) {
       try (ConnectorHarness own = createHarness(Map.of("user", user))) {

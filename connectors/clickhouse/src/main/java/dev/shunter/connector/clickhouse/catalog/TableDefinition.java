@@ -246,11 +246,19 @@ record TableDefinition(
         : engine.equals("Distributed");
   }
 
-  /** Tests whether the engine's arguments are a database and a pattern of table names. */
+  /** Tests whether the engine's arguments end with a pattern of table names. */
   boolean readsByPattern() {
     return isTableFunction()
-        ? getFunctionName().equals("merge") && listEngineArguments().size() == 2
+        ? getFunctionName().equals("merge") && !listEngineArguments().isEmpty()
         : engine.equals("Merge");
+  }
+
+  /**
+   * Tests whether the table is a call of {@code merge} with only a pattern. That reads the current
+   * database of the CREATE statement, and after a restart the server's default database.
+   */
+  boolean hasUnknownTargetDatabase() {
+    return readsByPattern() && listEngineArguments().size() == 1;
   }
 
   /**
@@ -264,7 +272,7 @@ record TableDefinition(
     }
     String text = createStatement.substring(call.end());
     if (call.group(1).equals("merge")) {
-      return NativeType.listStringLiterals(text).stream().limit(2).toList();
+      return NativeType.listStringLiterals(String.join(", ", NativeType.splitArguments(text)));
     }
     List<String> values =
         NativeType.splitArguments(text).stream()

@@ -199,13 +199,10 @@ final class TableResolver {
    * only to shards.
    */
   boolean forwardsToMongoDb(TableDefinition relation) {
-    return listKnownDependencies(relation).stream()
+    Function<TableDefinition, List<TableDefinition>> inputLister =
+        table -> table.readsByPattern() ? listMergedTables(table) : listInputs(table);
+    return listKnownDependencies(relation, inputLister).stream()
         .filter(table -> !relation.isView() || isLocalShardReader(table))
-        .flatMap(
-            table ->
-                table.isTableFunction() && table.readsByPattern() && isLocal(table)
-                    ? listMergedTables(table).stream()
-                    : Stream.of(table))
         .flatMap(table -> listKnownDependencies(table).stream())
         .anyMatch(TableDefinition::readsMongoDb);
   }
@@ -356,12 +353,17 @@ final class TableResolver {
 
   /** Returns {@code relation} and the known tables and views below it, also on shards. */
   List<TableDefinition> listKnownDependencies(TableDefinition relation) {
+    return listKnownDependencies(relation, this::listInputs);
+  }
+
+  private List<TableDefinition> listKnownDependencies(
+      TableDefinition relation, Function<TableDefinition, List<TableDefinition>> inputLister) {
     Set<TableDefinition> dependencies = new LinkedHashSet<>();
     Deque<TableDefinition> pendingTables = new ArrayDeque<>(List.of(relation));
     while (pendingTables.poll() instanceof TableDefinition table) {
       if (dependencies.add(table) && isLocal(table)) {
         pendingTables.addAll(
-            table.readsShards() ? readShardTables(table).listTables() : listInputs(table));
+            table.readsShards() ? readShardTables(table).listTables() : inputLister.apply(table));
         if (table.isView()) {
           parseQuery(table.query())
               .identifiers()

@@ -28,7 +28,7 @@ final class Targets {
     };
   }
 
-  /** Formats the condition on {@code system.tables} that selects the targets. */
+  /** Formats the condition on {@code system.tables} that selects all possible targets. */
   static String formatCondition(TableDefinition relation) {
     if (relation.readsByPattern()) {
       return formatMergeCondition(relation);
@@ -50,8 +50,12 @@ final class Targets {
     boolean hasDatabasePattern =
         table.engineClause().startsWith("Merge(REGEXP")
             || table.createStatement().contains(") AS merge(REGEXP");
-    return (hasDatabasePattern ? "match(database, %s)" : "database = %s")
-            .formatted(quoteText(arguments.getFirst()))
+    String databaseCondition =
+        table.hasUnknownTargetDatabase()
+            ? "TRUE"
+            : (hasDatabasePattern ? "match(database, %s)" : "database = %s")
+                .formatted(quoteText(arguments.getFirst()));
+    return databaseCondition
         + " AND match(name, %s) AND (database, name) <> (%s, %s)"
             .formatted(
                 quoteText(arguments.getLast()),

@@ -115,8 +115,13 @@ final class UndeclaredSums {
           || requireNonNull(node.shards).ignoresTableFilters()) {
         throw new SqlException(
             SqlState.FDW_ERROR,
-            "FINAL could lose rows, because %s lacks the summed columns %s; add them to it"
-                .formatted(node.table.name(), quoteNames(columns)));
+            "FINAL could lose rows, because %s lacks the summed columns %s; add them to it%s"
+                .formatted(
+                    node.table.name(),
+                    quoteNames(columns),
+                    node.streamNodes().anyMatch(below -> below.table.hasUnknownTargetDatabase())
+                        ? ", or name the database in merge() if they belong to another database"
+                        : ""));
       }
       addFilters(node, filters);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -42,6 +43,13 @@ final class SmallVolume implements AutoCloseable {
               }
             })
         .hasMessageContaining("No space left on device");
+  }
+
+  /** Frees {@code byteCount} bytes of the space that {@link #fillSpace} has taken. */
+  void freeSpace(int byteCount) throws IOException {
+    try (var filler = FileChannel.open(root.resolve("filler"), StandardOpenOption.WRITE)) {
+      filler.truncate(filler.size() - byteCount);
+    }
   }
 
   void freeSpace() throws IOException {

@@ -36,7 +36,7 @@ final class AvailabilityCheck {
   private boolean probeDisk() {
     try {
       supervisor.getDirectory().writeProbeFile();
-      return supervisor.getDirectory().canWriteNewFile();
+      return !supervisor.getDirectory().isFull() && supervisor.getDirectory().canWriteNewFile();
     } catch (IOException _) {
       return false;
     }

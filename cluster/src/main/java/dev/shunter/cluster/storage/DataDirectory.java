@@ -23,6 +23,9 @@ public final class DataDirectory implements Closeable {
   /** Exceeds what a file system stores in an inode. */
   private static final int BLOCK_SIZE = 4096;
 
+  /** An election starts a new Raft segment, and the batch log allocates a spare; each has 8 MB. */
+  private static final long MINIMUM_FREE_BYTES = 2L * BatchLog.SEGMENT_SIZE;
+
   private final Path root;
   private final FileChannel lockChannel;
   private volatile boolean isFull;
@@ -100,8 +103,9 @@ public final class DataDirectory implements Closeable {
 
   /** Blocks for as long as the disk takes to sync one byte, and updates {@link #isFull}. */
   public void writeProbeFile() throws IOException {
+    long freeByteCount = root.toFile().getUsableSpace();
     // Some file systems always report no space, and root may use their reserve.
-    isFull = root.toFile().getUsableSpace() == 0 && !canWriteNewFile();
+    isFull = freeByteCount == 0 ? !canWriteNewFile() : freeByteCount < MINIMUM_FREE_BYTES;
     try (var channel =
         FileChannel.open(
             root.resolve("probe"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -110,7 +114,7 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /** Returns whether the last probe found no free space. Does no I/O. */
+  /** Returns whether the last probe found no space for new log segments. Does no I/O. */
   public boolean isFull() {
     return isFull;
   }

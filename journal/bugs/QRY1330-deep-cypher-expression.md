@@ -4,11 +4,12 @@
 
 **Symptom.** A filter with a sum of 46 integer terms, or with 150 nested CASE expressions, failed with `unexpected Bolt message 126`.
 
-**Cause.** The translation bounded the length of an expression, but not its depth. Neo4j's compiler overflowed its stack, could not encode the FAILURE, and answered the PULL with IGNORED, which counted as a protocol error.
+**Cause.** Neo4j's compiler overflowed its stack, could not encode the FAILURE, and answered the PULL with IGNORED, which counted as a protocol error.
 
-**Fix.** `NestingLimits` declines a statement with over 64 levels of brackets and CASE, about half of what overflows. It reads the finished text, so it also covers guards and inlined projections.
-IGNORED without a FAILURE is now a failure of that statement, so a server with a smaller stack causes a rerun with less pushed.
+**Fix.** IGNORED without a FAILURE is a rejection of that statement, so the query runs again with less pushed.
 
-**Cost.** One pass over each statement's text. Shunter evaluates sums of about 21 to 41 integer terms, and expressions of similar depth, which Neo4j evaluated before.
+**Rejected attempt.** `NestingLimits` scanned the finished Cypher and declined over 64 levels of brackets and CASE. It was a threshold on a text detector: the real depth depends on the server's stack, and it declined sums of 21 to 41 terms that Neo4j evaluates.
 
-**Test.** `Neo4jPatternTest.declinesAnExpressionThatWouldOverflowTheStackOfNeo4j` and `BoltConnectionTest`.
+**Cost.** The rejection is not remembered, so each execution pays for the failed compilations. A sum of 61 terms over 2,000 nodes took 1.1 to 3.3 s on a busy machine.
+
+**Test.** `Neo4jStackOverflowTest` and `BoltConnectionTest`.

@@ -1,25 +1,19 @@
 package dev.shunter.systemtest.sql;
 
 import static dev.shunter.systemtest.sql.ViewReader.readOutcome;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.shunter.systemtest.support.PlannerMetrics.fetchRejectionCount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.shunter.sandbox.Sandbox;
-import dev.shunter.sandbox.SandboxSecrets;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.engine.ManagedServer;
 import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.net.URLConnection;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -647,11 +641,11 @@ class HiddenValuesTest {
       String rejectedBranch =
           " UNION ALL SELECT id FROM reports.searched WHERE to_char(id, upper('9g9')) = ''";
       for (int bound : List.of(89, 90)) {
-        double rejectionCount = fetchRejectionCount();
+        double rejectionCount = fetchRejectionCount(sandbox, "sales");
         assertThat(readOutcome(viewer, text + bound)).isEqualTo("[]");
-        assertThat(fetchRejectionCount()).isEqualTo(rejectionCount);
+        assertThat(fetchRejectionCount(sandbox, "sales")).isEqualTo(rejectionCount);
         assertThat(readOutcome(viewer, text + bound + rejectedBranch)).isEqualTo("[]");
-        assertThat(fetchRejectionCount()).isEqualTo(rejectionCount + 1);
+        assertThat(fetchRejectionCount(sandbox, "sales")).isEqualTo(rejectionCount + 1);
       }
     }
   }
@@ -700,26 +694,6 @@ class HiddenValuesTest {
               .isEqualTo(Queries.readRows(administrator, text));
         }
       }
-    }
-  }
-
-  private static double fetchRejectionCount() throws IOException {
-    URLConnection request =
-        URI.create(sandbox.getCluster().planners().getFirst().consoleUrl())
-            .resolve("/metrics")
-            .toURL()
-            .openConnection();
-    String credentials = SandboxSecrets.ADMINISTRATOR + ":" + sandbox.getSecrets().readPassword();
-    request.setRequestProperty(
-        "Authorization",
-        "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)));
-    String series = "shunter_backend_retries_total{backend=\"sales\",cause=\"rejection\"";
-    try (InputStream body = request.getInputStream()) {
-      return new String(body.readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> line.startsWith(series))
-          .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-          .sum();
     }
   }
 

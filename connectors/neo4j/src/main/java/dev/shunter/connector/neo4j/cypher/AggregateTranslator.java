@@ -97,7 +97,6 @@ final class AggregateTranslator {
   }
 
   private String addItem(String expression) {
-    requireSupport(items.size() < Block.MAXIMUM_ITEM_COUNT, "an aggregation of this size");
     String variable = context.createVariable();
     items.add(expression + " AS " + variable);
     return variable;

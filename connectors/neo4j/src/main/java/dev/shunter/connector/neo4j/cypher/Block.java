@@ -17,12 +17,6 @@ import java.util.stream.Collectors;
  * can still extend, and the term of each column.
  */
 final class Block {
-  /**
-   * Neo4j's compilation grows faster than linearly with the items of an aggregation or a sort, and
-   * ignores a termination.
-   */
-  static final int MAXIMUM_ITEM_COUNT = 64;
-
   /** Neo4j's planning time grows faster than linearly with the operands of AND and OR. */
   private static final int MAXIMUM_OPERAND_COUNT = 64;
 

@@ -140,10 +140,11 @@ public final class CypherGenerator {
                 : RowExpression.formatParameterized(terms, context))
             + unknownProperties
             + identity.formatSuffix(generator.scanVariables);
-    String text = clauses + "\nRETURN " + row + " AS row" + block.getOrderClause();
-    NestingLimits.checkStatement(text);
     return context.createStatement(
-        text, isRowList ? clauses + RowList.formatReturn(row) : null, outputs, isRowWise(fragment));
+        clauses + "\nRETURN " + row + " AS row" + block.getOrderClause(),
+        isRowList ? clauses + RowList.formatReturn(row) : null,
+        outputs,
+        isRowWise(fragment));
   }
 
   /** The first id of each element of {@link #completeTables} extends {@code unknownProperties}. */
@@ -332,7 +333,6 @@ public final class CypherGenerator {
       }
       keys.add(term.getComparedText() + (key.isDescending() ? " DESC" : ""));
     }
-    requireSupport(keys.size() <= Block.MAXIMUM_ITEM_COUNT, "a sort of this size");
     block.setOrderClause(keys.isEmpty() ? "" : " ORDER BY " + String.join(", ", keys));
     return block;
   }

@@ -14,4 +14,4 @@ The tests that expected two tables for equal columns now expect the refusal, and
 **Not changed.** Named directories, and files directly in `location`, are one table each whatever their columns. Spark writes `train/` beside `test/`, which must stay served, and `sales/north/` beside `sales/south/` has the same form.
 Such a table has exactly the rows of the path that names it. `sales` is no table, so no query gets a partial total under that name. A reason under it would hide a later schema's table ([FILE42](FILE42-directory-without-a-table.md)).
 
-**Test.** In `ExportDirectoryTest`: `splitsNoFilesWithAgreeingColumns` and `servesTablesWithEqualColumnsOfADatabaseExport`; `FileNamingTest.servesStemsOnlyIfTheirColumnsDiffer`.
+**Test.** In `ExportDirectoryTest`: `splitsNoFilesWithAgreeingColumns`, `refusesAServedTableOnceAStemWithItsColumnsArrives` and `servesTablesWithEqualColumnsOfADatabaseExport`; `FileNamingTest.servesStemsOnlyIfTheirColumnsDiffer`; `LakeSchemaChangeTest.refusesADirectoryThatGainsAStemWithEqualColumns`.

@@ -14,3 +14,5 @@ Names with a day must also have the name of the month at one index. `1.0` and `1
 **Limit.** `25-01-15` and `15-01-25` fit one format, as two days of a series do.
 
 **Test.** `ExportDirectoryTest.countsNoMonthInTwoFormats` tries each pair of 20 formats. Also `refusesAmbiguousFilesUntilTheyAreDeclared`.
+
+**Partly undone** by [FILE1570](FILE1570-series-read-as-ranges.md): short dates of one length share a format.

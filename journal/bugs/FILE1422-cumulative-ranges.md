@@ -14,3 +14,5 @@ A range of periods includes its end, and one that cannot be ordered overlaps any
 **Limit.** `1-1`, `1-2` and `1-3` are also the names of one task's files. `01.01.25-31.01.25` has the form of a date and a time. `week1_to_4` has that of `ga4_events_10`. These, and ranges of weekdays, are series ([FILE1424](FILE1424-repeated-rows-in-a-series.md)).
 
 **Test.** `ExportDirectoryTest.countsNoMonthOfTwoRanges` generates disjoint ranges in 13 schemes, and adds an overlapping one. Also `refusesAmbiguousFilesUntilTheyAreDeclared` and `servesFilesThatCannotOverlapAsOneTable`.
+
+**Partly undone** by [FILE1570](FILE1570-series-read-as-ranges.md): two numbers without a label are no range, and ranges of unknown order overlap only if they have one start.

@@ -12,3 +12,5 @@
 Telling them apart needs a reader of each format's columns, which was not built.
 
 **Test.** In `ExportDirectoryTest`: `refusesASeriesWithAFileInAnotherFormat` and `servesASeriesBesideItsSourcesAndMetadata`. Expected to fail: `refusesATableBesideRowsInAnotherFormatUnderAnotherName`.
+
+**Revised** by [FILE1572](FILE1572-partition-in-another-format.md) and [FILE1573](FILE1573-metadata-read-as-rows.md).

@@ -137,6 +137,15 @@ final class ExportDirectoryTest extends DirectorySuite {
           "ddMMMyy",
           "ddMMMyyyy");
 
+  /** FILE1574. The times of one series can fit each format of a group. */
+  private static final List<Set<String>> INDISTINCT_FORMATS =
+      List.of(
+          Set.of("yyMM", "MMyy"),
+          Set.of("yyyyMM", "MMyyyy", "yyMMdd"),
+          Set.of("yy_MM", "M_yy"),
+          Set.of("yy_MM", "MMMyy"),
+          Set.of("yy_MM", "MMM-yy"));
+
   /** The name of a file, from the first and the last month that it holds. */
   private static final List<BiFunction<Integer, Integer, String>> RANGE_SCHEMES =
       List.of(
@@ -144,12 +153,10 @@ final class ExportDirectoryTest extends DirectorySuite {
           "orders_2025_w%02d-w%02d"::formatted,
           "orders_week%d_to_week%d_2025"::formatted,
           "orders_2025M%02d-2025M%02d"::formatted,
-          "orders_2025_%02d-%02d"::formatted,
-          "orders_%02d-%02d_2025"::formatted,
           "orders_2025-%02d_2025-%02d"::formatted,
-          "orders_25%02d01-25%02d28"::formatted,
-          "orders_%d001_to_%d999"::formatted,
-          "%d001-%d999/orders"::formatted,
+          "acct_1234567_Q%d-Q%d"::formatted,
+          (first, last) ->
+              "20250501/orders_%s-%s_2025".formatted(formatMonth(first), formatMonth(last)),
           (first, last) -> "orders_%s-%s".formatted(formatMonth(first), formatMonth(last)),
           (first, last) -> "%s to %s 2025".formatted(formatMonth(first), formatMonth(last)),
           (first, last) -> "orders_%s2025_%s2025".formatted(formatMonth(first), formatMonth(last)));
@@ -229,7 +236,9 @@ final class ExportDirectoryTest extends DirectorySuite {
         writeFiles(formatName.apply(format, 1) + " " + formatName.apply(format, 2));
     assertThat(readTables(connector)).containsExactly(Set.copyOf(paths));
     for (String otherFormat : MONTH_FORMATS) {
-      if (!otherFormat.equals(format)) {
+      if (!otherFormat.equals(format)
+          && INDISTINCT_FORMATS.stream()
+              .noneMatch(group -> group.containsAll(List.of(format, otherFormat)))) {
         String path = writeFiles(formatName.apply(otherFormat, 2)).getFirst();
         assertThat(readTables(connector)).as("%s beside %s", path, paths).isEmpty();
         assertThat(findChoice(paths.getFirst()) != null || findChoice(path) != null).isTrue();
@@ -238,7 +247,10 @@ final class ExportDirectoryTest extends DirectorySuite {
     }
   }
 
-  /** FILE1422. Disjoint ranges are served, until a cumulative or a shifted one is added. */
+  /**
+   * FILE1422 and FILE1571. Disjoint ranges are served, until a cumulative or a shifted one is
+   * added.
+   */
   @ParameterizedTest
   @MethodSource("listRangeSeeds")
   void countsNoMonthOfTwoRanges(int seed) throws Exception {
@@ -284,19 +296,78 @@ final class ExportDirectoryTest extends DirectorySuite {
     }
   }
 
-  /** FILE1423. */
+  /** FILE1570 and FILE1575. The last file arrives while the table is served. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "dt=1/orders+0+0999999000 dt=2/orders+0+1000000000 dt=2/orders+0+1000001000",
+        "dt=1/orders-0-0 dt=1/orders-0-1000 dt=2/orders-0-2000 dt=2/orders-0-3000",
+        "depot_7_202511 depot_7_202512 depot_7_202513",
+        "store_1001_2501 store_1001_2502",
+        "orders_12-25 orders_01-26",
+        "orders_Q4-25 orders_Q1-26",
+        "orders_2025-26 orders_2025-27",
+        "orders_010125-310125 orders_010225-280225",
+        "orders_Jan-06-2025_Jan-12-2025 orders_Jan-13-2025_Jan-19-2025",
+        "orders_jan1-jan15 orders_jan16-jan31",
+        "dt=1/orders_00-15 dt=1/orders_00-30",
+        "dt=1/orders_0615 dt=1/orders_1805",
+        "dt=1/orders_101525 dt=1/orders_201045 dt=1/orders_201005",
+        "orders_2024-12-24 orders_2024-12-25 orders_2025-01-01_00"
+      })
+  void servesTheNextFileOfASeries(String files) throws Exception {
+    int lastSeparator = files.lastIndexOf(' ');
+    List<String> paths = new ArrayList<>(writeFiles(files.substring(0, lastSeparator)));
+    Table table = createScan(connector, "t").table();
+    paths.addAll(writeFiles(files.substring(lastSeparator + 1)));
+    assertThat(readPaths(table)).containsExactlyInAnyOrderElementsOf(paths);
+  }
+
+  /** FILE1420. */
+  @Test
+  void refusesAServedTableOnceAStemWithItsColumnsArrives() throws Exception {
+    String path = writeFiles("invoices_1").getFirst();
+    Table table = createScan(connector, "t").table();
+    String addedPath = writeFiles("refunds_1").getFirst();
+    assertThatThrownBy(() -> readPaths(table)).hasMessageContainingAll(addedPath, "declare");
+    assertThat(connector.discoverTables()).isEmpty();
+    assertDeclarationsSettle(addedPath, path);
+  }
+
+  /** FILE1574. Plain series have names of the same forms. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "orders_1-1000 orders_1-2000",
+        "orders_2025_01-03 orders_2025_01-06",
+        "orders_nov-feb orders_jan-mar",
+        "orders_01012025-31012025 orders_01012025-28022025",
+        "orders_012025 orders_202501",
+        "202501/data_0 2501/data_0"
+      })
+  @KnownBug(id = "FILE1574", symptom = "tables that count a period twice")
+  void refusesOverlappingFilesWithTheNamesOfASeries(String files) throws Exception {
+    writeFiles(files);
+    assertThat(connector.discoverTables()).as("tables that count a period twice").isEmpty();
+  }
+
+  /** FILE1423 and FILE1572. */
   @ParameterizedTest
   @CsvSource({
+    "month=1/data_0, month=2/data_0.csv, t",
+    "2025/01/orders, 2025/02/orders.csv, t",
+    "orders.jan, orders.feb.csv, t",
     "orders_2025_01, orders_2025_02.csv, t",
     "orders_jan, Orders Feb.xlsx, t",
     "2025-01, 2025-02.csv.gz, t",
-    "orders_01 refunds:other, orders_02.json, t_orders",
+    "orders_01 refunds:other, orders_02.jsonl, t_orders",
     "orders_01 refunds:other, Orders 02.xlsx, t_orders"
   })
   void refusesASeriesWithAFileInAnotherFormat(String files, String otherName, String tableName)
       throws Exception {
     String path = writeFiles(files).getFirst();
     Table table = createScan(connector, tableName).table();
+    Files.createDirectories(directory.resolve("t/" + otherName).getParent());
     Files.writeString(directory.resolve("t/" + otherName), "source,amount\nlate,1\n");
     assertThatThrownBy(() -> readPaths(table)).hasMessageContainingAll(otherName, path);
     try (Connector declared = openDeclared(findReasons(connector).get(tableName), "tables: ")) {
@@ -305,9 +376,15 @@ final class ExportDirectoryTest extends DirectorySuite {
     }
   }
 
-  /** FILE1423. */
+  /** FILE1423 and FILE1573. */
   @ParameterizedTest
   @CsvSource({
+    "orders_2025-01-01_000, orders_2025-01-01.manifest",
+    "orders_2025-01-01_000, orders_2025-01-01.schema.json",
+    "orders_2025-01-01_000, orders_2025-01-01.csv",
+    "orders_2025-01-01, orders_v1.avsc",
+    "orders_2025-01-01, orders_2025-01-02.parquet.md5",
+    "orders_2025-01-01, orders_2025-01-02.json",
     "orders_2025_01, orders_2025_01.csv",
     "orders_2025_01, orders_2025_01.parquet.sha256",
     "orders_2025_01, orders.sql",
@@ -355,8 +432,8 @@ final class ExportDirectoryTest extends DirectorySuite {
   }
 
   /**
-   * FILE1421, FILE1422, USER400, USER402, USER403, FILE301, FILE303, FILE560, FILE561 and LIM9. The
-   * first two files conflict.
+   * FILE1421, FILE1422, FILE1571, USER400, USER402, USER403, FILE301, FILE303, FILE560, FILE561 and
+   * LIM9. The first two files conflict.
    */
   @ParameterizedTest
   @ValueSource(
@@ -373,14 +450,11 @@ final class ExportDirectoryTest extends DirectorySuite {
         "orders_Q1-Q2_2025 orders_Q2-Q3_2025",
         "orders_Q1-Q2_2025-07-01 orders_Q1-Q4_2026-01-05",
         "orders_Q1_25-Q2_25 orders_Q1_25-Q3_25",
-        "orders_Q1-2 orders_Q1-3",
+        "acct_1234567_jan-mar_2025 acct_1234567_feb-apr_2025",
+        "2025/04/01/orders_jan-mar2025 2025/05/01/orders_feb-apr2025",
         "orders_jan1-jan15 orders_jan1-jan31",
         "orders_jan_feb_mar orders_mar_apr_may",
-        "orders_nov-feb_2024 orders_jan-mar_2025",
-        "orders_2021-23 orders_2021-24",
         "orders_2024-25 orders_2025",
-        "orders_1-12 orders_1-6 orders_7-12",
-        "data_1-100 data_1-200",
         "orders_1.0 orders_1.1",
         "orders_250115a orders_250115b",
         "orders_v1 orders_v2",
@@ -477,6 +551,7 @@ final class ExportDirectoryTest extends DirectorySuite {
         "orders_Q1-25 orders_Q2-25 orders_Q1-26",
         "orders_2024_Q1-Q2 orders_2025_Q1-Q3",
         "orders_0-1000 orders_1000-2000",
+        "store_7_1-1000 store_8_1-1000 store_7_1001-2000",
         "orders_1-1000 orders_1001-2000 orders_2001-3000",
         "b2b_10 b2b_11",
         "orders_2025_26 orders_2025_27",

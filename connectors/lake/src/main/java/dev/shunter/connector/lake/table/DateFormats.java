@@ -15,42 +15,27 @@ import java.util.stream.Stream;
 
 /** Finds the files whose dates fit no common format, so that equal periods can look different. */
 final class DateFormats {
-  /** A part of a date, the compact dates, and seconds or milliseconds since 1970. */
+  /**
+   * A part of a date, the compact dates, and seconds or milliseconds since 1970. Dates of four or
+   * six digits have one format each, since the times of a series would fit several by chance.
+   */
   private static final List<Pattern> FORMATS =
       Stream.of(
               "\\d\\d",
-              "Y",
-              "YM",
-              "MY",
+              "Y|yM|My|MD|DM",
+              "YM|MY|yMD|DMy|MDy",
               "YMD",
               "DMY",
               "MDY",
               "YMD\\d\\d",
               "YMD\\d{4}",
               "YMD\\d{6}",
-              "yM",
-              "My",
-              "MD",
-              "DM",
-              "yMD",
-              "DMy",
-              "MDy",
               "1[4-9]\\d{8}",
               "1[4-9]\\d{11}")
           .map(DateFormats::compileFormat)
           .toList();
 
-  private static final Pattern DATE_WITH_CENTURY = compileFormat("Y(M(D\\d*)?)?|(M|DM|MD)Y");
-
   private DateFormats() {}
-
-  static boolean isDateWithCentury(String digits) {
-    return DATE_WITH_CENTURY.matcher(digits).matches();
-  }
-
-  static boolean isDate(String digits) {
-    return !findFormats(digits).isEmpty();
-  }
 
   /**
    * Returns two files that have dates of different formats at one index of their numbers, or no

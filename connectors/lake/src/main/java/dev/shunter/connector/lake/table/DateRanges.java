@@ -32,10 +32,10 @@ final class DateRanges {
   private static final Pattern YEAR_LAST_DATE =
       Pattern.compile("(?<!\\d)(\\d\\d?)([-_.])(\\d\\d?)\\2(%s)(?!\\d)".formatted(YEAR));
 
-  /** A word that may be a month, an optional day before it, and a year. */
+  /** One or two words that may be months, an optional day before them, and a year. */
   private static final Pattern WORD_DATE =
       Pattern.compile(
-          "(?:(?<!\\d)(?<day>\\d\\d?)[-_ ]?)?(?<month>%s)[-_ ]?(?<year>%s)(?!\\d)"
+          "(?:(?<!\\d)(?<day>\\d\\d?)[-_ ]?)?(?:(?<first>%1$s)\\D{1,4}?)?(?<last>%1$s)[-_ ]?(?<year>%2$s)(?!\\d)"
               .formatted("(?:" + FileStems.CALENDAR_WORD.pattern() + ")", YEAR));
 
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
@@ -68,7 +68,8 @@ final class DateRanges {
 
   /** Excludes most names at a fraction of the cost of {@link #normalizeDates}. */
   private static boolean canHoldRange(String name) {
-    return YEAR_START.matcher(name).results().count() > 1;
+    Matcher year = YEAR_START.matcher(name);
+    return year.find() && (year.find() || FileStems.CALENDAR_WORD.matcher(name).find());
   }
 
   /**
@@ -104,9 +105,15 @@ final class DateRanges {
   }
 
   private static String formatWordDate(MatchResult date) {
-    return "_"
-        + date.group("year")
-        + NameParts.padNumber(NameParts.formatCalendarWord(date.group("month")))
-        + NameParts.padNumber(date.group("day"));
+    String year = date.group("year");
+    String lastMonth = year + NameParts.padNumber(NameParts.formatCalendarWord(date.group("last")));
+    return date.group("first") == null
+        ? "_" + lastMonth + NameParts.padNumber(date.group("day"))
+        : "%s_%s%s_%s"
+            .formatted(
+                NameParts.padNumber(date.group("day")),
+                year,
+                NameParts.padNumber(NameParts.formatCalendarWord(date.group("first"))),
+                lastMonth);
   }
 }

@@ -176,7 +176,7 @@ final class FileConflicts {
         "their ranges of dates overlap, unless the second date is that of the export");
     rejectPair(NumberRanges.findOverlap(names), "their names may state overlapping ranges");
     // The bounds of ranges and a writer's two counters can have any values.
-    if (NumberRanges.findPairIntervals(names).isEmpty()) {
+    if (!NumberRanges.hasDisjointBounds(names)) {
       rejectPair(
           DateFormats.findMismatch(
               Maps.transformValues(

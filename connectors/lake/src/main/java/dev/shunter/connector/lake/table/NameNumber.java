@@ -59,8 +59,4 @@ record NameNumber(String digits, String gap, String label, boolean followsDay) {
   boolean isYear() {
     return NameParts.YEAR.matcher(digits).matches();
   }
-
-  boolean isPadded() {
-    return digits.length() > 1 && digits.charAt(0) == '0';
-  }
 }

@@ -138,11 +138,6 @@ final class NameParts {
     }
   }
 
-  /** Tests whether {@code word} labels a share or a version. */
-  static boolean isKnownLabel(String word) {
-    return SHARE_LABEL.matcher(word).matches() || VERSION_LABEL.matcher(word).matches();
-  }
-
   /** Returns the numbers and months in their order, without those of a default name with an id. */
   List<NameNumber> getNumbers() {
     return numbers;
@@ -176,7 +171,9 @@ final class NameParts {
     Range<String> range = Range.encloseAll(years);
     // A fiscal year, as in 2024-25.
     String nextYear = Integer.toString(Integer.parseInt(range.upperEndpoint()) + 1);
-    return otherNumbers.contains(nextYear.substring(2))
+    return numbers.size() == 2
+            && numbers.getLast().gap().equals("-")
+            && numbers.getLast().digits().equals(nextYear.substring(2))
         ? range.span(Range.singleton(nextYear))
         : range;
   }

@@ -8,10 +8,10 @@
 and a request that ends at its deadline raises 57014 instead.
 
 **Fix.** When a health check is silent for 1 s, the client closes its idle connections and sends the same listing on a new one. Its response proves the store alive.
-If it arrives before the check ends, the older requests that still have no response header are cancelled and repeated; a request's last attempt never is.
+If it arrives before the check ends, the older requests that still have no response header are cancelled and repeated, once each ([HIST1601](HIST1601-restarts-used-up-s3-attempts.md)).
 A timeout of 1 s for every request was rejected: it would repeat all requests to an overloaded store.
 
-**Cost.** A check that takes over 1 s adds one listing of one key, and closes the idle connections. If that listing overtakes the check, slow requests start again, at most twice each.
+**Cost.** A check that takes over 1 s adds one listing of one key, and closes the idle connections. If that listing overtakes the check, slow requests start again, at most once each.
 A response that is cut off silently in its body, or a dropped connection that no health check accompanies, still gets HV00N after 10 s; the README lists that limit.
 
 **Test.** `StoreFaultTest.replacesSilentlyDroppedConnections`. In the finder's script, all 40 queries now succeed.

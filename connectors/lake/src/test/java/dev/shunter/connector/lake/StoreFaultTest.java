@@ -81,6 +81,26 @@ final class StoreFaultTest extends MockS3Suite {
     assertThat(result.join()).containsExactly("1");
   }
 
+  /** HIST1601. The two errors follow the listing that restarts the query's request. */
+  @Test
+  void keepsTheRetriesOfARestartedRequest() {
+    Scan scan = createScan(connector, "t");
+    openIdleConnections(3);
+    var listingCount = new AtomicInteger();
+    server.setPageListener(
+        _ -> {
+          if (listingCount.incrementAndGet() == 1) {
+            server.failNextRequests(500, 500);
+          }
+        });
+    CompletableFuture<Void> droppedRequest = server.dropConnections();
+    var result =
+        CompletableFuture.supplyAsync(() -> readRows(connector, scan), Thread::startVirtualThread);
+    droppedRequest.join();
+    assertThatThrownBy(connector::checkHealth).isInstanceOf(BackendUnavailableException.class);
+    assertThat(result.join()).containsExactly("1");
+  }
+
   private void openIdleConnections(int connectionCount) {
     var requestCount = new AtomicInteger();
     var lastRequest = new CompletableFuture<Void>();

@@ -137,11 +137,14 @@ final class S3Client implements AutoCloseable {
 
   /**
    * Gets an object, or the bucket if {@code key} is empty. Retries lost connections, 429, 5xx and
-   * clock skew.
+   * clock skew. One restart by {@link #replaceDroppedConnections} is allowed, and counts as no
+   * attempt.
    */
   Response sendGet(
       String key, Map<String, String> parameters, Map<String, String> headers, ReadScope scope) {
-    for (int attempt = 1; ; attempt++) {
+    int attempt = 1;
+    boolean isRestarted = false;
+    while (true) {
       SignedRequest signedRequest =
           signedRequests.get(
               new Resource(key, Map.copyOf(parameters), resolveIdentity(), clockOffset),
@@ -155,7 +158,7 @@ final class S3Client implements AutoCloseable {
       request.setConfig(
           RequestConfig.custom().setResponseTimeout(timeoutMillis, TimeUnit.MILLISECONDS).build());
       PendingRequest pending = new PendingRequest(request, scope, new AtomicBoolean());
-      if (attempt < MAXIMUM_ATTEMPT_COUNT) {
+      if (!isRestarted) {
         pendingRequests.add(pending);
       }
       try {
@@ -173,6 +176,7 @@ final class S3Client implements AutoCloseable {
         LockSupport.parkNanos(RETRY_DELAY.toNanos() * attempt);
       } catch (UncheckedIOException e) {
         if (pending.isDropped.get()) {
+          isRestarted = true;
           continue;
         }
         // The idle connections probably ended with this one.
@@ -185,9 +189,12 @@ final class S3Client implements AutoCloseable {
         if (!pending.isDropped.get()) {
           throw e;
         }
+        isRestarted = true;
+        continue;
       } finally {
         pendingRequests.remove(pending);
       }
+      attempt++;
     }
   }
 

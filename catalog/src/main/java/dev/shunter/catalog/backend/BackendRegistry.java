@@ -190,12 +190,23 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     createdViews = source;
   }
 
-  /** Waits for a discovery of each reachable one of {@code names} whose tables are unknown. */
+  /**
+   * Waits for the first run of each reachable one of {@code names}. Then waits for a later run of
+   * those whose tables are still unknown, but only while all of {@code names} are available.
+   */
   public void waitForFirstDiscoveries(List<String> names) {
+    List<TableDiscovery> discoveries = names.stream().flatMap(this::findDiscovery).toList();
+    discoveries.forEach(
+        one -> waitInStatement(one.getFirstRunUntilOutage().exceptionally(_ -> null)));
+    CompletableFuture<?> results =
+        CompletableFuture.allOf(
+            discoveries.stream()
+                .map(TableDiscovery::requestFirstResult)
+                .toArray(CompletableFuture<?>[]::new));
     names.stream()
-        .flatMap(this::findDiscovery)
-        .forEach(
-            one -> waitInStatement(one.requestFirstResultUntilOutage().exceptionally(_ -> null)));
+        .flatMap(name -> Stream.ofNullable(backends.get(name)))
+        .forEach(managed -> managed.backend.failOnOutage(results));
+    waitInStatement(results.exceptionally(_ -> null));
   }
 
   public CatalogSnapshot getCatalog() {

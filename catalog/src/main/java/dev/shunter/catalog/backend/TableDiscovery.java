@@ -97,22 +97,25 @@ final class TableDiscovery implements AutoCloseable {
     return limitToOutage(requestRun());
   }
 
+  CompletableFuture<@Nullable Void> getFirstRunUntilOutage() {
+    return limitToOutage(firstRun);
+  }
+
   /**
    * Returns the completion of the first run, or of a later one if that has failed. A failure ends
    * the wait only if its run starts after this call, since an earlier run may have met an outage
-   * that is over. Fails with HV00N once the backend is unavailable.
+   * that is over.
    */
-  CompletableFuture<?> requestFirstResultUntilOutage() {
+  CompletableFuture<?> requestFirstResult() {
     if (firstResult.isDone()) {
       return firstResult;
     }
     CompletableFuture<?> laterRun = failureReason == null ? nextRun : requestRun();
-    return limitToOutage(CompletableFuture.anyOf(firstResult, laterRun));
+    return CompletableFuture.anyOf(firstResult, laterRun);
   }
 
-  private <T extends @Nullable Object> CompletableFuture<T> limitToOutage(
-      CompletableFuture<T> run) {
-    CompletableFuture<T> copy = run.copy();
+  private CompletableFuture<@Nullable Void> limitToOutage(CompletableFuture<@Nullable Void> run) {
+    CompletableFuture<@Nullable Void> copy = run.copy();
     backend.failOnOutage(copy);
     return copy;
   }

@@ -148,20 +148,45 @@ class BackendReloadTest {
     backend.isDown = true;
     try (TestNode node = new TestNode(directory, BASE_CONFIGURATION, backend);
         Connection connection = node.connect("admin")) {
-      assertThat(catchState(connection, "TABLE sales.orders")).isEqualTo("HV00N");
-      backend.discoveryStart = new CompletableFuture<>();
-      backend.isDown = false;
-      TestNode.waitUntil(
-          () ->
-              assertThat(
-                      catchState(connection, "SET statement_timeout = 500", "TABLE sales.orders"))
-                  .isEqualTo("57014"));
+      recoverWithBlockedDiscovery(backend, connection);
       runSql(connection, "RESET statement_timeout");
       backend.discoveryStart.completeOnTimeout(true, 1, TimeUnit.SECONDS);
       assertThat(runSql(connection, "TABLE sales.orders")).hasSize(MemoryBackend.ROW_COUNT);
     } finally {
       backend.discoveryStart.complete(true);
     }
+  }
+
+  /** HIST1600. The discovery of {@code sales} lasts until the end of the test. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1 FROM archive.orders WHERE note = 'sales'",
+        "SELECT 1 FROM archive.orders, sales.salaries",
+        "SELECT 1 FROM sales.salaries, archive.orders"
+      })
+  void refusesAQueryOfADeadBackendDuringAnotherDiscovery(String query) throws Exception {
+    MemoryBackend backend = new MemoryBackend();
+    backend.isDown = true;
+    String configuration = BASE_CONFIGURATION + "  archive: {type: memory, password: wrong}\n";
+    try (TestNode node = new TestNode(directory, configuration, backend);
+        Connection connection = node.connect("admin")) {
+      recoverWithBlockedDiscovery(backend, connection);
+      assertThat(catchState(connection, "SET statement_timeout = '4s'", query)).isEqualTo("HV00N");
+    } finally {
+      backend.discoveryStart.complete(true);
+    }
+  }
+
+  private static void recoverWithBlockedDiscovery(MemoryBackend backend, Connection connection)
+      throws Exception {
+    assertThat(catchState(connection, "TABLE sales.orders")).isEqualTo("HV00N");
+    backend.discoveryStart = new CompletableFuture<>();
+    backend.isDown = false;
+    TestNode.waitUntil(
+        () ->
+            assertThat(catchState(connection, "SET statement_timeout = 500", "TABLE sales.orders"))
+                .isEqualTo("57014"));
   }
 
   /** ADM15. */

@@ -296,7 +296,7 @@ final class ExportDirectoryTest extends DirectorySuite {
     }
   }
 
-  /** FILE1570 and FILE1575. The last file arrives while the table is served. */
+  /** FILE1570, FILE1575 and FILE1602. The last file arrives while the table is served. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -304,6 +304,8 @@ final class ExportDirectoryTest extends DirectorySuite {
         "dt=1/orders-0-0 dt=1/orders-0-1000 dt=2/orders-0-2000 dt=2/orders-0-3000",
         "depot_7_202511 depot_7_202512 depot_7_202513",
         "store_1001_2501 store_1001_2502",
+        "store_1_2025-01-01 store_7_2025-01-01 store_1001_2025-01-01",
+        "depot_10 depot_20 depot_1010",
         "orders_12-25 orders_01-26",
         "orders_Q4-25 orders_Q1-26",
         "orders_2025-26 orders_2025-27",

@@ -17,11 +17,12 @@ import java.util.stream.Stream;
 final class DateFormats {
   /**
    * A part of a date, the compact dates, and seconds or milliseconds since 1970. Dates of four or
-   * six digits have one format each, since the times of a series would fit several by chance.
+   * six digits have one format each, since the times of a series would fit several by chance. Ids
+   * of two digits can precede ids of four, so those two lengths conflict only for a year.
    */
   private static final List<Pattern> FORMATS =
       Stream.of(
-              "\\d\\d",
+              "\\d\\d|(?!Y)(yM|My|MD|DM)",
               "Y|yM|My|MD|DM",
               "YM|MY|yMD|DMy|MDy",
               "YMD",

@@ -12,3 +12,5 @@ Reproduced with a blocked link at the start: 47 errors in the 10.7 s after the h
 **Cost.** If the health checks succeed and every discovery fails, a query gets the reason only after the running discovery, a pause of up to 4 s and one more discovery. Catalog listings still do not wait.
 
 **Test.** `BackendReloadTest.delaysAQueryUntilTheDiscoveryAfterAnOutageAtTheStart`.
+
+**Partly open** since [HIST1600](HIST1600-refusal-waited-for-another-discovery.md). `BackendReloadTest.delaysAQueryWhoseTextContainsTheNameOfADeadBackend` is an expected failure.

@@ -13,6 +13,7 @@ import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.PlannerNode;
 import dev.shunter.server.TestNode;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -173,6 +174,26 @@ class BackendReloadTest {
         Connection connection = node.connect("admin")) {
       recoverWithBlockedDiscovery(backend, connection);
       assertThat(catchState(connection, "SET statement_timeout = '4s'", query)).isEqualTo("HV00N");
+    } finally {
+      backend.discoveryStart.complete(true);
+    }
+  }
+
+  /** The query names the dead backend only in a literal, so it should wait for {@code sales}. */
+  @Test
+  @KnownBug(id = "HIST1590", symptom = "(?s)the outcome during the discovery.*HV00N")
+  void delaysAQueryWhoseTextContainsTheNameOfADeadBackend() throws Exception {
+    MemoryBackend backend = new MemoryBackend();
+    backend.isDown = true;
+    String configuration = BASE_CONFIGURATION + "  archive: {type: memory, password: wrong}\n";
+    try (TestNode node = new TestNode(directory, configuration, backend);
+        Connection connection = node.connect("admin")) {
+      recoverWithBlockedDiscovery(backend, connection);
+      assertThat(
+              catchState(
+                  connection, "SET statement_timeout = '4s'", "SELECT 'archive' FROM sales.orders"))
+          .as("the outcome during the discovery")
+          .isEqualTo("57014");
     } finally {
       backend.discoveryStart.complete(true);
     }

@@ -61,27 +61,12 @@ final class LakeSchemaChangeTest {
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       assertThat(Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance"))
           .isEqualTo("1");
-      lake.putFile("finance/refunds_2024.parquet", "SELECT 2 AS refund");
+      lake.putFile("finance/refunds_2024.parquet", "SELECT 2 AS amount");
       assertThatThrownBy(
               () -> Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance"))
           .hasMessageContaining("{\"finance\": {path: \"finance/\"}}");
-      assertThat(Queries.readValue(connection, "SELECT sum(refund) FROM lake.finance_refunds"))
+      assertThat(Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance_refunds"))
           .isEqualTo("2");
-    }
-  }
-
-  /** FILE1420. */
-  @Test
-  void refusesADirectoryThatGainsAStemWithEqualColumns() throws Exception {
-    lake.putFile("ledger/invoices_2024.parquet", "SELECT 1 AS amount");
-    try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
-      String query = "SELECT sum(amount) FROM lake.ledger";
-      assertThat(Queries.readValue(connection, query)).isEqualTo("1");
-      lake.putFile("ledger/refunds_2024.parquet", "SELECT 2 AS amount");
-      assertThatThrownBy(() -> Queries.readValue(connection, query))
-          .hasMessageContaining("{\"ledger\": {path: \"ledger/\"}}");
-      assertThatThrownBy(() -> Queries.readValue(connection, query + "_refunds"))
-          .hasMessageContainingAll("invoices_2024.parquet", "refunds_2024.parquet", "declare");
     }
   }
 

@@ -130,7 +130,6 @@ final class FileNamingTest extends DirectorySuite {
     assertThat(readValues("t_events_archive")).containsExactly("1");
   }
 
-  /** FILE1420. */
   @ParameterizedTest
   @CsvSource({
     "ordersUUID.parquet returnUUID.parquet orders_2.parquet, t_orders, t_return",
@@ -138,18 +137,24 @@ final class FileNamingTest extends DirectorySuite {
     "invoices_1.parquet refunds_1.parquet invoices_2.parquet, t_invoices, t_refunds",
     "train-00000-of-00002.parquet test-00000-of-00001.parquet train-00001-of-00002.parquet, t_train, t_test",
     "2024/01/ap.parquet 2024/01/ar.parquet 2024/02/ap.parquet, t_ap, t_ar",
-    "day=2/orders.parquet day=2/returns.parquet day=3/orders.parquet, t_orders, t_returns",
+    "day=2/orders.parquet day=2/returns.parquet day=3/orders.parquet, t_orders, t_returns"
+  })
+  void servesEachStemAsATable(String paths, String firstName, String secondName) throws Exception {
+    writeFiles(paths);
+    assertTwoTables(firstName, secondName);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "b2b_2024.parquet b2c_2024.parquet b2b_2025.parquet, t_b2b, t_b2c",
     "plan_a_2.parquet plan_b.parquet plan_a_1.parquet, t_plan_a, t_plan_b",
     "part_2.parquet decade.parquet part_1.parquet, t_part, t_decade"
   })
-  void servesStemsOnlyIfTheirColumnsDiffer(String paths, String firstName, String secondName)
+  void servesRelatedStemsOnlyIfTheirColumnsDiffer(String paths, String firstName, String secondName)
       throws Exception {
     writeFiles(paths);
     assertThat(listTableNames(RelationFilter.ALL)).isEmpty();
-    writeQuery(
-        directory.resolve("t/" + paths.replace("UUID", UUID_TEXT).split(" ", -1)[1]),
-        "SELECT 1 AS w");
+    writeQuery(directory.resolve("t/" + paths.split(" ", -1)[1]), "SELECT 1 AS w");
     assertTwoTables(firstName, secondName);
   }
 
@@ -181,12 +186,12 @@ final class FileNamingTest extends DirectorySuite {
   void noticesAChangeOfStemsWithoutADiscovery() throws Exception {
     writeFiles("invoices_1.parquet");
     Scan directoryScan = createScan(connector, "t");
-    writeQuery(directory.resolve("t/refunds_1.parquet"), "SELECT 1 AS w");
+    writeFiles("refunds_1.parquet");
     assertThatThrownBy(() -> readRows(connector, directoryScan))
         .hasMessageContaining("t/refunds_1.parquet");
 
     Scan stemScan = createScan(connector, "t_refunds");
-    writeQuery(directory.resolve("t/refunds_2.parquet"), "SELECT 2 AS w");
+    writeFiles("refunds_2.parquet");
     assertThat(readRows(connector, stemScan)).hasSize(2);
     Files.delete(directory.resolve("t/refunds_1.parquet"));
     Files.delete(directory.resolve("t/refunds_2.parquet"));

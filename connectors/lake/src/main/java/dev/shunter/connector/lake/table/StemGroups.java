@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.connector.lake.table.FileSummaries.Summary;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +33,14 @@ final class StemGroups {
     private final List<StoredObject> unreadableObjects = new ArrayList<>();
     private final Set<Set<String>> columnSets = new HashSet<>();
 
+    /** Each file's directory, followed by its {@link NameParts#getPosition} and ids. */
+    private final Set<List<String>> positions = new HashSet<>();
+
+    /**
+     * The positions that have a number or a subdirectory, and their prefixes that have a number.
+     */
+    private final Set<List<String>> outerPositions = new HashSet<>();
+
     private boolean hasDefaultName;
 
     Group(String stem) {
@@ -50,6 +59,17 @@ final class StemGroups {
         unreadableObjects.add(file.object());
       }
       hasDefaultName |= FileStems.hasStem(directory, file, "");
+      String path = file.object().path();
+      String parent = path.substring(0, path.lastIndexOf('/') + 1);
+      List<String> position = new ArrayList<>(List.of(parent));
+      NameParts name = new NameParts(file, parent, null, true);
+      position.addAll(name.getPosition());
+      position.addAll(name.getIds());
+      positions.add(position);
+      int minimumLength = parent.equals(directory) ? 2 : Math.min(2, position.size());
+      for (int length = minimumLength; length <= position.size(); length++) {
+        outerPositions.add(position.subList(0, length));
+      }
     }
 
     /** A default name identifies no dataset, so it is related to every name. */
@@ -71,11 +91,15 @@ final class StemGroups {
 
     /**
      * Related names need only most columns in common. Unrelated names, such as those of regions,
-     * need columns that agree as those of one table do.
+     * need columns that agree as those of one table do, and are two datasets if both have a file
+     * for one period.
      */
     boolean mayShareDataset(Group other) {
       if (!hasRelatedName(other)) {
-        return !isDatabaseExport && matchesColumns(other, StemGroups::hasAgreeingColumns);
+        return !isDatabaseExport
+            && Collections.disjoint(positions, other.outerPositions)
+            && Collections.disjoint(outerPositions, other.positions)
+            && matchesColumns(other, StemGroups::hasAgreeingColumns);
       }
       return (letters.equals(other.letters) && !other.columnSets.isEmpty())
           || matchesColumns(other, StemGroups::sharesMostColumns);

@@ -1,6 +1,6 @@
 # HIST31: a new cluster refused queries, and left some without a response
 
-**Found by** `bench faults` with the command of [the results](../../docs/promises.md#results), once its check required a fault for 53000.
+**Found by** `bench faults` with the command of [the results](../earlier-promise-results.md), once its check required a fault for 53000.
 
 **Symptom.** In the warm-up, without a fault, 1,043 to 4,978 queries got 53000 in four of five runs. In about half of all runs, those of 98c91eca
 included, up to 13 queries got no response within 60 s.

@@ -1,6 +1,6 @@
 # HIST53: 53000 for seconds after the planners have recovered (open)
 
-**Found by** `bench faults` with the command of [the results](../../docs/promises.md#results).
+**Found by** `bench faults` with the command of [the results](../earlier-promise-results.md).
 
 **Symptom.** 303 queries got 53000 within seconds after a planner's return had ended a fault. That run's history was not kept.
 

@@ -5,7 +5,7 @@
 **Symptom.** 40 of 195,797 and 353 of 273,273 runs exceeded the bound, all by waiting. 3 of the simulation's 96 cases fail with 16 seeds.
 
 **Removed causes.** [Neo4j's repeats](HIST7-neo4j-reads-wait-beside-writes.md), [stalled operators](KC1-stalled-operator-takes-its-backend-down.md)
-and [locked tables](HIST5-locked-table-stalls-other-tables.md). [The results](../../docs/promises.md#results) have the latest run.
+and [locked tables](HIST5-locked-table-stalls-other-tables.md). [The results](../earlier-promise-results.md) have the latest run.
 
 **Why no design bounds every run.**
 

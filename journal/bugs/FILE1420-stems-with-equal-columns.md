@@ -9,6 +9,8 @@ and `t_orders` lacked the rows of `late.parquet` or of `backfill_2025_02.parquet
 DuckDB's `EXPORT DATABASE` writes one file per table, so its `schema.sql` and `load.sql` settle the question.
 
 **Cost.** `train` beside `test`, and files named after tickers, need a declaration if their columns agree. Earlier releases serve them.
+Independent testing of 436 name sets found no new wrong total, and two more such refusals, which the manual now lists: `2025Q1/orders` beside `2025Q1/refunds` (FILE1640), and `orders_2025_01` beside `refunds_202501` with one more column (FILE1641).
+They are kept, since other names with agreeing columns are ambiguous, and the error prints the declaration.
 
 **Open; a wider fix was undone.** Commit 3ea51705 also refused stems that both have a file for one period, such as `north_2025` and `south_2025`. But `orders_2025` beside `refunds_2025` has the same form, the manual served it as two tables,
 and the cases of USER401, USER403 and USER406 rely on that. No name or column tells the two situations apart.

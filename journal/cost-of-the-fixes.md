@@ -49,6 +49,21 @@ A build shortly before `395a5160` [hashes fewer parts, with several threads](bug
 
 No query failed, in the warm-up either, and no checked answer was wrong. The runs had `--check-timeout 130`.
 
+Three alternating runs of `b013933a`, on a contended host, had p50 69 ms (61 to 1,217) and p99 1,669 (1,562 to 6,639), against 46 (33 to 98) and 1,374 (640 to 2,868).
+
+`28262a51` has all fixes but two of lake names, and computes a part's digests on one thread again. It never alternated with `b013933a`, so these runs cannot tell whether that, another fix or the host made it slower.
+
+| Run | Commit | p50, ms | p99 | Rows read per query | CPU per query, ms | Of that, MongoDB | ClickHouse | S3 | Planners | Undecided answers | Wait for the host's CPUs, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 95c7bc85 | 145 | 2,742 | 854 | 21.4 | 5.8 | 3.1 | 0.8 | 8.7 | 0 | 157 |
+| 2 | 28262a51 | 490 | 6,147 | 2,019 | 24.4 | 5.3 | 6.6 | 1.7 | 8.0 | 0 | 98 |
+| 3 | 95c7bc85 | 27 | 408 | 158 | 16.3 | 2.9 | 4.3 | 1.3 | 6.1 | 0 | 7 |
+| 4 | 28262a51 | 126 | 3,613 | 1,282 | 23.4 | 5.1 | 6.2 | 1.8 | 7.4 | 45 | 477 |
+| 5 | 95c7bc85 | 48 | 1,098 | 2,698 | 21.5 | 4.9 | 6.2 | 1.1 | 7.3 | 0 | 40 |
+| 6 | 28262a51 | 1,092 | 6,595 | 973 | 24.2 | 5.3 | 6.6 | 1.9 | 7.9 | 0 | 44 |
+
+No query failed, and no checked answer was wrong. The runs had `--check-timeout 240`.
+
 ## The figures that this replaces
 
 | Dispatch mix | First run, commit `cad4bbc5` | Commit `165b13d7` | `38670cd3`, run alternately |

@@ -14,6 +14,7 @@ import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.engine.probe.ResultSizeCheck;
 import dev.shunter.engine.report.QueryLog;
 import dev.shunter.engine.report.QueryProgress;
+import dev.shunter.engine.report.QueryTimes;
 import dev.shunter.engine.run.RunOutcome;
 import dev.shunter.model.Model;
 import dev.shunter.model.Observation;
@@ -49,16 +50,9 @@ final class QueryLifecycle {
   private final EngineServices services;
   private final RequestSource requests;
   private final StatementTicket<Model> ticket;
-  private final long startNanos = System.nanoTime();
+  private final QueryTimes times;
   private final QueryAdmission admission;
   private VersionedModel<Model> model;
-
-  /** The phases are contiguous, so that a delay of this thread is part of one of them. */
-  private long phaseStartNanos = startNanos;
-
-  private long planningNanos;
-  private long executionNanos;
-  private long durabilityNanos;
 
   /** The runs of all requests so far, which a further request discards. */
   private DiscardedRuns finishedRuns = DiscardedRuns.NONE;
@@ -68,6 +62,7 @@ final class QueryLifecycle {
   QueryLifecycle(EngineServices services, RequestSource requests) {
     this.services = services;
     this.requests = requests;
+    times = requests.getProgress().getTimes();
     admission = new QueryAdmission(requests.getQueueTimeout().toNanos());
     ticket = services.cluster().beginStatement();
     model = services.cluster().getCurrentModel();
@@ -96,7 +91,7 @@ final class QueryLifecycle {
     services.probes().markUsed(decision.subject().query().tables());
     ResultSizeCheck.refuseIfKnownTooLarge(
         decision.subject(), services.runner().getResultByteLimit());
-    planningNanos += finishPhase();
+    times.finishPlanning();
     RunOutcome outcome =
         services
             .queries()
@@ -108,12 +103,12 @@ final class QueryLifecycle {
                   attempt.setPinnedSnapshots(request.pinnedSnapshots());
                   requests.getProgress().startAttempt(attempt);
                 });
-    executionNanos += finishPhase() - outcome.trace().getConnectionWaitNanos();
+    times.finishExecution(outcome.trace().getConnectionWaitNanos());
     discardedRuns = finishedRuns.addRuns(outcome.trace().getDiscardedRuns());
     finishedRuns = discardedRuns.addRun(outcome.trace().getLastRun());
     if (outcome.failure() instanceof SqlException error) {
       verifyAccessAfter(error);
-      durabilityNanos += finishPhase();
+      times.finishMajorityWait();
       logQuery(request, decision, outcome, null, error.getState());
     }
     return commitResult(request, decision, outcome);
@@ -127,7 +122,7 @@ final class QueryLifecycle {
     byte[] record =
         ObservationCodec.encodeObservation(observation, services.cluster().getWriteFormat());
     CommitResult<Model> commit = confirmRun(rows, () -> ticket.commit(record));
-    durabilityNanos += finishPhase();
+    times.finishMajorityWait();
     PhysicalPlan plan = outcome.sequence().getStep().plan();
     boolean wasValid = isValidPlan(decision, plan);
     model = commit.model();
@@ -140,13 +135,6 @@ final class QueryLifecycle {
         new QueryResult(rows, model.version(), commit.recordId(), outcome.trace().getSnapshotIds()),
         decision,
         outcome.trace());
-  }
-
-  /** Starts the next phase, and returns the duration of the previous one. */
-  private long finishPhase() {
-    long previousStartNanos = phaseStartNanos;
-    phaseStartNanos = System.nanoTime();
-    return phaseStartNanos - previousStartNanos;
   }
 
   /** Tests whether the model permits a plan, which decides whether its version may be reported. */
@@ -233,10 +221,10 @@ final class QueryLifecycle {
                 : decision.reason().name().toLowerCase(Locale.ROOT),
             model.version(),
             observationId,
-            phaseStartNanos - startNanos,
-            planningNanos,
-            executionNanos,
-            durabilityNanos,
+            times.getElapsedNanos(),
+            times.getPlanningNanos(),
+            times.getExecutionNanos(),
+            times.getMajorityNanos(),
             outcome.rows() == null ? 0 : outcome.rows().getRowCount(),
             error,
             discardedRuns,

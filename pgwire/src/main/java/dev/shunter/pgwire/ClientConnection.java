@@ -27,6 +27,12 @@ public interface ClientConnection {
   /** Sends a NoticeResponse of severity WARNING. */
   void sendWarning(SqlState state, String message);
 
+  /**
+   * Returns the {@link System#nanoTime} from which the client has waited for the current statement:
+   * that of the first byte of its first message, or the end of the statement before it.
+   */
+  long getArrivalNanos();
+
   /** Cancels the running statement, if there is one. May be called from any thread. */
   void cancelStatement();
 

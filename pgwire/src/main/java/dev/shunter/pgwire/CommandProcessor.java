@@ -25,6 +25,9 @@ final class CommandProcessor {
 
   private static final String VALID_MESSAGE_TYPES = "QPBDECHSFXdcf";
 
+  /** These messages cause no reply by themselves, so they belong to the following statement. */
+  private static final String PREPARING_MESSAGE_TYPES = "PBDC";
+
   private final Connection connection;
   private final Session session;
   private final StatementRegistry registry;
@@ -41,6 +44,7 @@ final class CommandProcessor {
   private boolean isSkippingToSync;
   private boolean hasRequestFailed;
   private boolean isOutsideTransaction;
+  private boolean isBetweenStatements = true;
 
   CommandProcessor(
       Connection connection, Session session, MessageReader reader, MessageWriter writer) {
@@ -81,7 +85,12 @@ final class CommandProcessor {
     if (isBlocking) {
       connection.markWaiting(isOutsideTransaction);
     }
+    if (isBetweenStatements) {
+      reader.waitForMessage();
+      connection.markArrival();
+    }
     Message message = reader.readMessage(messageByteLimit);
+    isBetweenStatements = PREPARING_MESSAGE_TYPES.indexOf(message.getType()) < 0;
     connection.markProcessing();
     isOutsideTransaction = false;
     connection.throwIfTerminated();
@@ -195,6 +204,7 @@ final class CommandProcessor {
         connection.endStatement();
         statement.close();
       }
+      connection.markArrival();
     }
   }
 

@@ -46,6 +46,7 @@ final class Connection implements ClientConnection {
   private final Map<String, String> reportedParameters = new HashMap<>(DEFAULT_PARAMETERS);
   private final Map<String, String> pendingParameters = new LinkedHashMap<>(DEFAULT_PARAMETERS);
   private Map<String, String> startupParameters = Map.of();
+  private long arrivalNanos;
 
   // Guarded by this.
   private long closeDeadlineNanos;
@@ -161,6 +162,15 @@ final class Connection implements ClientConnection {
   @Override
   public void sendWarning(SqlState state, String message) {
     ErrorMessages.write(writer, ErrorMessages.Severity.WARNING, new SqlException(state, message));
+  }
+
+  @Override
+  public long getArrivalNanos() {
+    return arrivalNanos;
+  }
+
+  void markArrival() {
+    arrivalNanos = System.nanoTime();
   }
 
   @Override

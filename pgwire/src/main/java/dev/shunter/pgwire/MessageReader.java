@@ -57,6 +57,11 @@ final class MessageReader {
     return position < limit;
   }
 
+  /** Blocks until the first byte of the next message has arrived. */
+  void waitForMessage() throws IOException {
+    requireBytes(1);
+  }
+
   /** Reads a message that has no type byte. */
   Message readStartupMessage(int byteLimit) throws IOException {
     return readBody(0, byteLimit);

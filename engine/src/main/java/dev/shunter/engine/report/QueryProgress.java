@@ -34,12 +34,22 @@ public final class QueryProgress {
       int statementCount,
       long receivedRows) {}
 
-  private final long startNanos = System.nanoTime();
+  private final long arrivalNanos;
+  private final QueryTimes times;
   private volatile Phase phase = Phase.PLANNING;
   private volatile boolean isPlanVisible = true;
   private volatile List<Table> tables = List.of();
   private volatile @Nullable Attempt attempt;
   private volatile QueryLog.@Nullable Entry logEntry;
+
+  public QueryProgress(long arrivalNanos) {
+    this.arrivalNanos = arrivalNanos;
+    times = new QueryTimes(arrivalNanos);
+  }
+
+  public QueryTimes getTimes() {
+    return times;
+  }
 
   /** Records that the statement's user may not learn about its plan. */
   public void hidePlan() {
@@ -51,7 +61,7 @@ public final class QueryProgress {
   }
 
   public long getAgeNanos() {
-    return System.nanoTime() - startNanos;
+    return System.nanoTime() - arrivalNanos;
   }
 
   public void setPhase(Phase newPhase) {

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A row of {@code shunter.queries}: one recent execution or experiment of a node.
  *
  * @param reason why the plan ran: predicted, best_known, fallback, experiment or forced
- * @param elapsedMs the time in the engine, from planning to the durable observation. Only waits for
- *     connections are outside {@code planningMs}, {@code executionMs} and {@code durabilityMs}
+ * @param elapsedMs the time from the request's first byte to the durable observation. Only waits
+ *     for connections are outside {@code planningMs}, {@code executionMs} and {@code durabilityMs}
  * @param executionMs the part of it spent running plans, without waits for connections
  * @param bestKnownMs the expected execution time of the class's best-known plan, if there was one
  * @param replanCount how often the plan was changed while the query ran

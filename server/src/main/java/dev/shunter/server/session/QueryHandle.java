@@ -15,6 +15,7 @@ import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.engine.QueryResult;
+import dev.shunter.engine.report.QueryTimes;
 import dev.shunter.pgwire.ResultColumn;
 import dev.shunter.pgwire.ResultTypeChangedException;
 import dev.shunter.pgwire.StatementResult;
@@ -112,7 +113,10 @@ final class QueryHandle {
 
   StatementResult.Rows execute(List<@Nullable Object> parameters, CancellationToken cancellation) {
     // A run under revoked grants would reveal rows through its time, counters and errors.
+    QueryTimes times = session.getRecorder().progress.getTimes();
+    times.finishPlanning();
     session.analysis.updateViews();
+    times.finishMajorityWait();
     wasExecuted = true;
     long startNanos = System.nanoTime();
     long viewRevision = session.getViewRevision();

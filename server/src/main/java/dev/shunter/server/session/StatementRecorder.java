@@ -13,13 +13,12 @@ import org.slf4j.LoggerFactory;
 final class StatementRecorder {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatementRecorder.class);
 
-  final QueryProgress progress = new QueryProgress();
+  final QueryProgress progress;
 
   private final ClientSession session;
   private final SessionManager manager;
   private final String text;
   private final boolean isQuery;
-  private final long startNanos = System.nanoTime();
   private volatile boolean hasStartRecord;
   private @Nullable String preparedText;
   private @Nullable String observationId;
@@ -30,6 +29,7 @@ final class StatementRecorder {
     this.manager = manager;
     this.text = text;
     this.isQuery = isQuery;
+    progress = new QueryProgress(session.connection.getArrivalNanos());
   }
 
   void setPreparedText(String newText) {
@@ -121,7 +121,7 @@ final class StatementRecorder {
         preparedText,
         isFinished,
         isQuery,
-        System.nanoTime() - startNanos,
+        progress.getAgeNanos(),
         rowCount,
         error == null ? null : error.getState(),
         observationId);

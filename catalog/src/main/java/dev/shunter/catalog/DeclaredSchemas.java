@@ -3,6 +3,7 @@ package dev.shunter.catalog;
 import dev.shunter.catalog.store.CatalogSection;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.catalog.store.CatalogTransaction;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.core.catalog.View;
 import java.util.Collection;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.stream.Collectors;
 public record DeclaredSchemas(CatalogStore store) {
   /** Each value repeats its key, because the limit counts only values. */
   private static final CatalogSection<String> SECTION =
-      new CatalogSection<>("declared schemas", String.class, 8 << 20);
+      new CatalogSection<>("declared schemas", String.class, 8 << 20, Protocol.CATALOG);
 
   /** Returns a map that stays the same instance until it changes. */
   public Map<String, String> getEntries() {

@@ -10,11 +10,11 @@ public interface DefinitionStore {
   /** Returns the definitions of this node's current version, without locking or I/O. */
   Definitions getDefinitions();
 
-  /** Returns false while a member may run release 0.1.0, which cannot read a change. */
-  boolean isWritable();
-
-  /** Returns false while a member may run a release that decodes every value as a view. */
-  boolean acceptsPrefixedKeys();
+  /**
+   * Returns whether every member reads {@code protocol}, without locking or I/O. It can be false
+   * before this node has first reached a majority.
+   */
+  boolean supportsProtocol(Protocol protocol);
 
   /**
    * Applies {@code changes} unless {@code baseRevision} is outdated. Afterwards every reachable

@@ -13,6 +13,7 @@ import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.store.CatalogSection;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.catalog.store.CatalogTransaction;
+import dev.shunter.cluster.Protocol;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,31 +36,31 @@ record AccountCatalog(
     @Nullable EntryDigests importedFile) {
 
   static final CatalogSection<Account> ACCOUNTS =
-      new CatalogSection<>("accounts", Account.class, 8 << 20);
+      new CatalogSection<>("accounts", Account.class, 8 << 20, Protocol.CATALOG);
   static final CatalogSection<RoleEntry> ROLES =
-      new CatalogSection<>("roles", RoleEntry.class, 8 << 20);
+      new CatalogSection<>("roles", RoleEntry.class, 8 << 20, Protocol.CATALOG);
   static final CatalogSection<LdapAccount> LDAP_ACCOUNTS =
-      new CatalogSection<>("ldap_accounts", LdapAccount.class, 8 << 20);
+      new CatalogSection<>("ldap_accounts", LdapAccount.class, 8 << 20, Protocol.CATALOG);
   static final CatalogSection<Adoption> ADOPTIONS =
-      new CatalogSection<>("adoptions", Adoption.class, 8 << 20);
+      new CatalogSection<>("adoptions", Adoption.class, 8 << 20, Protocol.CATALOG);
   static final CatalogSection<EntryDigests> IMPORTS =
-      new CatalogSection<>("imports", EntryDigests.class, 8 << 20);
+      new CatalogSection<>("imports", EntryDigests.class, 8 << 20, Protocol.CATALOG);
   static final String IMPORT_KEY = "users_file";
 
   /** The modification times of the last imported files; see {@link ImportTimeCheck}. */
   static final CatalogSection<Instant> IMPORT_TIMES =
-      new CatalogSection<>("import_times", Instant.class, 1 << 10);
+      new CatalogSection<>("import_times", Instant.class, 1 << 10, Protocol.CATALOG);
 
   /** The names of removed accounts that a users file may still have, by account id. */
   static final CatalogSection<String> REMOVED_ACCOUNTS =
-      new CatalogSection<>("removed_accounts", String.class, 8 << 20);
+      new CatalogSection<>("removed_accounts", String.class, 8 << 20, Protocol.CATALOG);
 
   /**
    * Has the {@link EntryDigests} label of each role and each existing user that a command has
    * changed since the latest import, even if another command has restored its value.
    */
   static final CatalogSection<Boolean> CHANGED_ENTRIES =
-      new CatalogSection<>("changed_entries", Boolean.class, 8 << 20);
+      new CatalogSection<>("changed_entries", Boolean.class, 8 << 20, Protocol.CATALOG);
 
   /**
    * Is among the {@link #CHANGED_ENTRIES} if every member has recorded them since the latest

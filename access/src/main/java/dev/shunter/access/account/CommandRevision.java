@@ -3,6 +3,7 @@ package dev.shunter.access.account;
 import dev.shunter.catalog.store.CatalogSection;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.catalog.store.CatalogTransaction;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.util.Map;
@@ -22,7 +23,7 @@ record CommandRevision(@Nullable String baseRevision) {
   static final String UNKNOWN = "";
 
   private static final CatalogSection<String> SECTION =
-      new CatalogSection<>("command_revisions", String.class, 1 << 10);
+      new CatalogSection<>("command_revisions", String.class, 1 << 10, Protocol.CATALOG);
   private static final String KEY = "accounts";
 
   /** {@code baseRevision} is not {@link #currentRevision}, and nothing has changed. */

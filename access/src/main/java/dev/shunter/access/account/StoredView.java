@@ -3,6 +3,7 @@ package dev.shunter.access.account;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.store.CatalogSection;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.core.catalog.View;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -27,7 +28,7 @@ public record StoredView(
     int formatVersion) {
 
   public static final CatalogSection<StoredView> SECTION =
-      new CatalogSection<>(CatalogSection.VIEWS_NAME, StoredView.class, 8 << 20);
+      new CatalogSection<>(CatalogSection.VIEWS_NAME, StoredView.class, 8 << 20, Protocol.VIEWS);
 
   private static final int FORMAT_VERSION = 1;
 

@@ -2,6 +2,7 @@ package dev.shunter.catalog.backend;
 
 import dev.shunter.catalog.store.CatalogSection;
 import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.FactRecordingConnector;
 import dev.shunter.core.error.SqlException;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 final class BackendFacts implements FactRecordingConnector.Facts {
   /** Each value repeats its key, because the limit counts only values. */
   private static final CatalogSection<String> SECTION =
-      new CatalogSection<>("backend facts", String.class, 8 << 20);
+      new CatalogSection<>("backend facts", String.class, 8 << 20, Protocol.CATALOG);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BackendFacts.class);
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);

@@ -2,6 +2,7 @@ package dev.shunter.catalog.backend;
 
 import dev.shunter.catalog.store.CatalogSection;
 import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
@@ -23,7 +24,7 @@ public record CatalogPrimaryStore(
     CatalogStore catalog, String backendName, BooleanSupplier hasRecovered)
     implements PrimaryStore {
   private static final CatalogSection<Entry> SECTION =
-      new CatalogSection<>("primaries", Entry.class, 1 << 20);
+      new CatalogSection<>("primaries", Entry.class, 1 << 20, Protocol.CATALOG);
 
   private static final int MAXIMUM_DISMISSED_COUNT = 16;
 

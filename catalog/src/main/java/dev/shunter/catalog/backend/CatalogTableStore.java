@@ -2,6 +2,7 @@ package dev.shunter.catalog.backend;
 
 import dev.shunter.catalog.store.CatalogSection;
 import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.core.inference.InferredTable;
 import dev.shunter.core.inference.InferredTableStore;
 import java.util.Collections;
@@ -14,7 +15,7 @@ import java.util.function.UnaryOperator;
 /** The entries of one backend's inferred tables in the replicated catalog. Thread-safe. */
 final class CatalogTableStore implements InferredTableStore {
   static final CatalogSection<InferredTable> SECTION =
-      new CatalogSection<>("inferred tables", InferredTable.class, 32 << 20);
+      new CatalogSection<>("inferred tables", InferredTable.class, 32 << 20, Protocol.CATALOG);
 
   /** The backend's {@code tables} among all {@code entries} of the section. */
   private record Selection(Map<String, InferredTable> entries, Map<String, InferredTable> tables) {}

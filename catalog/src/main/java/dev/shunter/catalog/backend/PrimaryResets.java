@@ -1,6 +1,7 @@
 package dev.shunter.catalog.backend;
 
 import dev.shunter.cluster.ClusterNode;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
 import dev.shunter.peers.ClusterCall;
 import java.util.List;
@@ -38,7 +39,7 @@ public final class PrimaryResets {
    * As {@link BackendRegistry#resetPrimary}, with a warning for each peer that keeps its record.
    */
   public String resetPrimary(String backendName, Consumer<String> warningListener) {
-    boolean isRecordShared = cluster.getDefinitionStore().acceptsPrefixedKeys();
+    boolean isRecordShared = cluster.getDefinitionStore().supportsProtocol(Protocol.CATALOG);
     String host = backends.resetPrimary(backendName);
     if (!isRecordShared) {
       List<Confirmation> confirmations =

@@ -3,6 +3,7 @@ package dev.shunter.catalog.store;
 import dev.shunter.cluster.DefinitionStore;
 import dev.shunter.cluster.Definitions;
 import dev.shunter.cluster.NoQuorumException;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.util.Map;
@@ -36,15 +37,26 @@ public final class CatalogStore {
    * this planner has first reached a majority.
    */
   public boolean isWritable(CatalogSection<?> section) {
-    return section.isPrefixed() ? definitions.acceptsPrefixedKeys() : definitions.isWritable();
+    return supportsProtocol(section.protocol());
   }
 
+  /** Returns whether every planner reads {@code protocol}. See {@link #isWritable}. */
+  public boolean supportsProtocol(Protocol protocol) {
+    return definitions.supportsProtocol(protocol);
+  }
+
+  /** Lets a statement fail before its work. {@link #commitChanges} makes the same check. */
   public void requireWritable(CatalogSection<?> section) {
-    if (!isWritable(section)) {
+    requireFeature(new CatalogFeature(section.name(), section.protocol()));
+  }
+
+  /** Lets a statement fail before its work. {@link #commitChanges} checks each stored value. */
+  public void requireFeature(CatalogFeature feature) {
+    if (!supportsProtocol(feature.protocol())) {
       throw new SqlException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
               "cannot store %s while a planner of the cluster runs an earlier release"
-                  .formatted(section.name()))
+                  .formatted(feature.name()))
           .withHint("Upgrade every planner.");
     }
   }

@@ -30,6 +30,9 @@ public final class CatalogTransaction {
   }
 
   public <V> void putEntry(CatalogSection<V> section, String key, V value) {
+    if (value instanceof ExtendedEntry entry) {
+      entry.listFeatures().forEach(store::requireFeature);
+    }
     changes.computeIfAbsent(section, _ -> new HashMap<>()).put(key, Json.encodeValue(value));
   }
 

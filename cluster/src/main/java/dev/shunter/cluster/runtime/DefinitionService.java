@@ -3,6 +3,7 @@ package dev.shunter.cluster.runtime;
 import dev.shunter.cluster.DefinitionStore;
 import dev.shunter.cluster.Definitions;
 import dev.shunter.cluster.NoQuorumException;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.cluster.protocol.Replica;
 import dev.shunter.cluster.state.Codec;
 import dev.shunter.cluster.state.Command;
@@ -91,18 +92,13 @@ public final class DefinitionService implements DefinitionStore {
   }
 
   @Override
-  public boolean isWritable() {
-    return !getReplica().getActiveState().control().formats().isOldestProtocol();
-  }
-
-  @Override
-  public boolean acceptsPrefixedKeys() {
-    return getReplica().getActiveState().control().formats().hasCatalogProtocol();
+  public boolean supportsProtocol(Protocol protocol) {
+    return getReplica().getActiveState().control().formats().supportsProtocol(protocol);
   }
 
   @Override
   public boolean changeDefinitions(long baseRevision, Map<String, byte[]> changes) {
-    if (!isWritable()) {
+    if (!supportsProtocol(Protocol.VIEWS)) {
       throw new IllegalStateException("a member cannot read definitions");
     }
     long revision = ThreadLocalRandom.current().nextLong();

@@ -1,5 +1,7 @@
 package dev.shunter.cluster.state;
 
+import dev.shunter.cluster.Protocol;
+
 /**
  * The formats that a node reads, or that the cluster writes.
  *
@@ -8,13 +10,10 @@ package dev.shunter.cluster.state;
  */
 public record Formats(int protocol, int application) {
   /** Release 0.1.0 reads these, and declares none. */
-  public static final Formats OLDEST = new Formats(1, 2);
-
-  private static final int NEWEST_PROTOCOL = 3;
-  private static final int CATALOG_PROTOCOL = 3;
+  public static final Formats OLDEST = new Formats(Protocol.INITIAL.getNumber(), 2);
 
   public static Formats createNewest(int application) {
-    return new Formats(NEWEST_PROTOCOL, application);
+    return new Formats(Protocol.getNewest().getNumber(), application);
   }
 
   /** Returns the newest formats that both this and {@code other} include. */
@@ -30,7 +29,11 @@ public record Formats(int protocol, int application) {
 
   /** Returns whether every member runs a release after 38670cd3. */
   public boolean hasCatalogProtocol() {
-    return protocol >= CATALOG_PROTOCOL;
+    return supportsProtocol(Protocol.CATALOG);
+  }
+
+  public boolean supportsProtocol(Protocol required) {
+    return protocol >= required.getNumber();
   }
 
   public boolean includes(Formats other) {

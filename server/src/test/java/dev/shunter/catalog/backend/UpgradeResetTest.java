@@ -8,6 +8,7 @@ import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
 import dev.shunter.cluster.Member;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.cluster.node.ReplicatedNode;
 import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.core.connector.Connector;
@@ -65,9 +66,9 @@ final class UpgradeResetTest {
     createResets("second", nodes.get(1));
     List<String> warnings = new ArrayList<>();
 
-    store.acceptsPrefixedKeys = false;
+    store.protocol = Protocol.VIEWS;
     assertThat(first.resetPrimary("shop", warnings::add)).isEqualTo("primary:5432");
-    store.acceptsPrefixedKeys = true;
+    store.protocol = Protocol.CATALOG;
     first.resetPrimary("shop", warnings::add);
 
     assertThat(resets)

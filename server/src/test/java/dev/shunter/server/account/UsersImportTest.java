@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunter.access.account.StoredView;
 import dev.shunter.catalog.store.CatalogSection;
 import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.cluster.node.ReplicatedNode;
 import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.engine.ModelAdapter;
@@ -245,7 +246,8 @@ class UsersImportTest {
     try (var member = new ReplicatedNode<>(loader.loadClusterOptions(), new ModelAdapter())) {
       assertThat(member.waitUntilReady(Duration.ofSeconds(60))).isTrue();
       member.beginStatement().finish();
-      var section = new CatalogSection<>("changed_entries", Boolean.class, 1 << 20);
+      var section =
+          new CatalogSection<>("changed_entries", Boolean.class, 1 << 20, Protocol.CATALOG);
       new CatalogStore(member.getDefinitionStore())
           .commitChanges(
               transaction ->

@@ -3,17 +3,21 @@ package dev.shunter.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.catalog.store.CatalogFeature;
 import dev.shunter.catalog.store.CatalogSection;
 import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.catalog.store.ExtendedEntry;
+import dev.shunter.cluster.Protocol;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogStoreTest {
   private static final CatalogSection<String> VIEWS =
-      new CatalogSection<>(CatalogSection.VIEWS_NAME, String.class, 20);
+      new CatalogSection<>(CatalogSection.VIEWS_NAME, String.class, 20, Protocol.VIEWS);
   private static final CatalogSection<Integer> COUNTERS =
-      new CatalogSection<>("counters", Integer.class, 20);
+      new CatalogSection<>("counters", Integer.class, 20, Protocol.CATALOG);
 
   private final InMemoryDefinitionStore definitions = new InMemoryDefinitionStore();
   private final CatalogStore store = new CatalogStore(definitions);
@@ -70,11 +74,55 @@ class CatalogStoreTest {
 
   @Test
   void storesOnlyViewsBesideAnEarlierRelease() {
-    definitions.acceptsPrefixedKeys = false;
+    definitions.protocol = Protocol.VIEWS;
     store.commitChanges(transaction -> transaction.putEntry(VIEWS, "a", "text"));
     assertThatThrownBy(
             () -> store.commitChanges(transaction -> transaction.putEntry(COUNTERS, "a", 1)))
         .hasMessageContaining("cannot store counters");
     assertThat(definitions.getDefinitions().values()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void refusesANewSectionUntilEveryPlannerReadsIt() {
+    var tables = new CatalogSection<>("tables", Integer.class, 20, Protocol.SAVED_TABLES);
+    definitions.protocol = Protocol.CATALOG;
+    assertThatThrownBy(
+            () ->
+                store.commitChanges(
+                    transaction -> {
+                      transaction.putEntry(COUNTERS, "a", 1);
+                      transaction.putEntry(tables, "a", 1);
+                    }))
+        .hasMessage("cannot store tables while a planner of the cluster runs an earlier release");
+    assertThat(definitions.getDefinitions().values()).isEmpty();
+
+    definitions.protocol = Protocol.SAVED_TABLES;
+    store.commitChanges(transaction -> transaction.putEntry(tables, "a", 1));
+    assertThat(store.getEntries(tables)).isEqualTo(Map.of("a", 1));
+  }
+
+  @Test
+  void refusesANewFieldUntilEveryPlannerReadsIt() {
+    var notes = new CatalogSection<>("notes", Note.class, 100, Protocol.CATALOG);
+    definitions.protocol = Protocol.CATALOG;
+    store.commitChanges(transaction -> transaction.putEntry(notes, "a", new Note("")));
+    assertThatThrownBy(
+            () ->
+                store.commitChanges(transaction -> transaction.putEntry(notes, "a", new Note("x"))))
+        .hasMessageStartingWith("cannot store comments while");
+    assertThat(store.getEntries(notes)).isEqualTo(Map.of("a", new Note("")));
+
+    definitions.protocol = Protocol.SAVED_TABLES;
+    store.commitChanges(transaction -> transaction.putEntry(notes, "a", new Note("x")));
+    assertThat(store.getEntries(notes)).isEqualTo(Map.of("a", new Note("x")));
+  }
+
+  record Note(String comment) implements ExtendedEntry {
+    @Override
+    public List<CatalogFeature> listFeatures() {
+      return comment.isEmpty()
+          ? List.of()
+          : List.of(new CatalogFeature("comments", Protocol.SAVED_TABLES));
+    }
   }
 }

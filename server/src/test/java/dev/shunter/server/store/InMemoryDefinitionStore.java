@@ -2,11 +2,12 @@ package dev.shunter.server.store;
 
 import dev.shunter.cluster.DefinitionStore;
 import dev.shunter.cluster.Definitions;
+import dev.shunter.cluster.Protocol;
 import java.util.Map;
 
 /** Definitions without a cluster. Several stores over one instance act like several planners. */
 public final class InMemoryDefinitionStore implements DefinitionStore {
-  public volatile boolean acceptsPrefixedKeys = true;
+  public volatile Protocol protocol = Protocol.getNewest();
   private volatile Definitions definitions = Definitions.EMPTY;
 
   @Override
@@ -15,13 +16,8 @@ public final class InMemoryDefinitionStore implements DefinitionStore {
   }
 
   @Override
-  public boolean isWritable() {
-    return true;
-  }
-
-  @Override
-  public boolean acceptsPrefixedKeys() {
-    return acceptsPrefixedKeys;
+  public boolean supportsProtocol(Protocol required) {
+    return protocol.getNumber() >= required.getNumber();
   }
 
   @Override

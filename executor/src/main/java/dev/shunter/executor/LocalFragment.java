@@ -56,7 +56,8 @@ final class LocalFragment {
             sink);
   }
 
-  private static void produceScanRows(ScanRead scan, Scope scope, BatchSink sink) {
+  private static void produceScanRows(ScanRead read, Scope scope, BatchSink sink) {
+    ScanRead scan = read.bindCorrelation(scope.context());
     Dispatcher.dispatchTasks(
         scope,
         false,

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ public final class Chunk {
   public static final int MAXIMUM_ROW_COUNT = 1 << 15;
 
   private static final int MINIMUM_INDEXED_ROW_COUNT = 256;
-  private static final double MAXIMUM_INDEXED_SELECTIVITY = 1.0 / 32;
+  private static final double MAXIMUM_INDEXED_SELECTIVITY = 1.0 / 4;
 
   private final @Nullable PackedColumn[] columns;
   private final int rowCount;
@@ -88,12 +87,8 @@ public final class Chunk {
     return estimate;
   }
 
-  /**
-   * Returns the rows that satisfy all {@code constraints}, in any order.
-   *
-   * @param indexBudget reserves the bytes of a new index, or returns false
-   */
-  public IntArrayList findRows(List<Constraint> constraints, LongPredicate indexBudget) {
+  /** Returns the rows that satisfy all {@code constraints}, in any order. */
+  public IntArrayList findRows(List<Constraint> constraints) {
     double[] selectivities = new double[constraints.size()];
     int best = -1;
     for (int index = 0; index < selectivities.length; index++) {
@@ -103,15 +98,13 @@ public final class Chunk {
       }
       best = best < 0 || selectivities[index] < selectivities[best] ? index : best;
     }
-    IntArrayList rows =
-        best < 0 ? null : searchIndex(constraints.get(best), selectivities[best], indexBudget);
-    if (rows == null) {
+    if (best < 0 || selectivities[best] == 1) {
       int[] allRows = new int[rowCount];
       Arrays.setAll(allRows, row -> row);
-      rows = IntArrayList.wrap(allRows);
-    } else {
-      selectivities[best] = 1;
+      return IntArrayList.wrap(allRows);
     }
+    IntArrayList rows = searchColumn(constraints.get(best), selectivities[best]);
+    selectivities[best] = 1;
     for (int index = 0; index < selectivities.length && !rows.isEmpty(); index++) {
       if (selectivities[index] < 1) {
         createSearch(constraints.get(index)).retainRows(rows);
@@ -120,27 +113,22 @@ public final class Chunk {
     return rows;
   }
 
-  private @Nullable IntArrayList searchIndex(
-      Constraint constraint, double selectivity, LongPredicate indexBudget) {
+  private IntArrayList searchColumn(Constraint constraint, double selectivity) {
     ColumnSearch search = createSearch(constraint);
     if (search.column().isSorted()) {
       return search.findRows(null, rowCount);
     }
     if (selectivity > MAXIMUM_INDEXED_SELECTIVITY || rowCount < MINIMUM_INDEXED_ROW_COUNT) {
-      return null;
+      return search.scanRows(rowCount);
     }
     char[] order = indexes.get(constraint.columnIndex());
-    if (order == null && search.scanBlocks(rowCount) instanceof IntArrayList rows) {
-      return rows;
-    }
-    long indexByteCount = (long) Character.BYTES * rowCount;
-    if (order == null && indexBudget.test(indexByteCount)) {
+    if (order == null) {
       order = search.sortRows(rowCount);
       if (indexes.compareAndSet(constraint.columnIndex(), null, order)) {
-        byteCount.addAndGet(indexByteCount);
+        byteCount.addAndGet((long) Character.BYTES * rowCount);
       }
     }
-    return order == null ? null : search.findRows(order, rowCount);
+    return search.findRows(order, rowCount);
   }
 
   private ColumnSearch createSearch(Constraint constraint) {

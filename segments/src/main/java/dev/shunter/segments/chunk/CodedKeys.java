@@ -148,13 +148,20 @@ final class CodedKeys {
 
   /** Fills {@code keys} from {@code rows}, and returns the NULL flags if there can be any. */
   boolean @Nullable [] gatherKeys(int[] rows, long[] keys) {
+    codes.gatherValues(rows, 0, keys.length, keys);
     boolean[] nulls = hasNulls ? new boolean[keys.length] : null;
+    if (nulls == null && keyTable == null) {
+      for (int index = 0; index < keys.length; index++) {
+        keys[index] = minimum + keys[index] * step;
+      }
+      return null;
+    }
     for (int index = 0; index < keys.length; index++) {
-      long code = codes.get(rows[index]);
-      if (nulls != null && code == nullCode) {
+      if (nulls != null && keys[index] == nullCode) {
         nulls[index] = true;
+        keys[index] = 0;
       } else {
-        keys[index] = getKey(code);
+        keys[index] = getKey(keys[index]);
       }
     }
     return nulls;

@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 /** Finds the rows of a chunk whose keys in one column lie in {@code ranges}. */
 record ColumnSearch(CodedKeys column, KeyRanges ranges) {
   private static final int RADIX_BIT_COUNT = 11;
-  private static final int BLOCK_SCAN_RATIO = 4;
 
   /** Returns the share of the column's codes that match: 0 only for no row, 1 only for all rows. */
   double estimateSelectivity() {
@@ -48,51 +47,43 @@ record ColumnSearch(CodedKeys column, KeyRanges ranges) {
     return rows;
   }
 
-  /** Scans the blocks whose bounds permit a match, or returns null if those are too many. */
-  @Nullable IntArrayList scanBlocks(int rowCount) {
+  /** Scans the blocks whose bounds permit a match. At least one code must match. */
+  IntArrayList scanRows(int rowCount) {
     PackedLongs codes = column.getCodes();
-    IntArrayList blocks = new IntArrayList();
-    for (int block = 0; block < codes.getBlockCount(); block++) {
-      long lastCode = Math.min(column.getNullCode() - 1, codes.getUpperBound(block));
-      if (codes.getMinimum(block) <= lastCode
-          && ranges.overlapsRange(
-              column.getKey(codes.getMinimum(block)), column.getKey(lastCode))) {
-        blocks.add(block);
-        if (blocks.size() * BLOCK_SCAN_RATIO > codes.getBlockCount()) {
-          return null;
+    IntArrayList rows = new IntArrayList();
+    CodeFilter filter = new CodeFilter(this, rowCount);
+    long[] blockCodes = new long[PackedLongs.BLOCK_SIZE];
+    int[] blockRows = new int[PackedLongs.BLOCK_SIZE];
+    for (int start = 0; start < rowCount; start += PackedLongs.BLOCK_SIZE) {
+      if (codes.getBlockCount() == 1 || mayMatchBlock(start / PackedLongs.BLOCK_SIZE)) {
+        int count = Math.min(PackedLongs.BLOCK_SIZE, rowCount - start);
+        codes.copyValues(start, count, blockCodes);
+        int matchCount = filter.findMatches(blockCodes, count, blockRows);
+        for (int index = 0; index < matchCount; index++) {
+          blockRows[index] += start;
         }
+        rows.addElements(rows.size(), blockRows, 0, matchCount);
       }
     }
-    IntArrayList rows = new IntArrayList(blocks.size() * PackedLongs.BLOCK_SIZE);
-    for (int index = 0; index < blocks.size(); index++) {
-      int start = blocks.getInt(index) * PackedLongs.BLOCK_SIZE;
-      for (int row = start; row < Math.min(rowCount, start + PackedLongs.BLOCK_SIZE); row++) {
-        rows.add(row);
-      }
-    }
-    retainRows(rows);
     return rows;
   }
 
   /** Removes the entries of {@code rows} that do not match. At least one code must match. */
   void retainRows(IntArrayList rows) {
     int[] elements = rows.elements();
-    PackedLongs codes = column.getCodes();
-    int firstRange = ranges.findFirstRange(column.getMinimum());
-    boolean isSingleRange = !isRelevant(firstRange + 1);
-    long firstCode = column.countCodesBelow(ranges.getLow(firstRange));
-    long endCode =
-        isSingleRange ? column.countCodesUpTo(ranges.getHigh(firstRange)) : column.getNullCode();
-    int count = 0;
-    for (int index = 0; index < rows.size(); index++) {
-      long code = codes.get(elements[index]);
-      if (code >= firstCode
-          && code < endCode
-          && (isSingleRange || ranges.containsKey(column.getKey(code)))) {
-        elements[count++] = elements[index];
+    CodeFilter filter = new CodeFilter(this, rows.size());
+    long[] groupCodes = new long[Math.min(rows.size(), PackedLongs.BLOCK_SIZE)];
+    int[] positions = new int[groupCodes.length];
+    int retainedCount = 0;
+    for (int start = 0; start < rows.size(); start += groupCodes.length) {
+      int count = Math.min(groupCodes.length, rows.size() - start);
+      column.getCodes().gatherValues(elements, start, count, groupCodes);
+      int matchCount = filter.findMatches(groupCodes, count, positions);
+      for (int index = 0; index < matchCount; index++) {
+        elements[retainedCount++] = elements[start + positions[index]];
       }
     }
-    rows.size(count);
+    rows.size(retainedCount);
   }
 
   /** Returns the rows in the order of their codes, by a radix sort. */
@@ -119,6 +110,13 @@ record ColumnSearch(CodedKeys column, KeyRanges ranges) {
       order = sorted;
     }
     return order;
+  }
+
+  private boolean mayMatchBlock(int block) {
+    PackedLongs codes = column.getCodes();
+    long lastCode = Math.min(column.getNullCode() - 1, codes.getUpperBound(block));
+    return codes.getMinimum(block) <= lastCode
+        && ranges.overlapsRange(column.getKey(codes.getMinimum(block)), column.getKey(lastCode));
   }
 
   private boolean isRelevant(int rangeIndex) {

@@ -68,8 +68,38 @@ final class PackedLongs {
     int layout = layouts[block];
     int width = getWidth(layout);
     int bit = (index - (block << blockShift)) * width;
-    long word = (long) WORDS.get(bytes, (layout >>> WIDTH_BIT_COUNT) + (bit >>> 3));
-    return minimums[block] + ((word >>> (bit & 7)) & createMask(width));
+    return minimums[block] + (readBits(layout >>> WIDTH_BIT_COUNT, bit) & createMask(width));
+  }
+
+  /**
+   * Stores the values at {@code count} of {@code indexes}, from {@code start}, in {@code target}.
+   */
+  void gatherValues(int[] indexes, int start, int count, long[] target) {
+    if (layouts.length > 1) {
+      for (int position = 0; position < count; position++) {
+        target[position] = get(indexes[start + position]);
+      }
+      return;
+    }
+    int width = getWidth(layouts[0]);
+    long mask = createMask(width);
+    long minimum = minimums[0];
+    for (int position = 0; position < count; position++) {
+      target[position] = minimum + (readBits(0, indexes[start + position] * width) & mask);
+    }
+  }
+
+  /** Decodes {@code count} values from {@code start}, within one {@link #BLOCK_SIZE} values. */
+  void copyValues(int start, int count, long[] target) {
+    int block = start >>> blockShift;
+    int width = getWidth(layouts[block]);
+    int offset = layouts[block] >>> WIDTH_BIT_COUNT;
+    long mask = createMask(width);
+    long minimum = minimums[block];
+    int bit = (start - (block << blockShift)) * width;
+    for (int position = 0; position < count; position++, bit += width) {
+      target[position] = minimum + (readBits(offset, bit) & mask);
+    }
   }
 
   /** If there are several blocks, each has {@link #BLOCK_SIZE} values. */
@@ -89,6 +119,10 @@ final class PackedLongs {
 
   long getByteCount() {
     return 72L + bytes.length + (long) layouts.length * BLOCK_HEADER_BIT_COUNT / Byte.SIZE;
+  }
+
+  private long readBits(int byteOffset, int bit) {
+    return (long) WORDS.get(bytes, byteOffset + (bit >>> 3)) >>> (bit & 7);
   }
 
   /** Returns the offset of the next block. */

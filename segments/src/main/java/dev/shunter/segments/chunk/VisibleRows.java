@@ -3,7 +3,6 @@ package dev.shunter.segments.chunk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +26,8 @@ public record VisibleRows(
   }
 
   /** As {@link Chunk#findRows}, without the deleted rows. */
-  public IntArrayList findRows(List<Constraint> constraints, LongPredicate indexBudget) {
-    IntArrayList rows = chunk.findRows(constraints, indexBudget);
+  public IntArrayList findRows(List<Constraint> constraints) {
+    IntArrayList rows = chunk.findRows(constraints);
     if (deletedRows != null) {
       rows.removeIf(deletedRows::get);
     }

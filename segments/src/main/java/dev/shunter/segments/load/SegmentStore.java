@@ -8,7 +8,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,14 +34,12 @@ public final class SegmentStore {
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
 
   private final AtomicBoolean isRunning = new AtomicBoolean();
-  private final AtomicLong freeByteCount;
 
   /** {@code memoryAccount} periodically receives the bytes that are held or being loaded. */
   public SegmentStore(long byteLimit, LongConsumer memoryAccount) {
     this.byteLimit = byteLimit;
     this.memoryAccount = memoryAccount;
     planner = new LoadPlanner(byteLimit);
-    freeByteCount = new AtomicLong(byteLimit);
   }
 
   public long getByteLimit() {
@@ -61,11 +58,6 @@ public final class SegmentStore {
   /** Lets the demand from now on displace whatever earlier queries have caused to be held. */
   public void discountDemand() {
     events.add(() -> planner.decayDemand(DISCOUNT_FACTOR));
-  }
-
-  /** Takes {@code byteCount} from the budget for an index, unless it is exhausted. */
-  public boolean reserveIndex(long byteCount) {
-    return freeByteCount.addAndGet(-byteCount) >= 0;
   }
 
   private void runUntilIdle() {
@@ -93,7 +85,6 @@ public final class SegmentStore {
     for (LoadPlanner.PlannedLoad load : planner.planLoads(inventory)) {
       Thread.ofVirtual().name("segment-load").start(() -> runLoad(load));
     }
-    freeByteCount.set(byteLimit - inventory.getByteCount());
     memoryAccount.accept(inventory.getByteCount() + planner.getLoadingByteCount());
   }
 

@@ -242,8 +242,7 @@ public final class CopyReads {
     try {
       return copies == null
           ? null
-          : new FragmentRead(
-              fragment, copies, context, sentTables, estimateNanos, store::reserveIndex);
+          : new FragmentRead(fragment, copies, context, sentTables, estimateNanos);
     } catch (SqlException error) {
       // The statement decides whether the query has this error.
       LOGGER.debug("Could not evaluate a filter on segments", error);

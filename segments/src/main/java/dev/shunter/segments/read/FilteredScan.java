@@ -102,11 +102,12 @@ final class FilteredScan {
     return constraints;
   }
 
+  boolean hasCorrelatedConstraints() {
+    return !correlatedConditions.isEmpty();
+  }
+
   List<Constraint> addCorrelatedConstraints(
       List<Constraint> constraints, EvaluationContext context) {
-    if (correlatedConditions.isEmpty()) {
-      return constraints;
-    }
     List<Constraint> combined = new ArrayList<>(constraints.size() + 1);
     correlatedConditions.forEach(condition -> condition.createConstraint(context).addTo(combined));
     constraints.forEach(constraint -> constraint.addTo(combined));

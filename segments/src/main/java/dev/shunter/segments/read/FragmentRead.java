@@ -21,7 +21,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongPredicate;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +47,6 @@ public final class FragmentRead {
   private final List<@Nullable TableCopy> copies;
   private final EvaluationContext context;
   private final List<List<Batch>> sentTables;
-  private final LongPredicate indexBudget;
   private final List<List<Constraint>> constraintLists = new ArrayList<>();
   private final @Nullable ScanRead[] reads;
   private final BitSet unresolvedLeaves = new BitSet();
@@ -66,14 +64,12 @@ public final class FragmentRead {
       List<@Nullable TableCopy> copies,
       EvaluationContext context,
       List<List<Batch>> sentTables,
-      long estimateNanos,
-      LongPredicate indexBudget) {
+      long estimateNanos) {
     this.estimateNanos = estimateNanos;
     this.fragment = fragment;
     this.copies = copies;
     this.context = context;
     this.sentTables = sentTables;
-    this.indexBudget = indexBudget;
     reads = new ScanRead[copies.size()];
     resolveScans();
     double nanos = 0;
@@ -182,7 +178,7 @@ public final class FragmentRead {
     FilteredScan scan = getScan(leafIndex);
     TableRead read =
         getCopy(leafIndex).readRows(List.copyOf(constraintLists.get(leafIndex)), scan.getColumns());
-    reads[leafIndex] = read == null ? null : new ScanRead(scan, read, indexBudget);
+    reads[leafIndex] = read == null ? null : new ScanRead(scan, read);
   }
 
   private void reduceOtherLeaves(int sourceIndex) {

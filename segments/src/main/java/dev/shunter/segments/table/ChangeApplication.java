@@ -6,6 +6,7 @@ import dev.shunter.segments.chunk.Chunk;
 import dev.shunter.segments.chunk.ChunkBuilder;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
+import dev.shunter.segments.chunk.RowSelection;
 import dev.shunter.segments.chunk.SearchKeys;
 import dev.shunter.segments.chunk.VisibleRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -121,12 +122,9 @@ final class ChangeApplication {
               KeyRanges.createFromKeys(columnKeys.elements(), columnKeys.size())));
     }
     for (Segment segment : segments.getSegments()) {
-      List<VisibleRows> chunks = segment.getChunks();
-      for (int index = 0; index < chunks.size(); index++) {
-        if (chunks.get(index).chunk().mayMatch(constraints)) {
-          for (int row : chunks.get(index).findRows(constraints, _ -> true).toIntArray()) {
-            extractRow(segment, index, row, keys);
-          }
+      for (RowSelection selection : segment.getChunks().selectRows(constraints)) {
+        for (int row : selection.findRows().toIntArray()) {
+          extractRow(segment, selection.getIndex(), row, keys);
         }
       }
     }
@@ -259,7 +257,7 @@ final class ChangeApplication {
               output.add(new VisibleRows(chunk, null));
             });
     for (VisibleRows source : chunks) {
-      IntArrayList visible = source.findRows(List.of(), _ -> false);
+      IntArrayList visible = source.findRows(List.of());
       builder.appendRows(source.chunk(), visible.elements(), visible.size());
     }
     rows.forEach(builder::appendRow);

@@ -97,7 +97,7 @@ final class PartCopy extends TableCopy {
             ? Sets.newHashSet(Iterables.concat(read.chunkLists()))
             : selectChunks(currentChunks, readParts);
     return Sets.symmetricDifference(currentChunks, readChunks).stream()
-        .allMatch(changed -> changed.findRows(read.constraints(), _ -> false).isEmpty());
+        .allMatch(changed -> changed.findRows(read.constraints()).isEmpty());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.shunter.segments.table;
 
 import dev.shunter.core.connector.TableState;
+import dev.shunter.segments.chunk.ChunkList;
 import dev.shunter.segments.chunk.VisibleRows;
 import java.util.BitSet;
 import java.util.List;
@@ -18,7 +19,7 @@ public final class Segment {
   private final Region region;
   private final BitSet columns;
   private final AtomicLong benefitNanos = new AtomicLong();
-  private volatile List<VisibleRows> chunks = List.of();
+  private volatile ChunkList chunks = ChunkList.EMPTY;
   private volatile @Nullable TableState firstState;
   private volatile boolean isDropped;
 
@@ -48,15 +49,11 @@ public final class Segment {
   }
 
   public long getByteCount() {
-    long byteCount = OVERHEAD_BYTE_COUNT;
-    for (VisibleRows rows : chunks) {
-      byteCount += rows.getByteCount();
-    }
-    return byteCount;
+    return OVERHEAD_BYTE_COUNT + chunks.getByteCount();
   }
 
   public long getRowCount() {
-    return chunks.stream().mapToLong(VisibleRows::getRowCount).sum();
+    return chunks.getRowCount();
   }
 
   /** Returns the backend time that the segment has recently saved, less that of its upkeep. */
@@ -73,12 +70,12 @@ public final class Segment {
   }
 
   /** Returns an immutable list, which is the same instance for as long as the rows are the same. */
-  List<VisibleRows> getChunks() {
+  ChunkList getChunks() {
     return chunks;
   }
 
   void setChunks(List<VisibleRows> newChunks) {
-    chunks = newChunks;
+    chunks = ChunkList.copyOf(newChunks);
   }
 
   /** Returns the state in which the segment was added to its table. */

@@ -69,8 +69,7 @@ final class ChunkTest {
                                   rows.get(row)[each.columnIndex()] instanceof Object value
                                       && each.keys().containsKey(SearchKeys.computeKey(value))))
               .toArray();
-      assertThat(chunk.findRows(combined, _ -> random.nextBoolean()).intStream().sorted().toArray())
-          .isEqualTo(expected);
+      assertThat(chunk.findRows(combined).intStream().sorted().toArray()).isEqualTo(expected);
       assertThat(chunk.mayMatch(combined) || expected.length == 0).isTrue();
     }
   }

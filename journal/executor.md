@@ -137,3 +137,16 @@ java -Xmx2g -XX:MaxGCPauseMillis=25 -XX:+UseCompactObjectHeaders \
 A partitioned join table was rejected on paper, because every probe batch would have to be partitioned too.
 The first draft let waiting threads poll for the builder's tasks. Releasing their CPU slots, so that ordinary workers can run, needs no polling.
 What remains in the profile: G1 copying buffered batches (12%), zeroing new arrays (7%), and Snappy (5%).
+
+A second round, measured on commit `37bdf6f0`, with 4 million rows on 7 cores of a busy machine, one run each. The three changes were measured together.
+
+| Time over DuckDB's | Scan | 4 groups | 8 rows per group | Distinct groups | Dense join | Two keys | `lag` | Median | Geometric mean |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 6.3 | 4.5 | 2.9 | 4.3 | 1.0 | 3.9 | 1.8 | 2.1 | 2.90 |
+| After | 4.8 | 3.0 | 3.4 | 3.5 | 1.1 | 2.9 | 1.3 | 1.7 | 2.41 |
+
+- A lake reader yielded its carrier while it held the scan's lock, so all readers waited for its next turn. It now yields before it decodes. MongoDB's parallel ranges still yield under their lock.
+- `KeyIndex` hashed each key twice, and loaded entries ahead only above 2 MiB, although the 32 shards of a grouping share the caches.
+- Runs of integers without NULLs are copied in one loop.
+
+The scan runs first, so its time probably includes JIT compilation. Large groupings still take about three times DuckDB's CPU.

@@ -24,7 +24,9 @@ quadratic. A tournament tree over rows sorted by the first bound costs 8 bytes p
 case. The same structure serves points, intervals and overlaps, with either input as the table.
 
 A spilled `NOT IN` was not partitioned, because a NULL key must meet every row. Only the rows with NULL
-keys now do. With several key columns and many NULLs, that part is still quadratic.
+keys now do. With several key columns, `NullTestIndex` groups the table's rows by their NULL pattern, and searches each group by a key that neither side lacks.
+That alone left a spilled join of 300,000 rows in 1 MB at its timeout, since every partition met all rows with a NULL. Such a join is now partitioned by its keys without NULLs.
+If every key column has NULLs, each partition still meets all those rows.
 
 ## Bounds between backends
 

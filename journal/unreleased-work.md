@@ -20,7 +20,7 @@ The next commit, `3f97d7a7`, restores the tree of `95c7bc85`. Only fixes of bugs
 | TAB1: a view was committed beside a drop of its saved table | Not in the released code, which has no saved tables, and checks the same conflict between views | Reading |
 | TAB2: about four catalog commits per second | Its symptom, slow `INSERT`s, needs saved tables. The released code commits views and accounts in the same way. No fix to port | Reading |
 | SCALE7: the cost of polling 10,000 tables, and incomplete listings before a table's first use | The listings need definitions per table, which the released code lacks. Its polling cost was not measured. No fix to port | Reading |
-| KA39: a spilled `NOT IN` with many NULLs is quadratic | Still to port. It is speed work, and helps only with a selective first column | Reading |
+| KA39: a spilled `NOT IN` with many NULLs is quadratic | Ported as `NullTestIndex`. It helps only with a selective first column | Reading |
 | COPY50: the same in memory, if the first column has few values | What remains of KA39 there, so presumably in the released code. No fix to port | Reading |
 | KC27: health checks and other requests exceed `max_connections` | Still to port. The fix is part of the gateways, and caused UPG1 | Reading |
 | USER62: an unqualified name waits for a discovery | In the released code. That commit only shortens the wait, through definitions per table | Reading |

@@ -1,6 +1,7 @@
 package dev.shunter.executor;
 
 import static dev.shunter.executor.PlanBuilder.createJoin;
+import static dev.shunter.executor.PlanBuilder.referTo;
 import static dev.shunter.executor.Rows.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +10,9 @@ import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
+import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
@@ -78,6 +82,55 @@ class LargeInputTest {
       assertThat(countRows(node, createJoin(JoinKind.SEMI, fewer, more))).isEqualTo(ROW_COUNT);
       assertThat(countRows(node, createJoin(JoinKind.SEMI, more, fewer))).isEqualTo(ROW_COUNT + 1);
     }
+  }
+
+  /** KA39: testing each row that has a NULL key against the other input takes 10^10 steps. */
+  @ParameterizedTest
+  @ValueSource(longs = {TestNode.AMPLE_MEMORY, SMALL_MEMORY})
+  void marksPairsOfKeysWithManyNullsInLinearTime(long memoryLimit) {
+    try (TestNode node = new TestNode(directory, memoryLimit)) {
+      PlanNode left =
+          createNullablePairs(
+              builder.createSeries("a", ROW_COUNT, row -> row % 3, row -> row, row -> row));
+      PlanNode right =
+          createNullablePairs(
+              builder.createSeries(
+                  "b", ROW_COUNT, row -> (row + 2) % 3, row -> row + ROW_COUNT, row -> 2 * row));
+      Column mark = builder.createColumn(Type.BOOLEAN);
+      Expression test =
+          new Expression.And(
+              List.of(
+                  new Comparison(ComparisonOperator.EQUAL, referTo(left, 0), referTo(right, 0)),
+                  new Comparison(ComparisonOperator.EQUAL, referTo(left, 1), referTo(right, 1))));
+      PlanNode join =
+          new PlanNode.Join(
+              JoinKind.MARK, left, right, Literal.TRUE, new PlanNode.Mark(mark, test));
+
+      // The first keys never match, and one of them is NULL for the left rows 6k and 6k + 2.
+      assertThat(
+              node.runPlan(
+                  new Aggregate(join, List.of(mark), List.of(builder.createCall("count")))))
+          .containsExactlyInAnyOrder(
+              createRow(null, ROW_COUNT / 3), createRow(false, ROW_COUNT * 2 / 3));
+      assertSpilledOnlyIfSmall(node, memoryLimit);
+    }
+  }
+
+  /** Returns columns 1 and 2 of {@code input}; the former is NULL where column 0 is zero. */
+  private PlanNode createNullablePairs(PlanNode input) {
+    Expression isZero =
+        new Comparison(ComparisonOperator.EQUAL, referTo(input, 0), PlanBuilder.createLiteral(0L));
+    Expression nullable =
+        new Expression.Case(
+            List.of(isZero),
+            List.of(PlanBuilder.createLiteral(null)),
+            referTo(input, 1),
+            Type.BIGINT);
+    return new Project(
+        input,
+        List.of(
+            new Assignment(builder.createColumn(Type.BIGINT), nullable),
+            new Assignment(builder.createColumn(Type.BIGINT), referTo(input, 2))));
   }
 
   @ParameterizedTest

@@ -128,7 +128,7 @@ class RandomizedOperatorTest {
     RandomTable right = RandomTable.create(builder, random, "b", 150);
     List<Expression> equalities =
         random
-            .ints(random.nextInt(1, 3), 0, RandomTable.TYPES.size())
+            .ints(random.nextInt(1, 6), 0, RandomTable.TYPES.size())
             .<Expression>mapToObj(
                 index ->
                     new Comparison(

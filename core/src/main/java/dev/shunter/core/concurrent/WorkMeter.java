@@ -101,6 +101,11 @@ public class WorkMeter {
     return action.get();
   }
 
+  /** Lets other threads use this thread's carrier, unless {@link #runComputation} does that. */
+  public void yieldCarrier() {
+    Thread.yield();
+  }
+
   /** As {@link #runBlocking}, but called on another thread than this meter's. */
   public void runForked(Runnable action) {
     action.run();

@@ -38,18 +38,20 @@ public final class KeyHasher {
 
   private static void addColumn(long[] hashes, Vector column, Type type) {
     for (int row = 0; row < hashes.length; row++) {
-      long code;
-      if (column.isNull(row)) {
-        code = Long.MIN_VALUE;
-      } else if (column instanceof LongVector longs) {
-        code = longs.values()[row];
-      } else if (column instanceof DoubleVector doubles) {
-        code = Vectors.encodeDouble(doubles.values()[row]);
-      } else {
-        Object value = Objects.requireNonNull(column.getValue(row));
-        code = ValueOrdering.normalizeKey(type, value).hashCode();
-      }
-      hashes[row] = HashCommon.murmurHash3(hashes[row] + code);
+      hashes[row] = HashCommon.murmurHash3(hashes[row] + hashValue(column, row, type));
     }
+  }
+
+  /** Returns a code that is equal for equal values, and whose bits are not mixed. */
+  public static long hashValue(Vector column, int row, Type type) {
+    if (column.isNull(row)) {
+      return Long.MIN_VALUE;
+    }
+    return switch (column) {
+      case LongVector longs -> longs.values()[row];
+      case DoubleVector doubles -> Vectors.encodeDouble(doubles.values()[row]);
+      default ->
+          ValueOrdering.normalizeKey(type, Objects.requireNonNull(column.getValue(row))).hashCode();
+    };
   }
 }

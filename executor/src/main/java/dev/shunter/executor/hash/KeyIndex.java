@@ -29,10 +29,12 @@ public final class KeyIndex implements KeyNumbering {
   public static final int ABSENT = -1;
 
   private static final int MAXIMUM_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
-  private static final int PREFETCHED_ROW_COUNT = 256;
+  private static final int BLOCK_ROW_COUNT = 256;
 
-  /** A table of up to 2 MiB stays in the processor's caches. */
-  private static final int CACHED_WORD_COUNT = 1 << 18;
+  /**
+   * A table of up to 64 KiB stays in a core's cache, also beside the other shards of a grouping.
+   */
+  private static final int CACHED_WORD_COUNT = 1 << 13;
 
   private static final VarHandle ENTRY_WORD = MethodHandles.arrayElementVarHandle(long[].class);
   private static final long NULL_FLAGS_MASK = -1L << Integer.SIZE;
@@ -87,8 +89,8 @@ public final class KeyIndex implements KeyNumbering {
     EncodedKeys encoded = encodeKeys(keys, true);
     int[] ids = new int[keys.rowCount()];
     for (int row = 0; row < ids.length; row++) {
-      prefetchEntries(encoded, row, ids.length, ids);
-      int offset = findEntry(encoded, row);
+      prepareBlock(encoded, row, 0, ids.length, ids);
+      int offset = findEntry(encoded, row, ids[row]);
       if (entries[offset] == 0) {
         entries[offset] = getNullFlags(encoded, row) | ++size;
         for (int column = 1; column < stride; column++) {
@@ -118,8 +120,8 @@ public final class KeyIndex implements KeyNumbering {
         (start, end) -> {
           int addedCount = 0;
           for (int row = start; row < end; row++) {
-            prefetchEntries(encoded, row, end, ids);
-            ids[row] = claimEntry(encoded, row);
+            prepareBlock(encoded, row, start, end, ids);
+            ids[row] = claimEntry(encoded, row, ids[row]);
             addedCount += ids[row] == row ? 1 : 0;
           }
           keyCount.addAndGet(addedCount);
@@ -129,9 +131,9 @@ public final class KeyIndex implements KeyNumbering {
   }
 
   /** Compares with the row of another thread's entry, whose words may be unwritten as yet. */
-  private int claimEntry(EncodedKeys keys, int row) {
+  private int claimEntry(EncodedKeys keys, int row, int hash) {
     long nullFlags = getNullFlags(keys, row);
-    for (int slot = computeFirstSlot(keys, row); ; slot = (slot + 1) & (capacity - 1)) {
+    for (int slot = hash & (capacity - 1); ; slot = (slot + 1) & (capacity - 1)) {
       int offset = slot * stride;
       long header = (long) ENTRY_WORD.getOpaque(entries, offset);
       if (header == 0) {
@@ -161,12 +163,12 @@ public final class KeyIndex implements KeyNumbering {
     EncodedKeys encoded = encodeKeys(keys, false);
     int[] ids = new int[keys.rowCount()];
     if (stride == 1) {
-      Arrays.fill(ids, (int) entries[findEntry(encoded, 0)] - 1);
+      Arrays.fill(ids, (int) entries[findEntry(encoded, 0, 0)] - 1);
       return ids;
     }
     for (int row = 0; row < ids.length; row++) {
-      prefetchEntries(encoded, row, ids.length, ids);
-      ids[row] = (int) entries[findEntry(encoded, row)] - 1;
+      prepareBlock(encoded, row, 0, ids.length, ids);
+      ids[row] = (int) entries[findEntry(encoded, row, ids[row])] - 1;
     }
     return ids;
   }
@@ -184,39 +186,43 @@ public final class KeyIndex implements KeyNumbering {
   }
 
   /**
-   * Loads the first entries of the next rows of a large table. These loads depend on no branch, so
-   * their cache misses overlap. The stores into {@code scratch} only keep them from being removed.
+   * At the first row of each block from {@code startRow} to {@code endRow}, stores the hashes of
+   * the block's rows in {@code hashes}, and loads their first entries. These loads depend on no
+   * branch, so their cache misses overlap.
    */
-  private void prefetchEntries(EncodedKeys keys, int firstRow, int endRow, int[] scratch) {
-    if (firstRow % PREFETCHED_ROW_COUNT == 0 && entries.length > CACHED_WORD_COUNT) {
-      WorkMeter.chargeLoop(4 * PREFETCHED_ROW_COUNT);
-      int end = Math.min(endRow, firstRow + PREFETCHED_ROW_COUNT);
-      for (int row = firstRow; row < end; row++) {
-        scratch[row] = computeFirstSlot(keys, row) * stride;
+  private void prepareBlock(
+      EncodedKeys keys, int firstRow, int startRow, int endRow, int[] hashes) {
+    if ((firstRow - startRow) % BLOCK_ROW_COUNT != 0) {
+      return;
+    }
+    int end = Math.min(endRow, firstRow + BLOCK_ROW_COUNT);
+    for (int row = firstRow; row < end; row++) {
+      long hash = getNullFlags(keys, row);
+      for (long[] column : keys.words) {
+        hash = addToHash(hash, column[row]);
       }
+      hashes[row] = (int) hash;
+    }
+    long[] table = entries;
+    if (table.length > CACHED_WORD_COUNT) {
+      WorkMeter.chargeLoop(4L * (end - firstRow));
+      int mask = capacity - 1;
       for (int row = firstRow; row < end; row++) {
-        scratch[row] = (int) entries[scratch[row]];
+        // The compiler cannot remove an opaque load.
+        long _ = (long) ENTRY_WORD.getOpaque(table, (hashes[row] & mask) * stride);
       }
     }
-  }
-
-  private int computeFirstSlot(EncodedKeys keys, int row) {
-    long hash = getNullFlags(keys, row);
-    for (long[] column : keys.words) {
-      hash = addToHash(hash, column[row]);
-    }
-    return (int) hash & (capacity - 1);
   }
 
   /** Returns the offset of the key's entry, or of the empty entry where it belongs. */
-  private int findEntry(EncodedKeys keys, int row) {
+  private int findEntry(EncodedKeys keys, int row, int hash) {
     long[] table = entries;
     long[][] words = keys.words;
     long nullFlags = getNullFlags(keys, row);
     int mask = capacity - 1;
     if (words.length == 1) {
       long word = words[0][row];
-      for (int slot = (int) addToHash(nullFlags, word) & mask; ; slot = (slot + 1) & mask) {
+      for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
         long header = table[2 * slot];
         if (header == 0
             || (table[2 * slot + 1] == word && (header & NULL_FLAGS_MASK) == nullFlags)) {
@@ -224,7 +230,7 @@ public final class KeyIndex implements KeyNumbering {
         }
       }
     }
-    for (int slot = computeFirstSlot(keys, row); ; slot = (slot + 1) & mask) {
+    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
       int offset = slot * stride;
       long difference = (table[offset] & NULL_FLAGS_MASK) ^ nullFlags;
       for (int column = 0; column < words.length; column++) {

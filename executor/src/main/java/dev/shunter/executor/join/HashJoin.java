@@ -48,7 +48,7 @@ final class HashJoin implements AutoCloseable {
     this.definition = definition;
     this.scope = scope;
     this.sink = sink;
-    spilledJoin = new SpilledJoin(definition, scope, sink, null);
+    spilledJoin = new SpilledJoin(definition, definition.conditionKeys(), scope, sink, null);
     long bufferLimit = scope.getResources().getMemoryLimit() / 4;
     left = new Input(spilledJoin.createBuffer(Side.LEFT, 0, bufferLimit), scope.createChildFlag());
     right =

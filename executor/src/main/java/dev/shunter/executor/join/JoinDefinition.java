@@ -88,6 +88,8 @@ record JoinDefinition(
                   * (TABLE_BYTE_COUNT_PER_ROW
                       + (branch.bounds().isEmpty() ? 0 : RANGE_BYTE_COUNT_PER_ROW));
     }
-    return byteCount + indexByteCount * (testKeys.isEmpty() ? 1 : 2);
+    int nullTestIndexCount =
+        Math.min(testKeys.keys().size(), NullTestIndex.MAXIMUM_SEARCH_KEY_COUNT);
+    return byteCount + indexByteCount * (1 + nullTestIndexCount);
   }
 }

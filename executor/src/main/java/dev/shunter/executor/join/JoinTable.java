@@ -5,7 +5,6 @@ import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.executor.batch.Batches;
-import dev.shunter.executor.hash.KeyIndex;
 import dev.shunter.executor.hash.TaskRunner;
 import dev.shunter.executor.runtime.Scope;
 import java.util.ArrayList;
@@ -27,11 +26,8 @@ final class JoinTable {
   private final byte[] states;
   private final List<BranchIndex> indexes = new ArrayList<>();
 
-  /** The rows with a NULL test key, by the condition's keys; null if there are none. */
-  private final @Nullable RowIndex nullTestIndex;
-
-  /** All rows by the condition's keys; built when a probe row has a NULL test key. */
-  private @Nullable RowIndex conditionIndex;
+  /** Null if the join has no test keys. */
+  private final @Nullable NullTestIndex nullTestIndex;
 
   JoinTable(JoinDefinition definition, Side side, List<Batch> batches, EvaluationContext context) {
     this(definition, side, batches, context, TaskRunner.SEQUENTIAL);
@@ -50,7 +46,7 @@ final class JoinTable {
         batches.isEmpty() ? definition.output().getEmptyBatch(side) : Batches.concatenate(batches);
     states = definition.output().createStates(side, rows.rowCount());
     for (JoinBranch branch : definition.branches()) {
-      RowIndex index = new RowIndex(branch.keys(), evaluateKeys(branch.keys()), null, runner);
+      RowIndex index = new RowIndex(branch.keys(), evaluateKeys(branch.keys()), runner);
       boolean needsRanges =
           !branch.bounds().isEmpty() && index.computeMeanGroupSize() >= MINIMUM_RANGE_GROUP_SIZE;
       indexes.add(
@@ -62,12 +58,8 @@ final class JoinTable {
                       () -> new RangeIndex(branch.bounds(), side, getRows(), index, context))
                   : null));
     }
-    boolean[] nullRows = definition.testKeys().findNullRows(evaluateKeys(definition.testKeys()));
-    JoinKeys keys = definition.conditionKeys();
     nullTestIndex =
-        nullRows == null
-            ? null
-            : new RowIndex(keys, evaluateKeys(keys), row -> !nullRows[row], runner);
+        definition.testKeys().isEmpty() ? null : new NullTestIndex(definition, side, rows, context);
   }
 
   Side getSide() {
@@ -109,8 +101,8 @@ final class JoinTable {
         matcher.matchRanges(index.keys, keyIds, ranges, operands);
       }
     }
-    if (!definition.testKeys().isEmpty()) {
-      matchNullTests(
+    if (nullTestIndex != null) {
+      nullTestIndex.matchRows(
           batch,
           new PairMatcher(
               definition, definition.residual(), scope, this, batch, probeStates, sink));
@@ -132,32 +124,6 @@ final class JoinTable {
   /** Emits the table's own rows that depend on their match state, after the last probe. */
   void emitRemainingRows(BatchSink sink) {
     definition.output().emitByState(side, rows, states, sink);
-  }
-
-  /** Visits the pairs with a NULL test key on either side, whose test may be unknown. */
-  private void matchNullTests(Batch batch, PairMatcher matcher) {
-    Batch conditionValues = evaluateProbeKeys(definition.conditionKeys(), batch);
-    if (nullTestIndex != null) {
-      matcher.matchRows(nullTestIndex, nullTestIndex.findKeys(conditionValues), JoinOutput.UNKNOWN);
-    }
-    boolean[] nullRows =
-        definition.testKeys().findNullRows(evaluateProbeKeys(definition.testKeys(), batch));
-    if (nullRows != null) {
-      RowIndex allRows = getConditionIndex();
-      int[] keyIds = allRows.findKeys(conditionValues);
-      for (int row = 0; row < keyIds.length; row++) {
-        keyIds[row] = nullRows[row] ? keyIds[row] : KeyIndex.ABSENT;
-      }
-      matcher.matchRows(allRows, keyIds, JoinOutput.UNKNOWN);
-    }
-  }
-
-  private synchronized RowIndex getConditionIndex() {
-    if (conditionIndex == null) {
-      JoinKeys keys = definition.conditionKeys();
-      conditionIndex = new RowIndex(keys, evaluateKeys(keys), null, TaskRunner.SEQUENTIAL);
-    }
-    return conditionIndex;
   }
 
   private Batch evaluateKeys(JoinKeys keys) {

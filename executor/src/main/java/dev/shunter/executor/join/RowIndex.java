@@ -1,13 +1,13 @@
 package dev.shunter.executor.join;
 
 import dev.shunter.core.vector.Batch;
+import dev.shunter.executor.batch.Batches;
 import dev.shunter.executor.batch.RowGroups;
 import dev.shunter.executor.hash.DenseKeyIndex;
 import dev.shunter.executor.hash.KeyIndex;
 import dev.shunter.executor.hash.KeyNumbering;
 import dev.shunter.executor.hash.TaskRunner;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +22,15 @@ final class RowIndex {
   /** Null if every row has its own key, so that key id, position and row are the same number. */
   private final @Nullable RowGroups groups;
 
-  /** Indexes the rows that can equal something and are not {@code excludedRows}. */
-  RowIndex(JoinKeys keys, Batch keyValues, @Nullable IntPredicate excludedRows, TaskRunner runner) {
+  /** Indexes the rows that can equal something. */
+  RowIndex(JoinKeys keys, Batch keyValues, TaskRunner runner) {
+    this(keys, keyValues, null, runner);
+  }
+
+  /**
+   * {@code tableRows} has the number of each row of {@code keyValues}, unless that is its index.
+   */
+  private RowIndex(JoinKeys keys, Batch keyValues, int @Nullable [] tableRows, TaskRunner runner) {
     int rowCount = keyValues.rowCount();
     KeyNumbering denseIndex =
         DenseKeyIndex.tryCreate(keyValues, KeyIndex.estimateByteCount(keys.types(), rowCount));
@@ -34,16 +41,26 @@ final class RowIndex {
             : keyIndex.addKeys(keyValues);
     idCount = denseIndex == null ? rowCount : denseIndex.getSize();
     boolean[] nullRows = keys.findNullRows(keyValues);
-    if (nullRows == null && excludedRows == null && keyIndex.getSize() == keyIds.length) {
+    if (nullRows == null && tableRows == null && keyIndex.getSize() == keyIds.length) {
       groups = null;
       return;
     }
     for (int row = 0; row < keyIds.length; row++) {
-      if ((nullRows != null && nullRows[row]) || (excludedRows != null && excludedRows.test(row))) {
+      if (nullRows != null && nullRows[row]) {
         keyIds[row] = KeyIndex.ABSENT;
       }
     }
     groups = RowGroups.create(keyIds, idCount);
+    if (tableRows != null) {
+      int[] rows = groups.rows();
+      Arrays.setAll(rows, position -> tableRows[rows[position]]);
+    }
+  }
+
+  /** Indexes only the ascending {@code rows} of {@code keyValues}. */
+  static RowIndex createForRows(JoinKeys keys, Batch keyValues, int[] rows) {
+    return new RowIndex(
+        keys, Batches.retainRows(keyValues, rows, rows.length), rows, TaskRunner.SEQUENTIAL);
   }
 
   boolean isUnique() {

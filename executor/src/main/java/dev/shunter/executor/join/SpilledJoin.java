@@ -19,19 +19,25 @@ import org.jspecify.annotations.Nullable;
  * too large is partitioned again; one that hashing cannot split is joined in blocks, with one pass
  * over the other input per block.
  *
- * @param nullTestRows if set, rows are partitioned by a mark's test keys, and every partition is
- *     also joined with these right rows, which have a NULL key
+ * @param partitionKeys the condition's keys, or else some of a mark's test keys
+ * @param nullTestRows if set, every partition is also joined with these right rows, which have a
+ *     NULL in a test key
  */
 record SpilledJoin(
-    JoinDefinition definition, Scope scope, BatchSink sink, @Nullable BatchBuffer nullTestRows) {
+    JoinDefinition definition,
+    JoinKeys partitionKeys,
+    Scope scope,
+    BatchSink sink,
+    @Nullable BatchBuffer nullTestRows) {
   private static final int MAXIMUM_DEPTH = 4;
 
   PartitionedBuffer createBuffer(Side side, int depth, long memoryLimit) {
-    JoinKeys keys = getPartitionKeys();
     return new PartitionedBuffer(
         scope.getResources(),
         new Partitioning(
-            batch -> keys.evaluateKeys(side, batch, scope.context()), keys.types(), depth),
+            batch -> partitionKeys.evaluateKeys(side, batch, scope.context()),
+            partitionKeys.types(),
+            depth),
         memoryLimit);
   }
 
@@ -53,9 +59,7 @@ record SpilledJoin(
     }
     long fittingCount = memoryLimit * 3 / 4 / largestByteCount;
     int concurrency =
-        getPartitionKeys().isEmpty()
-            ? 1
-            : (int) Math.min(fittingCount, scope.run().getWorkerCount());
+        partitionKeys.isEmpty() ? 1 : (int) Math.min(fittingCount, scope.run().getWorkerCount());
     long totalRowCount = left.getRowCount() + right.getRowCount();
     try (Reservation slots = scope.getResources().createReservation()) {
       // The operators above fill the memory with this join's rows, so it reserves its own first.
@@ -95,11 +99,16 @@ record SpilledJoin(
       BatchBuffer build = selectBuildInput(left, right);
       long byteCount = estimateByteCount(build);
       boolean isReserved = byteCount <= slotByteCount || reservation.tryGrow(byteCount);
-      if (!isReserved
-          && getPartitionKeys().isEmpty()
-          && !definition.testKeys().isEmpty()
-          && right.getRowCount() > 0) {
+      boolean needsTestKeys =
+          !isReserved
+              && nullTestRows == null
+              && definition.conditionKeys().isEmpty()
+              && !definition.testKeys().isEmpty()
+              && right.getRowCount() > 0;
+      if (needsTestKeys && partitionKeys.isEmpty()) {
         splitByTestKeys(left, right, reservation);
+      } else if (needsTestKeys && !canSplit) {
+        splitByNullableKeys(left, right, reservation);
       } else if (!isReserved && canSplit && build.getBatchCount() > 1) {
         splitPartition(left, right, depth + 1);
       } else if (build.equals(left)) {
@@ -117,20 +126,43 @@ record SpilledJoin(
     }
   }
 
-  private JoinKeys getPartitionKeys() {
-    return nullTestRows == null ? definition.conditionKeys() : definition.testKeys();
+  /** Partitions the inputs of an uncorrelated IN, by the keys without NULLs if there are any. */
+  private void splitByTestKeys(BatchBuffer left, BatchBuffer right, Reservation reservation) {
+    List<JoinKeys.Key> keys = new ArrayList<>(definition.testKeys().keys());
+    if (keys.size() > 1) {
+      removeKeysWithNulls(keys, Side.LEFT, left);
+      removeKeysWithNulls(keys, Side.RIGHT, right);
+      if (!keys.isEmpty()) {
+        new SpilledJoin(definition, new JoinKeys(keys), scope, sink, null)
+            .splitPartition(left, right, 0);
+        return;
+      }
+    }
+    splitByNullableKeys(left, right, reservation);
   }
 
-  /**
-   * Partitions the inputs of an uncorrelated IN. A row with a NULL key must meet the whole other
-   * input.
-   */
-  private void splitByTestKeys(BatchBuffer left, BatchBuffer right, Reservation reservation) {
+  private void removeKeysWithNulls(List<JoinKeys.Key> keys, Side side, BatchBuffer input) {
+    Dispatcher.replayBuffer(
+        scope,
+        true,
+        input,
+        batch ->
+            keys.removeIf(
+                key -> {
+                  JoinKeys single = new JoinKeys(List.of(key));
+                  return single.findNullRows(single.evaluateKeys(side, batch, scope.context()))
+                      != null;
+                }));
+  }
+
+  /** A row with a NULL key must meet the whole other input. */
+  private void splitByNullableKeys(BatchBuffer left, BatchBuffer right, Reservation reservation) {
     // With one key and no condition, any one partner makes the test of such a pair unknown.
     boolean isOnePartnerEnough = definition.isPlainMembership();
     try (BatchBuffer leftNulls = new BatchBuffer(scope.getResources(), 0);
         BatchBuffer rightNulls = new BatchBuffer(scope.getResources(), 0)) {
-      SpilledJoin keyed = new SpilledJoin(definition, scope, sink, rightNulls);
+      SpilledJoin keyed =
+          new SpilledJoin(definition, definition.testKeys(), scope, sink, rightNulls);
       try (PartitionedBuffer leftParts = keyed.createBuffer(Side.LEFT, 0, 0);
           PartitionedBuffer rightParts = keyed.createBuffer(Side.RIGHT, 0, 0)) {
         separateNullKeys(Side.LEFT, left, leftParts, leftNulls::addBatch);

@@ -70,7 +70,7 @@ public record RemoteOperator(
     scope.run().getAccount().runTask(() -> dispatcher.submitBatch(batch, sink));
     if (batch.isFull()) {
       // A connector that always has data to decode would keep its carrier.
-      Thread.yield();
+      WorkMeter.getCurrent().yieldCarrier();
     }
   }
 

@@ -23,6 +23,9 @@ final class ThreadMeter extends WorkMeter {
 
   private long startNanos;
 
+  /** The time in {@link #runComputation} since it last yielded the carrier. */
+  private long computedNanos;
+
   ThreadMeter(WorkAccount account) {
     this.account = account;
   }
@@ -68,6 +71,11 @@ final class ThreadMeter extends WorkMeter {
     if (!isBlocking) {
       return action.get();
     }
+    if (computedNanos >= SLICE_NANOS) {
+      computedNanos = 0;
+      Thread.yield();
+    }
+    long computationStartNanos = System.nanoTime();
     isBlocking = false;
     try {
       checkLimits();
@@ -77,6 +85,15 @@ final class ThreadMeter extends WorkMeter {
     } finally {
       endSlice();
       isBlocking = true;
+      computedNanos += System.nanoTime() - computationStartNanos;
+    }
+  }
+
+  /** The caller may hold a lock, for which all threads of a parallel scan would wait meanwhile. */
+  @Override
+  public void yieldCarrier() {
+    if (computedNanos == 0) {
+      Thread.yield();
     }
   }
 

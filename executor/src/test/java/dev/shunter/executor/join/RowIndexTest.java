@@ -19,8 +19,7 @@ class RowIndexTest {
           task.processRows(0, rowCount / 2);
         };
     RowIndex index =
-        new RowIndex(
-            new JoinKeys(List.of()), new Batch(List.of(), ROW_COUNT), null, reversedRunner);
+        new RowIndex(new JoinKeys(List.of()), new Batch(List.of(), ROW_COUNT), reversedRunner);
     int keyId = index.findKeys(new Batch(List.of(), 1))[0];
     assertThat(index.getStart(keyId + 1) - index.getStart(keyId)).isEqualTo(ROW_COUNT);
   }

@@ -37,6 +37,13 @@ record IntegerReader(PageCursor cursor, Type type, Conversion conversion) implem
       int pageEnd = cursor.getPageEnd();
       int[] definitionLevels = page.definitionLevels();
       int presentLevel = page.maxDefinitionLevel();
+      int runLength = Math.min(rowCount - position, pageEnd - rows[position]);
+      if (rows[position + runLength - 1] - rows[position] == runLength - 1
+          && !containsNull(page, rows[position] - pageStart, runLength)) {
+        readRun(page, rows[position] - pageStart, values, position, runLength);
+        position += runLength;
+        continue;
+      }
       for (; position < rowCount && rows[position] < pageEnd; position++) {
         int index = rows[position] - pageStart;
         if (definitionLevels != null && definitionLevels[index] < presentLevel) {
@@ -50,6 +57,35 @@ record IntegerReader(PageCursor cursor, Type type, Conversion conversion) implem
     return type.kind() == TypeKind.NUMERIC
         ? new DecimalVector(values, nulls, rowCount, type.scale())
         : new LongVector(values, nulls, rowCount, false);
+  }
+
+  private static boolean containsNull(Page page, int firstIndex, int length) {
+    int[] definitionLevels = page.definitionLevels();
+    int presentLevel = page.maxDefinitionLevel();
+    int differences = 0;
+    if (definitionLevels != null) {
+      for (int index = firstIndex; index < firstIndex + length; index++) {
+        differences |= definitionLevels[index] ^ presentLevel;
+      }
+    }
+    return differences != 0;
+  }
+
+  /** Reads consecutive values of a page without NULLs. */
+  private void readRun(Page page, int firstIndex, long[] values, int position, int length) {
+    if (page instanceof IntPage integers) {
+      int[] stored = integers.values();
+      for (int offset = 0; offset < length; offset++) {
+        values[position + offset] = stored[firstIndex + offset];
+      }
+    } else {
+      System.arraycopy(((LongPage) page).values(), firstIndex, values, position, length);
+    }
+    if (!conversion.equals(Conversion.IDENTITY)) {
+      for (int index = position; index < position + length; index++) {
+        values[index] = conversion.convertValue(values[index]);
+      }
+    }
   }
 
   static long readInteger(Page page, int index) {

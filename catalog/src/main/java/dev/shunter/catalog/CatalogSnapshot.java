@@ -1,8 +1,12 @@
 package dev.shunter.catalog;
 
+import static dev.shunter.catalog.Relation.CONSTRAINT_OID_OFFSET;
+import static dev.shunter.catalog.Relation.OID_STEP;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import dev.shunter.catalog.RelationIndex.Entry;
 import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.Table;
@@ -13,6 +17,7 @@ import dev.shunter.core.catalog.UnservedRelationException;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeDefinition.RelationRow;
 import dev.shunter.core.type.TypeKind;
@@ -30,7 +35,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,20 +46,22 @@ import org.slf4j.LoggerFactory;
 /**
  * All schemas and relations at one moment. OIDs are hashes of names, so that a client which pools
  * connections to several nodes sees the same OIDs on each, also after a restart.
+ *
+ * <p>Of a large backend it holds only the definitions that have been used, and lists the other
+ * names. A method that returns such a relation reads it first, or throws HV00N. Those with "Listed"
+ * in their names return a {@linkplain Relation#isPlaceholder placeholder} instead.
  */
 public final class CatalogSnapshot implements Catalog {
   public static final long PG_CATALOG_OID = 11;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogSnapshot.class);
   private static final long FIRST_USER_OID = 16_384;
-  private static final int OID_STEP = 4;
-  private static final int CONSTRAINT_OID_OFFSET = 2;
   private static final int OID_BUCKET_COUNT = 500_000_000;
 
-  /** Counts down, so that no snapshot with created views has the version of one without. */
-  private static final AtomicLong LAST_DERIVED_VERSION = new AtomicLong();
+  private static final AtomicLong LAST_VERSION = new AtomicLong();
 
   private final long version;
+  private final long connectorGeneration;
   private final List<Type> backendTypes;
   private final Map<String, List<Type>> backendTypesBySchema;
   private final List<String> backendNames;
@@ -62,13 +69,13 @@ public final class CatalogSnapshot implements Catalog {
   private final Map<String, Long> schemaOids = new TreeMap<>();
   private final Map<List<String>, UnservedRelation> unservedRelations;
   private final Set<String> backendObjectNames;
+  private final DefinitionLoader loader;
 
-  /** The snapshot of the tables and configured views, if this one holds only the created views. */
+  /** The snapshot of the tables and configured views, if this one only adds created relations. */
   private final @Nullable CatalogSnapshot base;
 
   private final Map<String, Map<String, Relation>> relationsBySchema = new HashMap<>();
   private final Map<Long, Relation> relationsByOid = new LinkedHashMap<>();
-  private final Map<RelationName, Long> indexOids = new HashMap<>();
   private final Map<Long, Relation> relationsByConstraintOid = new HashMap<>();
   private final ListMultimap<String, Relation> relationsByObjectName =
       ArrayListMultimap.create(0, 1);
@@ -78,19 +85,37 @@ public final class CatalogSnapshot implements Catalog {
   private final Map<String, Set<RelationName>> viewsByOwner = new HashMap<>();
   private final Set<Long> usedOids = new HashSet<>();
 
+  /** Creates a snapshot that holds all definitions. */
+  public CatalogSnapshot(
+      long connectorGeneration,
+      List<String> backendNames,
+      List<Discovery> discoveries,
+      List<View> views,
+      Map<String, Supplier<String>> undiscoveredBackends) {
+    this(
+        connectorGeneration,
+        backendNames,
+        discoveries,
+        views,
+        undiscoveredBackends,
+        DefinitionLoader.createEmpty());
+  }
+
   /**
    * Creates a snapshot of {@code discoveries} that {@link SchemaOwners} has restricted.
    *
    * @param undiscoveredBackends for each backend whose tables are unknown, the current reason
    */
   public CatalogSnapshot(
-      long version,
+      long connectorGeneration,
       List<String> backendNames,
       List<Discovery> discoveries,
       List<View> views,
-      Map<String, Supplier<String>> undiscoveredBackends) {
-    this.version = version;
-
+      Map<String, Supplier<String>> undiscoveredBackends,
+      DefinitionLoader loader) {
+    this.loader = loader;
+    this.connectorGeneration = connectorGeneration;
+    version = LAST_VERSION.incrementAndGet();
     this.backendNames = backendNames;
     this.undiscoveredBackends = undiscoveredBackends;
     base = null;
@@ -99,6 +124,7 @@ public final class CatalogSnapshot implements Catalog {
     schemaOids.putAll(
         Map.of("pg_catalog", PG_CATALOG_OID, "public", 2200L, "information_schema", 13_000L));
     backendNames.forEach(this::addSchema);
+    loader.getIndex().getSchemas().forEach(this::addSchema);
     for (Discovery discovery : discoveries) {
       backendObjectNames.addAll(discovery.objectNames());
       discovery.tables().forEach(table -> addRelation(table.schema(), table.name(), table, null));
@@ -116,7 +142,9 @@ public final class CatalogSnapshot implements Catalog {
 
   private CatalogSnapshot(CatalogSnapshot base) {
     this.base = base;
-    version = LAST_DERIVED_VERSION.decrementAndGet();
+    loader = base.loader;
+    version = LAST_VERSION.incrementAndGet();
+    connectorGeneration = base.connectorGeneration;
     backendTypes = base.backendTypes;
     backendTypesBySchema = base.backendTypesBySchema;
     backendNames = base.backendNames;
@@ -127,30 +155,45 @@ public final class CatalogSnapshot implements Catalog {
   }
 
   /**
-   * Returns this snapshot, which has no created views, without the tables for which {@code
-   * findExclusion} returns a reason.
+   * Returns this snapshot, which has no created relations, without the tables of some schemas.
+   *
+   * @param findOwner takes a backend and one of its schemas, and describes the schema's other owner
    */
-  CatalogSnapshot withoutTables(Function<Table, @Nullable UnservedRelation> findExclusion) {
+  CatalogSnapshot withoutSchemas(BiFunction<String, String, @Nullable String> findOwner) {
+    RelationIndex index = loader.getIndex().withoutSchemas(findOwner);
     List<Table> tables = new ArrayList<>();
     List<View> views = new ArrayList<>();
-    List<UnservedRelation> unserved = new ArrayList<>(unservedRelations.values());
+    List<UnservedRelation> excluded = new ArrayList<>();
     for (Relation relation : relationsByOid.values()) {
       if (!(relation.table() instanceof Table table)) {
         views.add(Objects.requireNonNull(relation.view()));
-      } else if (findExclusion.apply(table) instanceof UnservedRelation exclusion) {
-        unserved.add(exclusion);
+      } else if (findOwner.apply(table.backend(), table.schema()) instanceof String owner) {
+        excluded.add(
+            SchemaOwners.createUnservedRelation(
+                table.backend(), ExposedName.getFrom(table), owner));
       } else {
         tables.add(table);
       }
     }
-    return unserved.size() == unservedRelations.size()
-        ? this
-        : new CatalogSnapshot(
-            LAST_DERIVED_VERSION.decrementAndGet(),
-            backendNames,
-            List.of(new Discovery(tables, unserved, backendObjectNames, List.of())),
-            views,
-            undiscoveredBackends);
+    if (index.getEntries().size() < loader.getIndex().getEntries().size()) {
+      for (Entry entry : loader.getIndex().getEntries()) {
+        if (findOwner.apply(entry.backend(), entry.getName().schema()) instanceof String owner) {
+          excluded.add(
+              SchemaOwners.createUnservedRelation(entry.backend(), entry.getName(), owner));
+        }
+      }
+    }
+    if (excluded.isEmpty()) {
+      return this;
+    }
+    excluded.addAll(0, unservedRelations.values());
+    return new CatalogSnapshot(
+        connectorGeneration,
+        backendNames,
+        List.of(new Discovery(tables, excluded, backendObjectNames, List.of())),
+        views,
+        undiscoveredBackends,
+        loader.restrictTo(index, source -> source.withoutSchemas(findOwner)));
   }
 
   /**
@@ -169,7 +212,7 @@ public final class CatalogSnapshot implements Catalog {
         views.stream()
             .sorted(Comparator.comparing(View::schema).thenComparing(View::name))
             .toList()) {
-      if (findRelation(view.schema(), view.name()) == null) {
+      if (findListedRelation(view.schema(), view.name()) == null) {
         derived.addRelation(view.schema(), view.name(), null, view);
         derived
             .viewsByOwner
@@ -180,8 +223,31 @@ public final class CatalogSnapshot implements Catalog {
     return derived;
   }
 
+  /**
+   * Returns this snapshot with {@code schemas} and {@code tables}, whose handles are {@link
+   * Table.Created}. A relation that it already has hides one of its name.
+   */
+  public CatalogSnapshot withCreatedTables(List<Table> tables, Set<String> schemas) {
+    CatalogSnapshot derived = new CatalogSnapshot(this);
+    schemas.stream().sorted().forEach(derived::addSchema);
+    for (Table table : tables) {
+      if (findListedRelation(table.schema(), table.name()) == null) {
+        derived.addRelation(table.schema(), table.name(), table, null);
+        derived
+            .viewsByOwner
+            .computeIfAbsent(
+                ((Table.Created) Objects.requireNonNull(table.handle())).getOwner(),
+                owner -> new HashSet<>(getOwnedViews(owner)))
+            .add(new RelationName(table.schema(), table.name()));
+      }
+    }
+    return derived;
+  }
+
+  /** Returns the created views and tables of an account. */
   public Set<RelationName> getOwnedViews(String accountId) {
-    return viewsByOwner.getOrDefault(accountId, Set.of());
+    Set<RelationName> owned = viewsByOwner.get(accountId);
+    return owned != null ? owned : base == null ? Set.of() : base.getOwnedViews(accountId);
   }
 
   /**
@@ -201,8 +267,9 @@ public final class CatalogSnapshot implements Catalog {
 
   public boolean hasTables(String schema) {
     return base == null
-        ? relationsBySchema.getOrDefault(schema, Map.of()).values().stream()
-            .anyMatch(relation -> relation.table() != null)
+        ? loader.getIndex().getSchemas().contains(schema)
+            || relationsBySchema.getOrDefault(schema, Map.of()).values().stream()
+                .anyMatch(relation -> relation.table() != null)
         : base.hasTables(schema);
   }
 
@@ -217,13 +284,24 @@ public final class CatalogSnapshot implements Catalog {
   }
 
   @Override
+  public long getConnectorGeneration() {
+    return connectorGeneration;
+  }
+
+  @Override
   public List<Type> getBackendTypes() {
-    return backendTypes;
+    return getTypeSource().backendTypes;
   }
 
   @Override
   public List<Type> getBackendTypes(String schema) {
-    return backendTypesBySchema.getOrDefault(schema, List.of());
+    return getTypeSource().backendTypesBySchema.getOrDefault(schema, List.of());
+  }
+
+  /** Returns a snapshot that also has the types of the definitions that this one has loaded. */
+  private CatalogSnapshot getTypeSource() {
+    return Objects.requireNonNullElse(
+        loader.findLatestSource(), base == null ? this : base.getTypeSource());
   }
 
   private static List<Type> collectBackendTypes(Collection<Relation> relations) {
@@ -255,7 +333,9 @@ public final class CatalogSnapshot implements Catalog {
     if (relation != null) {
       return relation.table();
     }
-    UnservedRelation unserved = unservedRelations.get(List.of(schema, name));
+    CatalogSnapshot source =
+        findUnloaded(schema, name) instanceof Entry entry ? loader.loadEntry(entry) : this;
+    UnservedRelation unserved = source.unservedRelations.get(List.of(schema, name));
     if (unserved != null) {
       throw new UnservedRelationException(unserved);
     }
@@ -273,7 +353,7 @@ public final class CatalogSnapshot implements Catalog {
 
   @Override
   public @Nullable View findView(String schema, String name) {
-    Relation relation = findRelation(schema, name);
+    Relation relation = findLoadedRelation(schema, name);
     return relation == null ? null : relation.view();
   }
 
@@ -288,45 +368,99 @@ public final class CatalogSnapshot implements Catalog {
   }
 
   public @Nullable Relation findRelation(String schema, String name) {
-    Relation relation = relationsBySchema.getOrDefault(schema, Map.of()).get(name);
-    return relation != null || base == null ? relation : base.findRelation(schema, name);
+    Relation relation = findLoadedRelation(schema, name);
+    return relation == null && findUnloaded(schema, name) instanceof Entry entry
+        ? loadRelation(entry)
+        : relation;
+  }
+
+  public @Nullable Relation findListedRelation(String schema, String name) {
+    Relation relation = findLoadedRelation(schema, name);
+    return relation == null && findUnloaded(schema, name) instanceof Entry entry
+        ? createPlaceholder(entry)
+        : relation;
   }
 
   /** Finds a relation by its own OID, or by that of one of its indexes or constraints. */
   public @Nullable Relation findOwningRelation(long oid) {
+    Relation relation = findListedOwner(oid);
+    return relation == null ? null : loadDefinition(relation);
+  }
+
+  /** As {@link #findOwningRelation}. */
+  public @Nullable Relation findListedOwner(long oid) {
     Relation relation = relationsByOid.get(oid < FIRST_USER_OID ? oid : oid - oid % OID_STEP);
     if (relation == null) {
       relation = relationsByConstraintOid.get(oid);
     }
-    return relation != null || base == null ? relation : base.findOwningRelation(oid);
+    if (relation != null) {
+      return relation;
+    } else if (base != null) {
+      return base.findListedOwner(oid);
+    }
+    return loader.getIndex().findByOid(oid) instanceof Entry entry && isUnloaded(entry)
+        ? createPlaceholder(entry)
+        : null;
   }
 
   /** Finds the relations that have {@code name} themselves, or in an index or a constraint. */
-  public Stream<Relation> streamOwningRelations(String name) {
-    Stream<Relation> relations = relationsByObjectName.get(name).stream();
-    return base == null ? relations : Stream.concat(base.streamOwningRelations(name), relations);
+  public Stream<Relation> streamListedOwners(String name) {
+    return Stream.concat(
+        base == null
+            ? streamPlaceholders(loader.getIndex().listByObjectName(name))
+            : base.streamListedOwners(name),
+        relationsByObjectName.get(name).stream());
   }
 
   /** Returns the table of each foreign key that refers to {@code target}. */
   public Stream<Relation> streamReferencingTables(Relation target) {
-    return base == null
-        ? referencingTables.get(new RelationName(target.schema(), target.name())).stream()
-        : base.streamReferencingTables(target);
+    if (base != null) {
+      return base.streamReferencingTables(target);
+    }
+    List<Entry> entries =
+        loader.getIndex().listReferencing(new ExposedName(target.schema(), target.name()));
+    return Stream.concat(
+        referencingTables.get(new RelationName(target.schema(), target.name())).stream(),
+        loadDefinitions(streamPlaceholders(entries).toList()));
   }
 
   /** Returns the table of each column whose type or element type is the enum with {@code oid}. */
   public List<Relation> getTablesWithEnum(long oid) {
-    return base == null
-        ? Collections.unmodifiableList(tablesByEnumOid.get(oid))
-        : base.getTablesWithEnum(oid);
+    return Collections.unmodifiableList(getTypeSource().tablesByEnumOid.get(oid));
   }
 
   public @Nullable Long findIndexOid(String schema, String name) {
-    return base == null
-        ? indexOids.get(new RelationName(schema, name))
-        : base.findIndexOid(schema, name);
+    return streamListedOwners(name)
+        .filter(relation -> relation.schema().equals(schema))
+        .flatMap(relation -> relation.findKey(name).stream())
+        .map(Relation.Constraint::getIndexOid)
+        .findFirst()
+        .orElse(null);
   }
 
+  /** Returns {@link #getRelations}, and the other tables that the system catalogs list. */
+  public Stream<Relation> streamListedRelations() {
+    return Stream.concat(
+        getRelations().stream(), streamPlaceholders(loader.getIndex().getEntries()));
+  }
+
+  /** Returns {@code relation} with its definition, or null if it turns out not to be served. */
+  public @Nullable Relation loadDefinition(Relation relation) {
+    return relation.isPlaceholder()
+        ? loader
+            .loadWithReadAhead(getEntry(relation))
+            .findLoadedRelation(relation.schema(), relation.name())
+        : relation;
+  }
+
+  /** As {@link #loadDefinition}, with one read for all {@code relations} of a backend. */
+  public Stream<Relation> loadDefinitions(List<Relation> relations) {
+    loader.loadEntries(
+        relations.stream().filter(Relation::isPlaceholder).map(this::getEntry).toList());
+    return relations.stream().flatMap(relation -> Stream.ofNullable(loadDefinition(relation)));
+  }
+
+  /** Returns all views, and the tables whose definitions this snapshot holds. */
   public Collection<Relation> getRelations() {
     return base == null
         ? Collections.unmodifiableCollection(relationsByOid.values())
@@ -350,6 +484,44 @@ public final class CatalogSnapshot implements Catalog {
     return backendNames;
   }
 
+  private @Nullable Relation findLoadedRelation(String schema, String name) {
+    Relation relation = relationsBySchema.getOrDefault(schema, Map.of()).get(name);
+    return relation != null || base == null ? relation : base.findLoadedRelation(schema, name);
+  }
+
+  private @Nullable Entry findUnloaded(String schema, String name) {
+    return loader.getIndex().findByName(schema, name) instanceof Entry entry && isUnloaded(entry)
+        ? entry
+        : null;
+  }
+
+  private boolean isUnloaded(Entry entry) {
+    ExposedName name = entry.getName();
+    return findLoadedRelation(name.schema(), name.name()) == null && !loader.isUnserved(entry);
+  }
+
+  private Entry getEntry(Relation placeholder) {
+    return Objects.requireNonNull(
+        loader.getIndex().findByName(placeholder.schema(), placeholder.name()));
+  }
+
+  private @Nullable Relation loadRelation(Entry entry) {
+    return loader
+        .loadEntry(entry)
+        .findLoadedRelation(entry.getName().schema(), entry.getName().name());
+  }
+
+  private Stream<Relation> streamPlaceholders(List<Entry> entries) {
+    return entries.stream()
+        .filter(entry -> !entry.relation().isHidden() && isUnloaded(entry))
+        .map(this::createPlaceholder);
+  }
+
+  private Relation createPlaceholder(Entry entry) {
+    return Relation.createPlaceholder(
+        entry, Objects.requireNonNull(schemaOids.get(entry.getName().schema())));
+  }
+
   /** A backend with several schemas exposes them as {@code BACKEND_SCHEMA}. */
   private Map.@Nullable Entry<String, Supplier<String>> findUndiscoveredBackend(String schema) {
     for (Map.Entry<String, Supplier<String>> backend : undiscoveredBackends.entrySet()) {
@@ -362,11 +534,12 @@ public final class CatalogSnapshot implements Catalog {
   }
 
   private long addSchema(String schema) {
-    return schemaOids.computeIfAbsent(schema, _ -> allocateOid("schema " + schema));
+    return schemaOids.computeIfAbsent(schema, _ -> allocateOid("schema " + schema, null));
   }
 
   private void addRelation(String schema, String name, @Nullable Table table, @Nullable View view) {
-    if (findRelation(schema, name) != null) {
+    if ((table == null ? findListedRelation(schema, name) : findLoadedRelation(schema, name))
+        != null) {
       UnservedRelation duplicate =
           new UnservedRelation(
               schema, name, "an earlier relation has its name, and is served instead");
@@ -374,10 +547,14 @@ public final class CatalogSnapshot implements Catalog {
       LOGGER.warn("{}", duplicate.formatMessage());
       return;
     }
-    long oid =
-        table != null && table.handle() instanceof FixedOid fixed
-            ? fixed.getOid()
-            : allocateOid("relation " + schema + "." + name);
+    long oid;
+    if (table != null && table.handle() instanceof Table.FixedOid fixed) {
+      oid = fixed.getOid();
+    } else if (loader.getIndex().findByName(schema, name) instanceof Entry entry) {
+      oid = entry.oid();
+    } else {
+      oid = allocateOid(Relation.formatOidKey(schema, name), null);
+    }
     Relation relation =
         new Relation(
             oid,
@@ -393,9 +570,6 @@ public final class CatalogSnapshot implements Catalog {
       relationsByObjectName.put(constraint.definition().name(), relation);
       if (constraint.definition().rule() instanceof TableConstraint.ForeignKey rule) {
         referencingTables.put(new RelationName(rule.schema(), rule.table()), relation);
-      } else {
-        indexOids.put(
-            new RelationName(schema, constraint.definition().name()), constraint.getIndexOid());
       }
     }
     relationsBySchema.computeIfAbsent(schema, _ -> new HashMap<>()).put(name, relation);
@@ -416,15 +590,26 @@ public final class CatalogSnapshot implements Catalog {
                 new Relation.Constraint(
                     constraint.rule() instanceof TableConstraint.PrimaryKey
                         ? tableOid + CONSTRAINT_OID_OFFSET
-                        : allocateOid("constraint " + table + "." + constraint.name())
+                        : allocateOid(
+                                Relation.formatConstraintOidKey(
+                                    table.schema(), table.name(), constraint.name()),
+                                ExposedName.getFrom(table))
                             + CONSTRAINT_OID_OFFSET,
                     constraint))
         .toList();
   }
 
-  private long allocateOid(String key) {
+  private boolean isOidUsed(long oid) {
+    return usedOids.contains(oid) || (base != null && base.isOidUsed(oid));
+  }
+
+  /** Avoids the OIDs that the index gives to other tables than {@code owner}. */
+  private long allocateOid(String key, @Nullable ExposedName owner) {
     long oid = hashToOid(key);
-    while ((base != null && base.usedOids.contains(oid)) || !usedOids.add(oid)) {
+    while ((base != null && base.isOidUsed(oid))
+        || (loader.getIndex().findByOid(oid) instanceof Entry entry
+            && !entry.getName().equals(owner))
+        || !usedOids.add(oid)) {
       oid += OID_STEP;
     }
     return oid;

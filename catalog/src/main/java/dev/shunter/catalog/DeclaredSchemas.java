@@ -43,13 +43,13 @@ public record DeclaredSchemas(CatalogStore store) {
   public CatalogSnapshot restrictCatalog(CatalogSnapshot catalog, Collection<View> createdViews) {
     Set<String> viewSchemas = createdViews.stream().map(View::schema).collect(Collectors.toSet());
     Map<String, String> declared = getEntries();
-    return catalog.withoutTables(
-        table -> {
-          if (viewSchemas.contains(table.schema())) {
-            return SchemaOwners.createUnservedRelation(table, "created views");
+    return catalog.withoutSchemas(
+        (backend, schema) -> {
+          if (viewSchemas.contains(schema)) {
+            return "created views";
           }
-          return !table.schema().equals(table.backend()) && declared.containsKey(table.schema())
-              ? SchemaOwners.createUnservedRelation(table, "former views or a former backend")
+          return !schema.equals(backend) && declared.containsKey(schema)
+              ? "former views or a former backend"
               : null;
         });
   }

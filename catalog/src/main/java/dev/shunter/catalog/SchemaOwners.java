@@ -6,6 +6,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.sql.RelationName;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -75,7 +76,7 @@ public final class SchemaOwners {
       if (owner.isPresent() && isForeign(backend, schema)) {
         warnings.add("no table is served in " + formatConflict(backend, schema, owner.get()));
       } else if (owner.isPresent()) {
-        unserved.add(createUnservedRelation(table, owner.get()));
+        unserved.add(createUnservedRelation(backend, ExposedName.getFrom(table), owner.get()));
       } else if (viewNames.contains(new RelationName(schema, table.name()))) {
         unserved.add(
             new UnservedRelation(
@@ -88,11 +89,11 @@ public final class SchemaOwners {
   }
 
   /** Describes a table in a schema that belongs to {@code owner}. */
-  static UnservedRelation createUnservedRelation(Table table, String owner) {
+  static UnservedRelation createUnservedRelation(String backend, ExposedName name, String owner) {
     return new UnservedRelation(
-        table.schema(),
-        table.name(),
-        "it would be in " + formatConflict(table.backend(), table.schema(), owner));
+        name.schema(),
+        name.name(),
+        "it would be in " + formatConflict(backend, name.schema(), owner));
   }
 
   private static String formatConflict(String backend, String schema, String owner) {

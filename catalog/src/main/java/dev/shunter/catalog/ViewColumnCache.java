@@ -3,9 +3,8 @@ package dev.shunter.catalog;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.catalog.Catalog;
+import dev.shunter.core.catalog.CatalogDependencies;
 import dev.shunter.core.catalog.RecordingCatalog;
-import dev.shunter.core.catalog.RecordingCatalog.Lookup;
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.CacheLimit;
@@ -20,19 +19,9 @@ public final class ViewColumnCache {
   private static final CacheLimit LIMIT = CacheLimit.createFromHeap(24, 100_000);
   private static final int OBJECT_BYTE_COUNT = 100;
 
-  private record Entry(List<TableColumn> columns, List<Lookup> lookups) {
-    /** Includes the relations, which the entry retains after the catalog has replaced them. */
+  private record Entry(List<TableColumn> columns, CatalogDependencies dependencies) {
     long estimateByteCount() {
-      long byteCount = (long) OBJECT_BYTE_COUNT * (columns.size() + lookups.size());
-      for (Lookup lookup : lookups) {
-        byteCount +=
-            switch (lookup.outcome()) {
-              case View view -> view.definition().length();
-              case Table table -> OBJECT_BYTE_COUNT * table.columns().size();
-              case null, default -> 0;
-            };
-      }
-      return byteCount;
+      return (long) OBJECT_BYTE_COUNT * columns.size() + dependencies.estimateByteCount();
     }
   }
 
@@ -54,9 +43,9 @@ public final class ViewColumnCache {
    */
   public List<TableColumn> getColumns(Catalog catalog, View view) {
     Entry entry = entries.getIfPresent(view);
-    if (entry == null || !entry.lookups().stream().allMatch(lookup -> lookup.holdsIn(catalog))) {
+    if (entry == null || !entry.dependencies().holdIn(catalog)) {
       RecordingCatalog recording = new RecordingCatalog(catalog);
-      entry = new Entry(deriveColumns(recording, view), recording.listLookups());
+      entry = new Entry(deriveColumns(recording, view), recording.createDependencies());
       entries.put(view, entry);
     }
     return entry.columns();

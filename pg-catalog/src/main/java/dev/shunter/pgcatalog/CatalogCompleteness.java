@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Refuses a listing of relations while the tables of a backend have never been read. A query that
  * is limited to the search path, to other schemas or to an object's OID is answered with a warning.
  */
-final class CatalogCompleteness {
+public final class CatalogCompleteness {
   private static final Set<String> COLUMN_LISTINGS =
       Set.of("pg_attribute", "columns", "element_types");
   private static final Set<String> TABLE_LISTINGS =
@@ -45,11 +45,17 @@ final class CatalogCompleteness {
 
   private CatalogCompleteness() {}
 
+  /** Tests whether {@code table} is a system table that lists relations or their columns. */
+  public static boolean isListing(Table table) {
+    return table.handle() instanceof SystemTable
+        && !table.schema().equals("shunter")
+        && (COLUMN_LISTINGS.contains(table.name()) || TABLE_LISTINGS.contains(table.name()));
+  }
+
   /** Throws HV00N if the scan of {@code table} may lack rows that its query needs. */
   static void checkScan(SessionContext session, Table table, List<@Nullable Object> arguments) {
     boolean listsColumns = COLUMN_LISTINGS.contains(table.name());
-    if (table.schema().equals("shunter")
-        || !(listsColumns || TABLE_LISTINGS.contains(table.name()))) {
+    if (!isListing(table)) {
       return;
     }
     CatalogSnapshot catalog = session.getCatalog();
@@ -94,6 +100,7 @@ final class CatalogCompleteness {
     if (listsColumns) {
       Collection<?> names = CatalogConditions.findRelationNames(plan, table.name(), parameters);
       RelationTables.listRelations(session)
+          .filter(relation -> relation.view() != null)
           .filter(relation -> !isRestricted || names == null || names.contains(relation.name()))
           .filter(
               relation ->
@@ -148,7 +155,7 @@ final class CatalogCompleteness {
       case String name ->
           catalog.hasSchema(name) && !name.matches(ConfigurationLoader.RESERVED_SCHEMA_PATTERN);
       case Long oid ->
-          (catalog.findOwningRelation(oid) instanceof Relation relation
+          (catalog.findListedOwner(oid) instanceof Relation relation
                   && (relation.schema().equals(View.TEMPORARY_SCHEMA)
                       || namesObject(catalog, relation.schema())))
               || ObjectNames.findKey(catalog.getSchemaOids(), oid)

@@ -151,7 +151,7 @@ final class CatalogFunctions {
   }
 
   private static Optional<Relation> findRelation(SessionContext session, Long oid) {
-    return Optional.ofNullable(session.getCatalog().findOwningRelation(oid))
+    return Optional.ofNullable(session.getCatalog().findListedOwner(oid))
         .filter(relation -> session.getUser().canReadRelation(relation.schema(), relation.name()));
   }
 
@@ -198,7 +198,7 @@ final class CatalogFunctions {
 
   private static boolean isTypeVisible(SessionContext session, Long oid) {
     CatalogSnapshot catalog = session.getCatalog();
-    if (catalog.findOwningRelation(oid) instanceof Relation relation && !relation.isSystemTable()) {
+    if (catalog.findListedOwner(oid) instanceof Relation relation && !relation.isSystemTable()) {
       return ObjectNames.createFor(session).isVisible(relation);
     }
     return !(TypeTables.findType(catalog, oid) instanceof Type type)

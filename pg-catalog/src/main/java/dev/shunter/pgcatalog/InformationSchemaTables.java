@@ -24,8 +24,8 @@ final class InformationSchemaTables {
   static Map<String, RowSource> getSources() {
     return Map.ofEntries(
         createEntry("schemata", InformationSchemaTables::listSchemata),
-        createIndexedEntry("tables", InformationSchemaTables::listTables, "table_name"),
-        createIndexedEntry("views", InformationSchemaTables::listViews, "table_name"),
+        createNameEntry("tables", InformationSchemaTables::listTables),
+        createNameEntry("views", InformationSchemaTables::listViews),
         createIndexedEntry("columns", InformationSchemaTables::listColumns, "table_name"),
         createIndexedEntry(
             "element_types", InformationSchemaTables::listElementTypes, "object_name"),
@@ -43,10 +43,8 @@ final class InformationSchemaTables {
             "constraint_column_usage", InformationSchemaTables::listUsedColumns, "constraint_name"),
         createIndexedEntry(
             "referential_constraints", InformationSchemaTables::listForeignKeys, "constraint_name"),
-        createIndexedEntry(
-            "table_privileges", InformationSchemaTables::listPrivileges, "table_name"),
-        createIndexedEntry(
-            "role_table_grants", InformationSchemaTables::listPrivileges, "table_name"),
+        createNameEntry("table_privileges", InformationSchemaTables::listPrivileges),
+        createNameEntry("role_table_grants", InformationSchemaTables::listPrivileges),
         createEntry(
             "character_sets",
             session ->
@@ -55,6 +53,16 @@ final class InformationSchemaTables {
 
   private static Map.Entry<String, RowSource> createEntry(String tableName, RowSource source) {
     return Map.entry("information_schema." + tableName, source);
+  }
+
+  /** Creates a table whose rows need only the names of tables. */
+  private static Map.Entry<String, RowSource> createNameEntry(
+      String tableName, BiFunction<SessionContext, Relation, Stream<Row>> describer) {
+    return createEntry(
+        tableName,
+        new RelationRows(describer)
+            .withPlaceholders()
+            .withIndex(RelationRows.BY_NAME, "table_name"));
   }
 
   private static Map.Entry<String, RowSource> createIndexedEntry(

@@ -76,7 +76,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
   Optional<String> findName(TypeKind kind, long oid) {
     return switch (kind) {
       case REGCLASS ->
-          Optional.ofNullable(catalog.findOwningRelation(oid))
+          Optional.ofNullable(catalog.findListedOwner(oid))
               .map(relation -> formatRelationName(relation, oid));
       case REGNAMESPACE -> findKey(catalog.getSchemaOids(), oid).map(Quoting::quoteIdentifier);
       case REGPROC -> findKey(TypeTables.getFunctionOids(), oid);
@@ -89,7 +89,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
                           .map(each -> each.replaceFirst("^_(.*)", "$1[]")))
               .or(
                   () ->
-                      Optional.ofNullable(catalog.findOwningRelation(oid))
+                      Optional.ofNullable(catalog.findListedOwner(oid))
                           .map(
                               relation ->
                                   oid == relation.getRowArrayOid()
@@ -125,7 +125,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
           default -> throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
         };
     for (String schema : schemas) {
-      if (catalog.findRelation(schema, parts.getLast()) instanceof Relation relation) {
+      if (catalog.findListedRelation(schema, parts.getLast()) instanceof Relation relation) {
         return relation.oid();
       }
       if (catalog.findIndexOid(schema, parts.getLast()) instanceof Long oid) {
@@ -143,7 +143,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
 
   @Nullable Relation findUnqualified(String name) {
     return listSchemas(true).stream()
-        .map(schema -> catalog.findRelation(schema, name))
+        .map(schema -> catalog.findListedRelation(schema, name))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
@@ -153,7 +153,7 @@ record ObjectNames(CatalogSnapshot catalog, List<String> searchPath) {
     String relationName = name.replaceFirst("\\[]$", "");
     Long oid = QUALIFIED_NAME.matcher(relationName).matches() ? findClassOid(relationName) : null;
     if (oid == null
-        || !(catalog.findOwningRelation(oid) instanceof Relation relation)
+        || !(catalog.findListedOwner(oid) instanceof Relation relation)
         || relation.oid() != oid) {
       return null;
     }

@@ -103,7 +103,7 @@ final class PrivilegeFunctions {
   }
 
   private static @Nullable Relation findRelation(SessionContext session, Object object) {
-    return session.getCatalog().findOwningRelation(resolveOid(session, TypeKind.REGCLASS, object));
+    return session.getCatalog().findListedOwner(resolveOid(session, TypeKind.REGCLASS, object));
   }
 
   /** Tests a {@code column} that is given by its name or its number. */

@@ -16,18 +16,21 @@ import java.util.stream.Stream;
  *
  * @param indexes by the name of the indexed column
  * @param otherRows the rows that belong to no relation
+ * @param acceptsPlaceholders whether {@code describer} needs no {@link Relation#isPlaceholder}
+ *     replaced
  */
 record RelationRows(
     BiFunction<SessionContext, Relation, Stream<Row>> describer,
     Map<String, Index> indexes,
-    SystemTable.RowSource otherRows)
+    SystemTable.RowSource otherRows,
+    boolean acceptsPlaceholders)
     implements SystemTable.IndexedSource {
   /** For the OID of a relation, or of one of its indexes, constraints or row types. */
   static final Index BY_OID =
-      (catalog, oid) -> Stream.ofNullable(catalog.findOwningRelation((Long) oid));
+      (catalog, oid) -> Stream.ofNullable(catalog.findListedOwner((Long) oid));
 
   /** For the name of a relation, or of one of its indexes or constraints. */
-  static final Index BY_NAME = (catalog, name) -> catalog.streamOwningRelations((String) name);
+  static final Index BY_NAME = (catalog, name) -> catalog.streamListedOwners((String) name);
 
   /** Finds a superset of the relations that have a row with {@code key} in the indexed column. */
   @FunctionalInterface
@@ -37,12 +40,12 @@ record RelationRows(
     /** Returns the index for a column that has the OID 0 in a row without such an object. */
     default Index allowZero() {
       return (catalog, key) ->
-          key.equals(0L) ? catalog.getRelations().stream() : findRelations(catalog, key);
+          key.equals(0L) ? catalog.streamListedRelations() : findRelations(catalog, key);
     }
   }
 
   RelationRows(BiFunction<SessionContext, Relation, Stream<Row>> describer) {
-    this(describer, Map.of(), _ -> Stream.empty());
+    this(describer, Map.of(), _ -> Stream.empty(), false);
   }
 
   RelationRows withIndex(Index index, String... columnNames) {
@@ -50,11 +53,16 @@ record RelationRows(
     for (String columnName : columnNames) {
       extended.put(columnName, index);
     }
-    return new RelationRows(describer, extended, otherRows);
+    return new RelationRows(describer, extended, otherRows, acceptsPlaceholders);
   }
 
   RelationRows withOtherRows(SystemTable.RowSource source) {
-    return new RelationRows(describer, indexes, source);
+    return new RelationRows(describer, indexes, source, acceptsPlaceholders);
+  }
+
+  /** Returns rows for which a scan reads no table's definition. */
+  RelationRows withPlaceholders() {
+    return new RelationRows(describer, indexes, otherRows, true);
   }
 
   @Override
@@ -80,8 +88,10 @@ record RelationRows(
   }
 
   private Stream<Row> describeRelations(SessionContext session, Stream<Relation> relations) {
+    Stream<Relation> described =
+        acceptsPlaceholders ? relations : session.getCatalog().loadDefinitions(relations.toList());
     return Stream.concat(
         otherRows.listRows(session),
-        relations.flatMap(relation -> describer.apply(session, relation)));
+        described.flatMap(relation -> describer.apply(session, relation)));
   }
 }

@@ -19,21 +19,30 @@ final class RelationTables {
         RelationTables::listNamespaces,
         "pg_catalog.pg_class",
         new RelationRows(RelationTables::listClasses)
+            .withPlaceholders()
             .withIndex(RelationRows.BY_OID, "oid")
             .withIndex(RelationRows.BY_OID.allowZero(), "reltype")
             .withIndex(RelationRows.BY_NAME, "relname"),
         "pg_catalog.pg_tables",
-        new RelationRows(RelationTables::listTables).withIndex(RelationRows.BY_NAME, "tablename"),
+        new RelationRows(RelationTables::listTables)
+            .withPlaceholders()
+            .withIndex(RelationRows.BY_NAME, "tablename"),
         "pg_catalog.pg_stat_user_tables",
         new RelationRows(RelationTables::listTableStatistics)
+            .withPlaceholders()
             .withIndex(RelationRows.BY_OID, "relid")
             .withIndex(RelationRows.BY_NAME, "relname"),
         "pg_catalog.pg_views",
-        new RelationRows(RelationTables::listViews).withIndex(RelationRows.BY_NAME, "viewname"));
+        new RelationRows(RelationTables::listViews)
+            .withPlaceholders()
+            .withIndex(RelationRows.BY_NAME, "viewname"));
   }
 
+  /** Includes {@linkplain Relation#isPlaceholder placeholders}. */
   static Stream<Relation> listRelations(SessionContext session) {
-    return session.getCatalog().getRelations().stream()
+    return session
+        .getCatalog()
+        .streamListedRelations()
         .filter(relation -> isListed(session, relation));
   }
 
@@ -59,7 +68,11 @@ final class RelationTables {
   }
 
   /** psql looks for a table's foreign keys only if the table has triggers, which enforce them. */
-  private static boolean hasTriggers(SessionContext session, Relation table) {
+  private static boolean hasTriggers(SessionContext session, Relation listed) {
+    Relation table = session.getCatalog().loadDefinition(listed);
+    if (table == null) {
+      return false;
+    }
     return ListedConstraint.listConstraints(session, table)
             .anyMatch(each -> each.referencedKey() != null)
         || session
@@ -78,7 +91,7 @@ final class RelationTables {
     rows.add(describeClass(session, relation));
     for (Relation.Constraint constraint : relation.constraints()) {
       if (constraint.isKey()) {
-        rows.add(describeIndexClass(relation, constraint));
+        rows.add(describeIndexClass(session, relation, constraint));
       }
     }
     return rows.stream();
@@ -103,7 +116,8 @@ final class RelationTables {
             });
   }
 
-  private static Row describeIndexClass(Relation table, Relation.Constraint key) {
+  private static Row describeIndexClass(
+      SessionContext session, Relation table, Relation.Constraint key) {
     return Row.createLazy(
         (column, defaultValue) ->
             switch (column) {
@@ -113,7 +127,11 @@ final class RelationTables {
               case "relkind" -> "i";
               case "relreplident" -> "n";
               case "relam" -> ServerTables.BTREE_OID;
-              case "relnatts" -> key.definition().columnNames().size();
+              case "relnatts" ->
+                  Stream.ofNullable(session.getCatalog().loadDefinition(table))
+                      .flatMap(loaded -> loaded.findKeyByIndex(key.getIndexOid()).stream())
+                      .mapToInt(loaded -> loaded.definition().columnNames().size())
+                      .sum();
               default -> defaultValue;
             });
   }

@@ -92,9 +92,11 @@ public interface SessionContext extends ObjectNameResolver, UserSession {
 
   /** Finds a relation, in the search path if {@code schema} is null. */
   default @Nullable Relation findRelation(@Nullable String schema, String name) {
-    return schema == null
-        ? ObjectNames.createFor(this).findUnqualified(name)
-        : getCatalog().findRelation(schema, name);
+    if (schema != null) {
+      return getCatalog().findRelation(schema, name);
+    }
+    Relation listed = ObjectNames.createFor(this).findUnqualified(name);
+    return listed == null ? null : getCatalog().loadDefinition(listed);
   }
 
   /** Returns no columns for a view that is invalid, or whose backend was never reachable. */
@@ -111,9 +113,11 @@ public interface SessionContext extends ObjectNameResolver, UserSession {
    * its backend was never reachable.
    */
   default List<TableColumn> requireColumns(Relation relation) {
-    return relation.view() instanceof View view
-        ? getServices().viewColumns().getColumns(getCatalog(), view)
-        : Objects.requireNonNull(relation.table()).columns();
+    if (relation.view() instanceof View view) {
+      return getServices().viewColumns().getColumns(getCatalog(), view);
+    }
+    Relation loaded = getCatalog().loadDefinition(relation);
+    return loaded == null ? List.of() : Objects.requireNonNull(loaded.table()).columns();
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.shunter.pgcatalog;
 
 import com.google.common.collect.Maps;
-import dev.shunter.catalog.FixedOid;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.configuration.RecordBinder;
 import dev.shunter.core.catalog.Table;
@@ -31,7 +30,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table whose rows are computed from the node's state for the session that scans it. */
-final class SystemTable implements FixedOid, Table.Unprobed {
+final class SystemTable implements Table.FixedOid, Table.Unprobed {
   /** The rows of one table. */
   @FunctionalInterface
   interface RowSource {

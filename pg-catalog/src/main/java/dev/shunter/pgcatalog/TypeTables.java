@@ -47,6 +47,7 @@ final class TypeTables {
     return Map.of(
         "pg_catalog.pg_type",
         new RelationRows((_, relation) -> describeRowTypes(relation))
+            .withPlaceholders()
             .withOtherRows(TypeTables::listScalarTypes)
             .withIndex(RelationRows.BY_OID, "oid")
             .withIndex(RelationRows.BY_OID.allowZero(), "typrelid", "typelem", "typarray")
@@ -151,7 +152,7 @@ final class TypeTables {
   private static Stream<Relation> findRowTypeOwners(CatalogSnapshot catalog, Object typeName) {
     String name = (String) typeName;
     return Stream.of(name, name.startsWith("_") ? name.substring(1) : name)
-        .flatMap(catalog::streamOwningRelations);
+        .flatMap(catalog::streamListedOwners);
   }
 
   /** Lists the built-in types and those of backends, with their array types. */

@@ -1,5 +1,6 @@
 package dev.shunter.sql;
 
+import dev.shunter.core.catalog.CatalogDependencies;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.expression.Column;
@@ -15,6 +16,7 @@ import dev.shunter.sql.rewrite.ScanSharing;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryTemplate {
   private static final int FIXED_BYTE_COUNT = 1024;
   private static final int PARAMETER_BYTE_COUNT = 96;
+  private static final Pattern NATURAL_KEYWORD = Pattern.compile("(?i)\\bnatural\\b");
 
   /** What a template has in common with its variant that has a row limit. */
   public record Description(
@@ -37,7 +40,8 @@ public final class QueryTemplate {
       List<View> nestedViews,
       Map<Table, Set<Integer>> dividedColumnIndexes,
       int relationHash,
-      BarrierVerdicts barrierVerdicts) {}
+      BarrierVerdicts barrierVerdicts,
+      CatalogDependencies catalogDependencies) {}
 
   private final Description description;
   private final PlanForms forms;
@@ -45,6 +49,7 @@ public final class QueryTemplate {
   private final int parameterCount;
   private final List<Type> outputTypes;
   private final long byteCount;
+  private final boolean hasNaturalJoin;
   private @Nullable QueryTemplate limitedVariant;
 
   public QueryTemplate(
@@ -54,6 +59,7 @@ public final class QueryTemplate {
     this.fingerprint = fingerprint;
     this.parameterCount = parameterCount;
     outputTypes = forms.getDefaultPlan().columns().stream().map(Column::type).toList();
+    hasNaturalJoin = NATURAL_KEYWORD.matcher(description.normalizedText()).find();
     byteCount =
         FIXED_BYTE_COUNT
             + 2L * description.normalizedText().length()
@@ -83,6 +89,15 @@ public final class QueryTemplate {
   /** Returns a hash of the definitions of the query's tables and views. */
   public int getRelationHash() {
     return description.relationHash();
+  }
+
+  public CatalogDependencies getCatalogDependencies() {
+    return description.catalogDependencies();
+  }
+
+  /** Over-approximates whether the text has a natural join. Those of views have fixed columns. */
+  public boolean hasNaturalJoin() {
+    return hasNaturalJoin;
   }
 
   public List<String> getOutputNames() {
@@ -164,7 +179,8 @@ public final class QueryTemplate {
             description.nestedViews(),
             description.dividedColumnIndexes(),
             getRelationHash(),
-            getBarrierVerdicts());
+            getBarrierVerdicts(),
+            getCatalogDependencies());
     return new QueryTemplate(
         extended,
         PlanForms.createFrom(shared),

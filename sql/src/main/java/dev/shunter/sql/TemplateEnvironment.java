@@ -4,23 +4,17 @@ import dev.shunter.core.type.Type;
 import java.time.ZoneOffset;
 import java.util.List;
 
-/** The parts of an {@link AnalysisContext} that a template depends on. */
+/** The parts of an {@link AnalysisContext} that a template depends on, besides its relations. */
 public record TemplateEnvironment(
-    long catalogVersion,
+    long connectorGeneration,
     List<String> searchPath,
     boolean hasFixedOffset,
     boolean isUtc,
     List<Type> parameterTypes,
     boolean hasViewBarriers) {
-  /** Returns a key that the environments of all catalog versions share. */
-  public TemplateEnvironment withoutCatalogVersion() {
-    return new TemplateEnvironment(
-        0, searchPath, hasFixedOffset, isUtc, parameterTypes, hasViewBarriers);
-  }
-
   public static TemplateEnvironment extractFrom(AnalysisContext context, boolean hasViewBarriers) {
     return new TemplateEnvironment(
-        context.catalog().getVersion(),
+        context.catalog().getConnectorGeneration(),
         List.copyOf(context.searchPath()),
         context.timeZone().getRules().isFixedOffset(),
         context.timeZone().normalized().equals(ZoneOffset.UTC),

@@ -174,6 +174,21 @@ class TemplateCacheTest {
   }
 
   @Test
+  void keepsATemplateUntilOneOfItsOwnLookupsChanges() {
+    String text = "select id from orders";
+    PreparedQuery query = database.prepareQuery(text);
+    database.defineView("unrelated", "select 1");
+    assertThat(database.getTemplate(text)).isSameAs(query.getTemplate());
+    assertThat(database.analyzer.refreshQuery(query, database.context)).isSameAs(query);
+    database.defineView("orders", "select id from customers");
+    assertThat(database.getTemplate(text).getTables())
+        .extracting("name")
+        .containsExactly("customers");
+    assertThat(database.analyzer.refreshQuery(query, database.context).getTemplate())
+        .isSameAs(database.getTemplate(text));
+  }
+
+  @Test
   void sharesOneTemplateAmongRowLimits() {
     PreparedQuery query = database.prepareQuery("select id from orders order by id");
     PreparedQuery limited = query.withRowLimit(50);

@@ -77,6 +77,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private @Nullable FragmentDistributor distributor;
   private @Nullable PeerHostCheck hostCheck;
   private List<View> views = List.of();
+  private volatile long connectorGeneration;
 
   /** Whether a configuration is in service, so that the next one can be rejected. */
   private volatile boolean isConfigured;
@@ -153,6 +154,9 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
       boolean isChanged = !next.equals(previous) || !newViews.equals(views);
       configurations.forEach(
           (name, keys) -> Objects.requireNonNull(next.get(name)).adoptConfiguration(keys));
+      if (!next.values().containsAll(previous.values())) {
+        connectorGeneration++;
+      }
       backends = next;
       views = newViews;
       schemaOwners = newOwners;
@@ -539,10 +543,6 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
           }
         });
     return new CatalogSnapshot(
-        catalog.getVersion() + 1,
-        List.copyOf(sources.keySet()),
-        discoveries,
-        newViews,
-        undiscovered);
+        connectorGeneration, List.copyOf(sources.keySet()), discoveries, newViews, undiscovered);
   }
 }

@@ -8,10 +8,18 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable snapshot of the relations that queries can name. Lookups do no I/O. */
+/**
+ * A snapshot of the relations that queries can name. In a large backend, the first look-up of a
+ * table reads its definition; no other look-up does I/O.
+ */
 public interface Catalog {
-  /** Returns a number that changes whenever a relation changes; cached templates depend on it. */
+  /** Returns a number that differs between any two catalogs whose look-ups may differ. */
   long getVersion();
+
+  /** Returns a number that changes when a connector is replaced, whose fragments plans retain. */
+  default long getConnectorGeneration() {
+    return 0;
+  }
 
   boolean hasSchema(String schema);
 

@@ -1,25 +1,17 @@
 package dev.shunter.core.catalog;
 
+import dev.shunter.core.catalog.CatalogDependencies.Lookup;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeDefinition.RelationRow;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Records the look-ups of one analysis, which has the same result in any catalog that agrees. */
+/** Records the look-ups of one analysis. */
 public final class RecordingCatalog implements Catalog {
-  /** A look-up with its result, or with the message of its error. */
-  public record Lookup(
-      Function<Catalog, ? extends @Nullable Object> reader, @Nullable Object outcome) {
-    public boolean holdsIn(Catalog catalog) {
-      return Objects.equals(outcome, readOutcome(catalog, reader));
-    }
-  }
-
   private final Catalog catalog;
   private final Map<List<?>, Lookup> lookups = new LinkedHashMap<>();
 
@@ -27,8 +19,13 @@ public final class RecordingCatalog implements Catalog {
     this.catalog = catalog;
   }
 
-  public List<Lookup> listLookups() {
-    return List.copyOf(lookups.values());
+  public CatalogDependencies createDependencies() {
+    return new CatalogDependencies(List.copyOf(lookups.values()), catalog.getVersion());
+  }
+
+  @Override
+  public long getConnectorGeneration() {
+    return catalog.getConnectorGeneration();
   }
 
   @Override
@@ -83,16 +80,13 @@ public final class RecordingCatalog implements Catalog {
   }
 
   private <T extends @Nullable Object> T recordLookup(List<?> key, Function<Catalog, T> reader) {
-    lookups.computeIfAbsent(key, _ -> new Lookup(reader, readOutcome(catalog, reader)));
-    return reader.apply(catalog);
-  }
-
-  private static @Nullable Object readOutcome(
-      Catalog catalog, Function<Catalog, ? extends @Nullable Object> reader) {
     try {
-      return reader.apply(catalog);
+      T outcome = reader.apply(catalog);
+      lookups.putIfAbsent(key, new Lookup(reader, outcome));
+      return outcome;
     } catch (SqlException error) {
-      return error.getMessage();
+      lookups.putIfAbsent(key, new Lookup(reader, error.getMessage()));
+      throw error;
     }
   }
 }

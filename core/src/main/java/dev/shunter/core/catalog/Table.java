@@ -1,7 +1,9 @@
 package dev.shunter.core.catalog;
 
+import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.vector.BatchSink;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -85,9 +87,39 @@ public record Table(
    */
   public interface DisjunctivePruning {}
 
+  /** The handle of a system table, whose OID clients know in advance. */
+  public interface FixedOid {
+    /** Returns an OID below 16,384. */
+    long getOid();
+  }
+
   /** A handle of a table that is never probed. A key of any access path selects only a few rows. */
   public interface Unprobed {
     double getAssumedRowCount();
+  }
+
+  /**
+   * A handle of a table that was created in Shunter. Its rows depend on the session's transaction,
+   * so a query that reads it is never repeated in the background, and trains no model.
+   */
+  public interface Created extends Unprobed {
+    /** Returns a value that a rename keeps, and that no other table has. */
+    String getId();
+
+    /** Returns the id of the account that owns the table. */
+    String getOwner();
+
+    /** Returns the query of a materialized view, or null for a table. */
+    @Nullable View findQuery();
+
+    /** Returns false for a materialized view WITH NO DATA. */
+    boolean isPopulated();
+
+    /**
+     * Passes the rows that the session of {@code context} sees to {@code sink}. The index after the
+     * last column selects each row's zero-based number.
+     */
+    void scanRows(List<Integer> columnIndexes, EvaluationContext context, BatchSink sink);
   }
 
   /** Returns the primary key if results may rely on it, and otherwise no columns. */

@@ -1,6 +1,7 @@
 package dev.shunter.core.catalog;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,21 @@ public record TableDetails(
 
   public static TableDetails getFrom(Table table) {
     return table.handle() instanceof Source source ? source.details() : NONE;
+  }
+
+  /** Returns these details with {@code comments}, which are keyed as in {@link View#comments}. */
+  public TableDetails withComments(Map<String, String> comments) {
+    Map<String, ColumnDetails> commented = new HashMap<>(columns);
+    comments.forEach(
+        (name, text) -> {
+          ColumnDetails column = getColumn(name);
+          commented.put(
+              name,
+              new ColumnDetails(
+                  text, column.defaultExpression, column.identityCode, column.typeModifier));
+        });
+    commented.remove("");
+    return new TableDetails(comments.get(""), commented, constraints);
   }
 
   /** Returns the declared constraints, and {@link Table#primaryKey} if it has no declared name. */

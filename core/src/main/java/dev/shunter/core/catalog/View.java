@@ -1,7 +1,9 @@
 package dev.shunter.core.catalog;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param creation null for a view of the configuration
  * @param isSecurityBarrier whether the view keeps its omitted rows from the expressions of a reader
  *     who lacks grants on its tables
+ * @param comments by column name; the empty name stands for the view itself
  */
 public record View(
     String schema,
     String name,
     String definition,
     @Nullable Creation creation,
-    boolean isSecurityBarrier) {
+    boolean isSecurityBarrier,
+    Map<String, String> comments) {
   public static final String TEMPORARY_SCHEMA = "pg_temp";
 
   /**
@@ -38,6 +42,10 @@ public record View(
       return new Creation(newOwner, columnNames, searchPath, dependencies, timeZone, timeMicros);
     }
 
+    public Creation withDependencies(List<Dependency> newDependencies) {
+      return new Creation(owner, columnNames, searchPath, newDependencies, timeZone, timeMicros);
+    }
+
     public @Nullable Dependency findDependency(String schema, String name) {
       return dependencies.stream()
           .filter(each -> each.schema().equals(schema) && each.name().equals(name))
@@ -46,8 +54,32 @@ public record View(
     }
   }
 
-  /** A relation that a definition names, with the columns that it had. */
-  public record Dependency(String schema, String name, List<String> columnNames) {}
+  /**
+   * A relation that a definition names, with the columns that it had.
+   *
+   * @param tableId set for a {@link Table.Created} table
+   */
+  public record Dependency(
+      String schema, String name, List<String> columnNames, @Nullable String tableId) {
+    public Dependency(String schema, String name, List<String> columnNames) {
+      this(schema, name, columnNames, null);
+    }
+
+    /** Part of a template's fingerprint, so it prints as in earlier releases. */
+    @Override
+    public String toString() {
+      return "Dependency[schema=%s, name=%s, columnNames=%s]".formatted(schema, name, columnNames);
+    }
+  }
+
+  public View(
+      String schema,
+      String name,
+      String definition,
+      @Nullable Creation creation,
+      boolean isSecurityBarrier) {
+    this(schema, name, definition, creation, isSecurityBarrier, Map.of());
+  }
 
   /** Creates a security barrier. */
   public View(String schema, String name, String definition, @Nullable Creation creation) {
@@ -60,7 +92,27 @@ public record View(
   }
 
   public View withSecurityBarrier(boolean isEnabled) {
-    return new View(schema, name, definition, creation, isEnabled);
+    return new View(schema, name, definition, creation, isEnabled, comments);
+  }
+
+  public View withName(String newName) {
+    return new View(schema, newName, definition, creation, isSecurityBarrier, comments);
+  }
+
+  public View withDefinition(String newDefinition, Creation newCreation) {
+    return new View(schema, name, newDefinition, newCreation, isSecurityBarrier, comments);
+  }
+
+  public View withComments(Map<String, String> newComments) {
+    return new View(schema, name, definition, creation, isSecurityBarrier, newComments);
+  }
+
+  /** Returns {@code searchPath} with the schemas that precede it unless it lists them. */
+  public static List<String> completeSearchPath(List<String> searchPath) {
+    return Stream.concat(
+            Stream.of(TEMPORARY_SCHEMA, "pg_catalog").filter(each -> !searchPath.contains(each)),
+            searchPath.stream())
+        .toList();
   }
 
   /** Part of a template's fingerprint, so a configured view prints as in release 0.1.0. */

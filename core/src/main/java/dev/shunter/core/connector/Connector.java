@@ -33,6 +33,22 @@ public interface Connector extends AutoCloseable {
    */
   Discovery discoverRelations(RelationFilter filter);
 
+  /**
+   * As {@link #discoverRelations}, but needs to return only the existing ones among {@code names},
+   * at a cost that does not grow with the others. Several reads and a discovery can run at once.
+   */
+  default Discovery readRelations(RelationFilter filter, Set<ExposedName> names) {
+    return discoverRelations(filter);
+  }
+
+  /**
+   * Lists the relations that {@code filter} includes, so that a large catalog can be read table by
+   * table. Returns null if the names cost as much as the definitions.
+   */
+  default @Nullable RelationListing listRelations(RelationFilter filter) {
+    return null;
+  }
+
   /** Returns all tables that {@link #discoverRelations} serves. */
   default List<Table> discoverTables() {
     return discoverRelations(RelationFilter.ALL).tables();

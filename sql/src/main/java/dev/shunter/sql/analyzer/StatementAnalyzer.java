@@ -123,9 +123,10 @@ public final class StatementAnalyzer {
   /** Returns {@code query} itself if it is valid in {@code context}, or else analyzes it again. */
   public PreparedQuery refreshQuery(PreparedQuery query, AnalysisContext context) {
     if (TemplateEnvironment.extractFrom(
-            context.withParameterTypes(query.getEnvironment().parameterTypes()),
-            context.needsViewBarriers(query.getTemplate()))
-        .equals(query.getEnvironment())) {
+                context.withParameterTypes(query.getEnvironment().parameterTypes()),
+                context.needsViewBarriers(query.getTemplate()))
+            .equals(query.getEnvironment())
+        && query.getTemplate().getCatalogDependencies().holdIn(context.catalog())) {
       return query;
     }
     StatementText text = query.getText();
@@ -227,8 +228,8 @@ public final class StatementAnalyzer {
               cache.getOrCompileTemplate(
                   fingerprint,
                   environment,
-                  laziness,
                   context.catalog(),
+                  laziness,
                   () ->
                       PlanningBudget.runPlanning(
                           () ->

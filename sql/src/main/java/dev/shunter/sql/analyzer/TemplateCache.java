@@ -7,17 +7,18 @@ import dev.shunter.core.concurrent.SingleFlight;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.TemplateEnvironment;
 import dev.shunter.sql.algebra.Laziness;
-import dev.shunter.sql.analyzer.TemplateCompiler.Compiled;
 import dev.shunter.sql.lexer.Fingerprint;
 import dev.shunter.sql.parameter.LiteralDependencies;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cache of templates, in two levels. The first says which literals of a fingerprint matter; the
- * second holds a template for each combination of what those literals were. A template outlives a
- * change of the catalog that does not affect it, and so do its plans.
+ * second holds the templates for each combination of what those literals were. A template serves
+ * every catalog that has the relations that it was compiled with.
  */
 final class TemplateCache {
   /** Weights are rough sizes in bytes. */
@@ -26,13 +27,13 @@ final class TemplateCache {
 
   private static final int ENTRY_WEIGHT = 500;
 
+  /** Sessions can have different temporary relations of one name. */
+  private static final int MAXIMUM_CATALOG_COUNT = 32;
+
   private record Shape(String text, TemplateEnvironment environment, Laziness laziness) {}
 
-  /** {@code shape} has no catalog version. */
   private record Variant(
       Shape shape, LiteralDependencies dependencies, List<Object> observations) {}
-
-  private record VersionedVariant(Variant variant, long catalogVersion) {}
 
   private final Cache<Shape, LiteralDependencies> dependenciesByShape =
       Caffeine.newBuilder()
@@ -40,70 +41,87 @@ final class TemplateCache {
           .maximumWeight(MAXIMUM_WEIGHT / 4)
           .<Shape, LiteralDependencies>weigher((shape, _) -> ENTRY_WEIGHT + shape.text().length())
           .build();
-  private final Cache<VersionedVariant, Compiled> templates =
+  private final Cache<Variant, List<QueryTemplate>> templates =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAXIMUM_WEIGHT)
           .weigher(TemplateCache::estimateWeight)
           .build();
 
-  /** The entry of {@link #templates} that was added last for each variant. */
-  private final Cache<Variant, Compiled> latestTemplates =
-      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
-
   private final SingleFlight<Shape> compilations = new SingleFlight<>();
 
   QueryTemplate getOrCompileTemplate(
       Fingerprint fingerprint,
       TemplateEnvironment environment,
-      Laziness laziness,
       Catalog catalog,
-      Supplier<Compiled> compiler) {
-    Shape shape = new Shape(fingerprint.text(), environment.withoutCatalogVersion(), laziness);
-    long version = environment.catalogVersion();
+      Laziness laziness,
+      Supplier<TemplateCompiler.Compiled> compiler) {
+    Shape shape = new Shape(fingerprint.text(), environment, laziness);
     return compilations.getOrCompute(
-        new Shape(fingerprint.text(), environment, laziness),
-        () ->
-            findVariant(shape, fingerprint) instanceof Variant variant
-                    && templates.getIfPresent(new VersionedVariant(variant, version))
-                        instanceof Compiled cached
-                ? cached.template()
-                : null,
-        () ->
-            addTemplate(
-                shape,
-                version,
-                fingerprint,
-                findVariant(shape, fingerprint) instanceof Variant variant
-                        && latestTemplates.getIfPresent(variant) instanceof Compiled latest
-                        && latest.isValidIn(catalog)
-                    ? latest
-                    : compiler.get()));
+        shape,
+        () -> findTemplate(shape, fingerprint, catalog),
+        () -> addTemplate(shape, fingerprint, catalog, compiler.get()));
   }
 
-  private @Nullable Variant findVariant(Shape shape, Fingerprint fingerprint) {
+  private @Nullable QueryTemplate findTemplate(
+      Shape shape, Fingerprint fingerprint, Catalog catalog) {
     LiteralDependencies dependencies = dependenciesByShape.getIfPresent(shape);
-    return dependencies == null
-        ? null
-        : new Variant(shape, dependencies, dependencies.observeSlots(fingerprint.slots()));
+    List<QueryTemplate> candidates =
+        dependencies == null
+            ? null
+            : templates.getIfPresent(
+                new Variant(shape, dependencies, dependencies.observeSlots(fingerprint.slots())));
+    if (candidates == null) {
+      return null;
+    }
+    if (findVerifiedTemplate(candidates, catalog) instanceof QueryTemplate verified) {
+      return verified;
+    }
+    for (QueryTemplate candidate : candidates) {
+      if (candidate.getCatalogDependencies().holdIn(catalog)) {
+        return candidate;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable QueryTemplate findVerifiedTemplate(
+      List<QueryTemplate> candidates, Catalog catalog) {
+    for (QueryTemplate candidate : candidates) {
+      if (candidate.getCatalogDependencies().isVerifiedIn(catalog)) {
+        return candidate;
+      }
+    }
+    return null;
   }
 
   /** Adds a template, and returns it or the equal one that another thread has added first. */
   private QueryTemplate addTemplate(
-      Shape shape, long catalogVersion, Fingerprint fingerprint, Compiled compiled) {
+      Shape shape, Fingerprint fingerprint, Catalog catalog, TemplateCompiler.Compiled compiled) {
     LiteralDependencies merged =
         dependenciesByShape
             .asMap()
             .merge(shape, compiled.dependencies(), LiteralDependencies::mergeWith);
-    Variant variant = new Variant(shape, merged, merged.observeSlots(fingerprint.slots()));
-    Compiled added = templates.get(new VersionedVariant(variant, catalogVersion), _ -> compiled);
-    latestTemplates.put(variant, added);
-    return added.template();
+    List<QueryTemplate> candidates =
+        templates
+            .asMap()
+            .merge(
+                new Variant(shape, merged, merged.observeSlots(fingerprint.slots())),
+                List.of(compiled.template()),
+                (existing, added) ->
+                    findVerifiedTemplate(existing, catalog) != null
+                        ? existing
+                        : Stream.concat(added.stream(), existing.stream())
+                            .limit(MAXIMUM_CATALOG_COUNT)
+                            .toList());
+    return Objects.requireNonNullElse(
+        findVerifiedTemplate(candidates, catalog), compiled.template());
   }
 
-  private static int estimateWeight(VersionedVariant key, Compiled compiled) {
+  private static int estimateWeight(Variant variant, List<QueryTemplate> candidates) {
     return Math.clamp(
-        compiled.template().estimateByteCount() + key.variant().observations().toString().length(),
+        candidates.stream().mapToLong(QueryTemplate::estimateByteCount).sum()
+            + variant.observations().toString().length(),
         0,
         Integer.MAX_VALUE);
   }

@@ -2,9 +2,7 @@ package dev.shunter.sql.analyzer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.catalog.RecordingCatalog;
-import dev.shunter.core.catalog.RecordingCatalog.Lookup;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.expression.Expression;
@@ -35,19 +33,8 @@ import java.util.UUID;
 
 /** Binds and normalizes a parsed query to a template. */
 final class TemplateCompiler {
-  /** A template, with what it assumes about the literals of its text and about the catalog. */
-  record Compiled(QueryTemplate template, LiteralDependencies dependencies, List<Lookup> lookups) {
-    /**
-     * Tests whether {@code catalog} would give the same template. An equal table of another
-     * discovery does not count, since its connector may have changed, and with it the cached plans.
-     */
-    @SuppressWarnings("ReferenceEquality")
-    boolean isValidIn(Catalog catalog) {
-      return lookups.stream().allMatch(lookup -> lookup.holdsIn(catalog))
-          && template.getTables().stream()
-              .allMatch(table -> catalog.findTable(table.schema(), table.name()) == table);
-    }
-  }
+  /** A template, with what it assumes about the literals of its text. */
+  record Compiled(QueryTemplate template, LiteralDependencies dependencies) {}
 
   private TemplateCompiler() {}
 
@@ -83,6 +70,8 @@ final class TemplateCompiler {
             .toList();
     ParameterProgram program = parameters.createProgram(expressions);
     LiteralDependencies dependencies = parameters.getDependencies();
+    // A declared enum parameter depends on its type's labels, even if no table of the query does.
+    program.getClientTypes().forEach(type -> EnumTypes.updateLabels(type, catalog));
     List<?> tableDefinitions =
         binding.getTables().stream().map(table -> List.of(table, table.columns())).toList();
     QueryTemplate.Description description =
@@ -99,7 +88,8 @@ final class TemplateCompiler {
                 ? DivisionOperands.findColumnIndexes(boundPlan, factory)
                 : Map.of(),
             List.of(tableDefinitions, binding.getViews()).toString().hashCode(),
-            normalized.barrierVerdicts());
+            normalized.barrierVerdicts(),
+            catalog.createDependencies());
     // The catalog version is local to a node, so the tables' definitions take its place.
     List<Object> identity =
         List.of(
@@ -117,7 +107,6 @@ final class TemplateCompiler {
             ^ (ViewBarriers.containsBarrier(plan) ? Long.MIN_VALUE : 0);
     return new Compiled(
         new QueryTemplate(description, normalized.forms(), hash, program.getParameterCount()),
-        dependencies,
-        catalog.listLookups());
+        dependencies);
   }
 }

@@ -7,6 +7,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.ScramVerifier;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,10 +18,7 @@ import org.jspecify.annotations.Nullable;
  * accounts are stored. An invalid change throws a {@link SqlException} with PostgreSQL's SQLSTATE.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-public sealed interface AccountChange {
-  /** Edits the maps, whose keys are names. After an exception they are unchanged. */
-  void applyTo(Map<String, UserEntry> users, Map<String, RoleEntry> roles);
-
+public sealed interface AccountChange extends AccountEdit {
   /**
    * A change of a user's attributes, in which null keeps a value.
    *
@@ -81,6 +79,7 @@ public sealed interface AccountChange {
     @Override
     public void applyTo(Map<String, UserEntry> users, Map<String, RoleEntry> roles) {
       users.remove(name, requireEntry(users, "user", name));
+      Impersonation.removeGrants(name, users, roles);
     }
   }
 
@@ -90,14 +89,17 @@ public sealed interface AccountChange {
       ListEdit grants,
       @Nullable Duration statementTimeout,
       @Nullable Integer concurrentQueries,
-      @Nullable Integer queueShare)
+      @Nullable Integer queueShare,
+      @Nullable Integer teamQueries)
       implements AccountChange {
     @Override
     public void applyTo(Map<String, UserEntry> users, Map<String, RoleEntry> roles) {
-      if (concurrentQueries != null && concurrentQueries < 0) {
-        throw new SqlException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "the limit of concurrent queries must not be negative, but is " + concurrentQueries);
+      for (Integer queryCount : Arrays.asList(concurrentQueries, teamQueries)) {
+        if (queryCount != null && queryCount < 0) {
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "the limit of concurrent queries must not be negative, but is " + queryCount);
+        }
       }
       if (queueShare != null && (queueShare < 1 || queueShare > QueryLimits.MAXIMUM_QUEUE_SHARE)) {
         throw new SqlException(
@@ -108,14 +110,15 @@ public sealed interface AccountChange {
       if (!roles.containsKey(name)) {
         requireUnusedName(users, "user", name);
       }
-      RoleEntry role = roles.getOrDefault(name, new RoleEntry(List.of(), null, null, null));
+      RoleEntry role = roles.getOrDefault(name, new RoleEntry(List.of(), null, null, null, null));
       roles.put(
           name,
           new RoleEntry(
               grants.applyToGrants(role.grants()),
               statementTimeout == null ? role.statementTimeout() : statementTimeout,
               concurrentQueries == null ? role.concurrentQueries() : concurrentQueries,
-              queueShare == null ? role.queueShare() : queueShare));
+              queueShare == null ? role.queueShare() : queueShare,
+              teamQueries == null ? role.teamQueries() : teamQueries));
     }
   }
 
@@ -132,6 +135,7 @@ public sealed interface AccountChange {
             }
           });
       roles.remove(name, requireEntry(roles, "role", name));
+      Impersonation.removeGrants(name, users, roles);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.shunter.access;
 
 import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -21,7 +22,9 @@ public final class GrantCheck {
       User user, QueryTemplate template, CatalogSnapshot catalog, UserDirectory users) {
     for (RelationUse use : template.getRelationUses()) {
       String ownerId = use.viewOwner();
-      if (ownerId == null || ownerId.equals(user.accountId())) {
+      if (ownerId == null && use.relation().schema().equals(View.TEMPORARY_SCHEMA)) {
+        requireTemporaryOwner(user, use.relation(), catalog, users);
+      } else if (ownerId == null || ownerId.equals(user.accountId())) {
         requireGrant(user, use, catalog, "");
       } else {
         requireOwnerGrant(ownerId, use, catalog, users);
@@ -52,7 +55,7 @@ public final class GrantCheck {
   private static boolean canReadView(User user, View view) {
     return user.canReadRelation(view.schema(), view.name())
         || (view.creation() instanceof View.Creation creation
-            && creation.owner().equals(user.accountId()));
+            && user.ownerIds().contains(creation.owner()));
   }
 
   /**
@@ -71,6 +74,25 @@ public final class GrantCheck {
       }
     }
     return false;
+  }
+
+  /** Tests whether {@code user} may change what {@code ownerId}, a user or a role, has created. */
+  public static boolean hasOwnerRights(User user, String ownerId, UserDirectory users) {
+    return user.isAdministrator()
+        || user.ownerIds().contains(ownerId)
+        || (users.findAccount(ownerId) instanceof User owner
+            && owner.accountId().equals(user.accountId()));
+  }
+
+  /** With SET ROLE, several users take turns in one session. */
+  private static void requireTemporaryOwner(
+      User user, RelationName name, CatalogSnapshot catalog, UserDirectory users) {
+    if (catalog.findRelation(name.schema(), name.name()) instanceof Relation relation
+        && relation.findOwnerId() instanceof String ownerId
+        && !hasOwnerRights(user, ownerId, users)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + name);
+    }
   }
 
   private static void requireOwnerGrant(

@@ -33,7 +33,7 @@ public final class GrantNames {
     return grant.endsWith(")") && grant.startsWith(formatColumnPrefix(schema, table));
   }
 
-  private static String formatColumnPrefix(String schema, String table) {
+  static String formatColumnPrefix(String schema, String table) {
     boolean isAmbiguous = table.startsWith("\"") || table.contains("(");
     return formatSchema(schema) + "." + (isAmbiguous ? quoteName(table) : table) + "(";
   }

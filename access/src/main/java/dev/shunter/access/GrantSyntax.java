@@ -18,7 +18,8 @@ final class GrantSyntax {
   /** Returns why {@code grant} is malformed, or null if it is well-formed. */
   static @Nullable String findProblem(String grant) {
     String unquoted = QUOTED_NAME.matcher(grant).replaceAll("name");
-    return GRANT.matcher(unquoted).matches() && hasValidParentheses(unquoted)
+    return Impersonation.isGrant(grant)
+            || (GRANT.matcher(unquoted).matches() && hasValidParentheses(unquoted))
         ? null
         : ("the grant \"%s\" is malformed: expected SCHEMA, SCHEMA:create, SCHEMA.TABLE or"
                 + " SCHEMA.TABLE(COLUMN), with one grant per column")

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +18,29 @@ import org.jspecify.annotations.Nullable;
  * @param concurrentQueryCount applies on each planner
  * @param queueShare the number of ordinary users that this user counts as in each queue
  */
-public record QueryLimits(Duration statementTimeout, int concurrentQueryCount, int queueShare) {
-  static final int MAXIMUM_QUEUE_SHARE = 1000;
+public record QueryLimits(
+    Duration statementTimeout, int concurrentQueryCount, int queueShare, @Nullable TeamLimit team) {
+  /** The limit that all members of {@code role} share across the cluster. */
+  public record TeamLimit(String role, int queryCount) {}
+
+  public static final int MAXIMUM_QUEUE_SHARE = 1000;
 
   /** Takes, for each limit, the highest value that one of {@code roles} sets. */
-  static QueryLimits combineRoles(List<RoleEntry> roles) {
+  static QueryLimits combineRoles(SortedMap<String, RoleEntry> rolesByName) {
+    List<RoleEntry> roles = List.copyOf(rolesByName.values());
+    Integer teamQueryCount = findHighest(roles, RoleEntry::teamQueries).orElse(0);
+    TeamLimit team =
+        rolesByName.entrySet().stream()
+            .filter(
+                role -> teamQueryCount > 0 && teamQueryCount.equals(role.getValue().teamQueries()))
+            .map(role -> new TeamLimit(role.getKey(), teamQueryCount))
+            .findFirst()
+            .orElse(null);
     return new QueryLimits(
         findHighest(roles, RoleEntry::statementTimeout).orElse(Duration.ZERO),
         findHighest(roles, RoleEntry::concurrentQueries).orElse(0),
-        findHighest(roles, RoleEntry::queueShare).orElse(1));
+        findHighest(roles, RoleEntry::queueShare).orElse(1),
+        team);
   }
 
   private static <T extends Comparable<T>> Optional<T> findHighest(

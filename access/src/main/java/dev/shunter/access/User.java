@@ -1,20 +1,25 @@
 package dev.shunter.access;
 
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
+import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.core.catalog.View;
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.sql.RelationName;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A user, with the grants of its roles included.
+ * A user, with the grants of its roles included, or a role as the owner of objects.
  *
  * @param accountId what its views and queries store
  * @param accountKey identifies the account across its import, which can change {@code accountId}
  * @param verifier null for an LDAP user, and on a node without accounts
- * @param grants each is {@code SCHEMA}, {@code SCHEMA.RELATION}, {@code SCHEMA.TABLE(COLUMN)} or
- *     {@code SCHEMA:create}
+ * @param grants each is {@code SCHEMA}, {@code SCHEMA.RELATION}, {@code SCHEMA.TABLE(COLUMN)},
+ *     {@code SCHEMA:create} or an {@link Impersonation}
+ * @param ownerIds {@code accountId} and the ids of {@code roles}, whose objects count as its own
  */
 public record User(
     String name,
@@ -23,13 +28,14 @@ public record User(
     @Nullable ScramVerifier verifier,
     boolean isAdministrator,
     Set<String> roles,
-    Set<String> grants,
+    List<String> ownerIds,
+    GrantSet grants,
     int connectionLimit,
     QueryLimits limits,
     Set<RelationName> ownedViews) {
   /** What everyone may read; these tables filter their rows by user. */
-  static final Set<String> PUBLIC_GRANTS =
-      Set.of(
+  static final ImmutableSortedSet<String> PUBLIC_GRANTS =
+      ImmutableSortedSet.of(
           "pg_catalog",
           View.TEMPORARY_SCHEMA,
           "information_schema",
@@ -42,7 +48,13 @@ public record User(
 
   /** Returns this user with the views that it owns in {@code catalog}. */
   public User withOwnedViews(CatalogSnapshot catalog) {
-    Set<RelationName> views = catalog.getOwnedViews(accountId);
+    Set<RelationName> views = Set.of();
+    for (String ownerId : ownerIds) {
+      Set<RelationName> owned = catalog.getOwnedViews(ownerId);
+      if (!owned.isEmpty()) {
+        views = views.isEmpty() ? owned : Sets.union(views, owned);
+      }
+    }
     return views.isEmpty()
         ? this
         : new User(
@@ -52,6 +64,7 @@ public record User(
             verifier,
             isAdministrator,
             roles,
+            ownerIds,
             grants,
             connectionLimit,
             limits,
@@ -61,7 +74,22 @@ public record User(
   /** Returns what is left of this user after the removal of its account. */
   public User withoutRights() {
     return new User(
-        name, accountId, accountKey, verifier, false, Set.of(), Set.of(), 0, limits, Set.of());
+        name,
+        accountId,
+        accountKey,
+        verifier,
+        false,
+        Set.of(),
+        List.of(),
+        GrantSet.EMPTY,
+        0,
+        limits,
+        Set.of());
+  }
+
+  /** Tests whether this is a role, which cannot sign in. */
+  public boolean isRole() {
+    return AccountId.isRoleId(accountId);
   }
 
   /** Tests the account id of a record of this name; a record of an earlier release has none. */
@@ -88,7 +116,9 @@ public record User(
 
   public boolean canReadAnyColumn(String schema, String table) {
     return canReadRelation(schema, table)
-        || grants.stream().anyMatch(grant -> GrantNames.isColumnGrant(grant, schema, table));
+        || grants
+            .streamWithPrefix(GrantNames.formatColumnPrefix(schema, table))
+            .anyMatch(grant -> GrantNames.isColumnGrant(grant, schema, table));
   }
 
   /** Tests whether the user may read at least a part of {@code schema}. */
@@ -96,8 +126,7 @@ public record User(
     return canReadWholeSchema(schema)
         || schema.equals("public")
         || canCreateIn(schema)
-        || grants.stream()
-            .anyMatch(grant -> grant.startsWith(GrantNames.formatSchema(schema) + "."));
+        || grants.streamWithPrefix(GrantNames.formatSchema(schema) + ".").findAny().isPresent();
   }
 
   private boolean canReadWholeSchema(String schema) {

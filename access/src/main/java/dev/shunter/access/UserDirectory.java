@@ -1,19 +1,25 @@
 package dev.shunter.access;
 
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
 import dev.shunter.access.UsersFile.RoleEntry;
 import dev.shunter.access.UsersFile.UserEntry;
 import dev.shunter.catalog.AccountId;
 import dev.shunter.configuration.LdapConfiguration;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +36,7 @@ public final class UserDirectory {
   private final Function<String, @Nullable User> ldapSearch;
 
   private final Map<String, User> usersByName = new HashMap<>();
+  private final Map<String, User> rolesByName = new HashMap<>();
   private final Map<String, User> usersById = new HashMap<>();
   private final Map<String, User> usersByKey = new HashMap<>();
 
@@ -41,6 +48,7 @@ public final class UserDirectory {
     this.source = source;
     this.ldapSearch = ldapSearch;
     hasLdap = ldap != null;
+    source.roles().forEach(this::addRole);
     source
         .accounts()
         .forEach(
@@ -66,6 +74,11 @@ public final class UserDirectory {
     return Collections.unmodifiableCollection(usersByName.values());
   }
 
+  /** Returns the users with a password in Shunter, by name. */
+  public Map<String, Account> getAccounts() {
+    return source.accounts();
+  }
+
   public Map<String, RoleEntry> getRoles() {
     return source.roles();
   }
@@ -80,6 +93,42 @@ public final class UserDirectory {
     return isPasswordRequired()
         ? usersByName.get(name)
         : createUser(name, name, name, null, true, List.of());
+  }
+
+  /** Finds a user or a role. An LDAP user, whom others name, cannot take the place of a role. */
+  public @Nullable User findOwner(String name) {
+    return source.accounts().containsKey(name) || !rolesByName.containsKey(name)
+        ? findUser(name)
+        : rolesByName.get(name);
+  }
+
+  /**
+   * Returns the user or role that {@code actor} becomes through SET ROLE {@code name}.
+   *
+   * @throws SqlException 22023 if there is no such role, or 42501
+   */
+  public User assumeRole(User actor, String name) {
+    if (name.equals(actor.name())) {
+      return actor;
+    }
+    if (rolesByName.get(name) instanceof User role) {
+      if (actor.isAdministrator() || actor.roles().contains(name)) {
+        return role;
+      }
+    } else if (!(findUser(name) instanceof User target)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "role \"" + name + "\" does not exist");
+    } else if (Impersonation.isAllowed(actor, target)) {
+      return target;
+    }
+    throw new SqlException(
+        SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + name + "\"");
+  }
+
+  /** Returns what is left of SET ROLE {@code name} after the right to it was revoked. */
+  public User createRevokedRole(String name) {
+    String id = AccountId.formatUnadoptedId(name);
+    return createUser(name, id, id, null, false, List.of()).withoutRights();
   }
 
   /** Returns the current state of {@code user}, or null if its sessions must end. */
@@ -157,6 +206,25 @@ public final class UserDirectory {
             .equals(user.accountId());
   }
 
+  private void addRole(String name, RoleEntry entry) {
+    String id = AccountId.formatRoleId(name);
+    var role =
+        new User(
+            name,
+            id,
+            AccountId.getKey(id),
+            null,
+            false,
+            Set.of(name),
+            List.of(id),
+            new GrantSet(List.of(ImmutableSortedSet.copyOf(entry.grants()), User.PUBLIC_GRANTS)),
+            0,
+            QueryLimits.combineRoles(ImmutableSortedMap.of(name, entry)),
+            Set.of());
+    rolesByName.put(name, role);
+    usersById.put(id, role);
+  }
+
   private void addLdapUsers(LdapConfiguration ldap) {
     Map<String, String> hashesByGroup = Maps.toMap(ldap.listGroups(), LdapAccount::hashGroup);
     for (LdapAccount account : source.ldapAccounts()) {
@@ -203,11 +271,17 @@ public final class UserDirectory {
       @Nullable UserEntry entry,
       boolean isAdministrator,
       List<String> roleNames) {
-    List<RoleEntry> roles =
-        roleNames.stream().map(role -> Objects.requireNonNull(source.roles().get(role))).toList();
-    Set<String> grants = new HashSet<>(User.PUBLIC_GRANTS);
-    grants.addAll(entry == null ? List.of() : entry.grants());
-    roles.forEach(role -> grants.addAll(role.grants()));
+    SortedMap<String, RoleEntry> roles = new TreeMap<>();
+    List<String> ownerIds = new ArrayList<>(List.of(id));
+    List<ImmutableSortedSet<String>> grants = new ArrayList<>();
+    for (String roleName : roleNames) {
+      User role = Objects.requireNonNull(rolesByName.get(roleName));
+      roles.put(roleName, source.roles().get(roleName));
+      ownerIds.add(role.accountId());
+      grants.add(role.grants().parts().getFirst());
+    }
+    grants.add(ImmutableSortedSet.copyOf(entry == null ? List.of() : entry.grants()));
+    grants.add(User.PUBLIC_GRANTS);
     return new User(
         name,
         id,
@@ -215,7 +289,8 @@ public final class UserDirectory {
         entry == null ? null : entry.password(),
         isAdministrator,
         Set.copyOf(roleNames),
-        Set.copyOf(grants),
+        List.copyOf(ownerIds),
+        new GrantSet(List.copyOf(grants)),
         entry != null && entry.connectionLimit() instanceof Integer limit
             ? limit
             : Integer.MAX_VALUE,

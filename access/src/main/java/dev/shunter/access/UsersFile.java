@@ -1,5 +1,9 @@
 package dev.shunter.access;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.shunter.catalog.store.CatalogFeature;
+import dev.shunter.catalog.store.ExtendedEntry;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.configuration.ConfigurationException;
 import dev.shunter.configuration.Durations;
 import dev.shunter.configuration.Range;
@@ -21,6 +25,7 @@ import java.time.format.DateTimeParseException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -48,7 +53,7 @@ public record UsersFile(
       return new UserEntry(newPassword, administrator, roles, grants, connectionLimit);
     }
 
-    UserEntry withGrants(List<String> newGrants) {
+    public UserEntry withGrants(List<String> newGrants) {
       return new UserEntry(password, administrator, roles, newGrants, connectionLimit);
     }
 
@@ -72,8 +77,24 @@ public record UsersFile(
       List<String> grants,
       @Nullable Duration statementTimeout,
       @Range(minimum = 0) @Nullable Integer concurrentQueries,
-      @Range(minimum = 1, maximum = QueryLimits.MAXIMUM_QUEUE_SHARE)
-          @Nullable Integer queueShare) {}
+      @Range(minimum = 1, maximum = QueryLimits.MAXIMUM_QUEUE_SHARE) @Nullable Integer queueShare,
+      @Range(minimum = 0) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer teamQueries)
+      implements ExtendedEntry {
+    private static final CatalogFeature TEAM_LIMITS =
+        new CatalogFeature("team limits", Protocol.SAVED_TABLES);
+
+    @Override
+    public List<CatalogFeature> listFeatures() {
+      return Stream.concat(
+              Impersonation.listFeatures(grants).stream(),
+              teamQueries == null ? Stream.empty() : Stream.of(TEAM_LIMITS))
+          .toList();
+    }
+
+    public RoleEntry withGrants(List<String> newGrants) {
+      return new RoleEntry(newGrants, statementTimeout, concurrentQueries, queueShare, teamQueries);
+    }
+  }
 
   /** Reads and validates a file, or throws {@code ConfigurationException}. */
   public static UsersFile read(Path file) {
@@ -201,6 +222,9 @@ public record UsersFile(
     }
     if (role.queueShare != null) {
       map.put("queue_share", role.queueShare);
+    }
+    if (role.teamQueries != null) {
+      map.put("team_queries", role.teamQueries);
     }
     return map;
   }

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 /**
  * The text that identifies an account in views, sessions and the query history: {@code NAME:UUID},
  * or {@code NAME:CREATED_AT} for an entry of a users file. A record from before the import of the
- * users can have only {@code NAME}.
+ * users can have only {@code NAME}. A role that owns objects has such an id too.
  */
 public final class AccountId {
   private static final Pattern ID =
@@ -18,6 +18,9 @@ public final class AccountId {
 
   /** The UUID version for custom formats, which no random id and no LDAP account has. */
   private static final int VERIFIER_UUID_VERSION = 8;
+
+  /** A UUID version that no standard assigns. */
+  private static final int ROLE_UUID_VERSION = 15;
 
   private static final int NAME_BASED_UUID_VERSION = 3;
 
@@ -33,9 +36,22 @@ public final class AccountId {
 
   /** Returns the id of a hand-written entry of a users file. */
   public static String formatVerifierId(String userName, String verifier) {
-    UUID hash = UUID.nameUUIDFromBytes((verifier + userName).getBytes(StandardCharsets.UTF_8));
-    long highBits = (hash.getMostSignificantBits() & ~0xF000L) | (VERIFIER_UUID_VERSION << 12);
-    return formatId(userName, new UUID(highBits, hash.getLeastSignificantBits()));
+    return formatHashedId(userName, verifier + userName, VERIFIER_UUID_VERSION);
+  }
+
+  /** A role cannot be removed while it owns an object, so its name identifies it. */
+  public static String formatRoleId(String roleName) {
+    return formatHashedId(roleName, roleName, ROLE_UUID_VERSION);
+  }
+
+  public static boolean isRoleId(String accountId) {
+    return hasUuidVersion(accountId, ROLE_UUID_VERSION);
+  }
+
+  private static String formatHashedId(String name, String text, int version) {
+    UUID hash = UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8));
+    long highBits = (hash.getMostSignificantBits() & ~0xF000L) | ((long) version << 12);
+    return formatId(name, new UUID(highBits, hash.getLeastSignificantBits()));
   }
 
   /** Tests whether {@code accountId} is a result of {@link #formatVerifierId}. */

@@ -95,6 +95,11 @@ public interface ClusterNode<M> extends AutoCloseable {
    */
   byte[] getHashKey();
 
+  /**
+   * Returns a hexadecimal id of the Raft log, which differs after a restore or a forced recovery.
+   */
+  String getLogId();
+
   /** Delivers up to 1 MB at most once to a member's handler. The member may be this node. */
   void sendToMember(String memberName, String topic, byte[] payload);
 

@@ -49,4 +49,9 @@ public final class Durations {
         .findFirst()
         .orElse("0");
   }
+
+  /** As {@link #parse}, but a number without a unit counts milliseconds, as in SET. */
+  public static Duration parseSetting(String text) {
+    return parse(text.matches("[0-9.]+") ? text + "ms" : text);
+  }
 }

@@ -86,10 +86,10 @@ public final class CatalogCompleteness {
     User user = session.getUser();
     for (String backend : missingBackends) {
       if (user.canUseSchema(backend)
-          || user.grants().stream()
-              .anyMatch(
-                  grant ->
-                      grant.startsWith(backend + "_") || grant.startsWith("\"" + backend + "_"))) {
+          || Stream.of(backend + "_", "\"" + backend + "_")
+              .flatMap(user.grants()::streamWithPrefix)
+              .findAny()
+              .isPresent()) {
         if (!isRestricted || values.contains(catalog.getSchemaOids().get(backend))) {
           catalog.requireDiscovered(backend);
         }

@@ -35,9 +35,9 @@ final class RoleTables {
       int limit = user.connectionLimit();
       rows.put(
           user.name(),
-          createRoleRow(getRoleOid(user.name()), user.name(), true)
+          createRoleRow(getRoleOid(user.name()), user.name(), !user.isRole())
               .set("rolsuper", user.isAdministrator())
-              .set("rolconnlimit", limit == Integer.MAX_VALUE ? -1 : limit));
+              .set("rolconnlimit", limit == Integer.MAX_VALUE || user.isRole() ? -1 : limit));
     }
     for (String name : listVisibleNames(session)) {
       rows.putIfAbsent(name, createRoleRow(getRoleOid(name), name, false));
@@ -49,6 +49,7 @@ final class RoleTables {
 
   static Stream<Row> listLoginRoles(SessionContext session) {
     return listVisibleUsers(session).stream()
+        .filter(user -> !user.isRole())
         .map(
             user ->
                 new Row()
@@ -79,17 +80,18 @@ final class RoleTables {
     return CatalogSnapshot.hashToOid("role " + name);
   }
 
-  /** Returns the visible user {@code name}, or throws 42704. */
+  /** Returns the visible user or role {@code name}, or throws 42704. */
   static User getUser(SessionContext session, String name) {
     UserDirectory users = session.readUsers();
     User self = session.getUser();
     if (self.name().equals(name)) {
       return self;
     }
-    if (self.isAdministrator()
+    if ((self.isAdministrator() || self.roles().contains(name))
         && users.isPasswordRequired()
-        && users.findUser(name) instanceof User user) {
-      return user.withOwnedViews(session.getCatalog());
+        && users.findOwner(name) instanceof User owner
+        && (self.isAdministrator() || owner.isRole())) {
+      return owner.withOwnedViews(session.getCatalog());
     }
     throw createUnknownRoleError(name);
   }
@@ -138,7 +140,7 @@ final class RoleTables {
         .set("grantor", ServerTables.OWNER_OID)
         .set("admin_option", false)
         .set("inherit_option", true)
-        .set("set_option", false);
+        .set("set_option", true);
   }
 
   private static SqlException createUnknownRoleError(String name) {

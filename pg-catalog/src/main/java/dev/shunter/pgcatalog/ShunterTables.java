@@ -11,6 +11,7 @@ import dev.shunter.engine.report.DriftEvent;
 import dev.shunter.engine.report.PlanRow;
 import dev.shunter.engine.report.QueryRecord;
 import dev.shunter.engine.report.TableRow;
+import dev.shunter.engine.report.UsageRow;
 import dev.shunter.pgcatalog.node.CopyRow;
 import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.pgcatalog.node.NodeViews;
@@ -75,6 +76,11 @@ final class ShunterTables {
                                     query.elapsedMs()))
                     .toList()),
         SystemTable.createFromRecords("shunter.views", 14_040, ViewRow.class, ViewRow::listRows),
+        SystemTable.createFromRecords(
+            "shunter.usage",
+            14_061,
+            UsageRow.class,
+            session -> getQueries(session).listUsage(session::addWarning)),
         createTable("plans", 14_002, PlanRow.class, node -> node.engine().listPlans()),
         createTable("costs", 14_003, CostRow.class, node -> node.engine().listCosts()),
         createTable("tables", 14_004, TableRow.class, node -> node.engine().listTableStatistics()),

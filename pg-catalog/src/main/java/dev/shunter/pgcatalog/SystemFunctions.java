@@ -79,9 +79,11 @@ public final class SystemFunctions {
         "pg_client_encoding() name",
         session -> session.getSetting(SettingDefinitions.CLIENT_ENCODING));
     defineProperty(
+        stable, "current_user getpgusername() name", session -> session.getUser().name());
+    defineProperty(
         stable,
-        "current_user session_user getpgusername() name",
-        session -> session.getUser().name());
+        "session_user() name",
+        session -> session.getSetting(SettingDefinitions.SESSION_AUTHORIZATION));
     defineProperty(stable, "current_database() name", SessionContext::getDatabaseName);
     defineProperty(stable, "pg_backend_pid() int4", SessionContext::getProcessId);
     defineProperty(

@@ -74,6 +74,10 @@ public final class ScramVerifier {
             encoder.encodeToString(serverKey));
   }
 
+  public int getIterationCount() {
+    return iterationCount;
+  }
+
   /** Tests a password that arrived in clear text. */
   public boolean matchesPassword(String password) {
     return !password.isEmpty()

@@ -2,6 +2,7 @@ package dev.shunter.server;
 
 import com.google.common.collect.Iterables;
 import dev.shunter.access.GrantNames;
+import dev.shunter.access.Impersonation;
 import dev.shunter.access.LdapSettings;
 import dev.shunter.access.TlsContexts;
 import dev.shunter.access.User;
@@ -205,6 +206,7 @@ final class CheckConfigCommand implements Callable<Integer> {
         (grantee, grants) -> {
           for (String grant : grants) {
             if (!names.contains(grant)
+                && !Impersonation.isGrant(grant)
                 && !viewSchemas.contains(grant.split("[.:]", 2)[0])
                 && !catalog.isUndiscovered(grant.split("\\.", 2)[0])) {
               warnings.add("%s: the grant \"%s\" matches no relation".formatted(grantee, grant));

@@ -113,6 +113,9 @@ public sealed interface Statement {
   record DropView(List<ViewName> names, boolean isMissingAllowed, boolean isCascading)
       implements Statement {}
 
+  /** A command on users, roles or grants. */
+  record ChangeAccounts(AccountStatement command) implements Statement {}
+
   /** A name as it is written. */
   record ViewName(@Nullable String schema, String name) {
     @Override
@@ -121,8 +124,8 @@ public sealed interface Statement {
     }
   }
 
-  /** UNLISTEN, which connection pools send to reset a session. */
-  record Unlisten() implements Statement {}
+  /** A command without an effect: UNLISTEN of connection pools, and LOCK TABLE of pg_dump. */
+  record Ignored(String tag) implements Statement {}
 
   /**
    * The modes of a transaction; null where the statement does not give one.

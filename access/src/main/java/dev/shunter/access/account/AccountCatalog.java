@@ -3,7 +3,7 @@ package dev.shunter.access.account;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.shunter.access.Account;
-import dev.shunter.access.AccountChange;
+import dev.shunter.access.AccountEdit;
 import dev.shunter.access.AccountSet;
 import dev.shunter.access.Adoption;
 import dev.shunter.access.LdapAccount;
@@ -17,9 +17,13 @@ import dev.shunter.cluster.Protocol;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,16 +96,25 @@ record AccountCatalog(
     return new AccountSet(true, accounts, roles, ldapAccounts.values(), adoptions::get);
   }
 
-  /** Adds the result of {@code change} to {@code transaction}, from which this was read. */
-  void writeChange(AccountChange change, CatalogTransaction transaction) {
+  /**
+   * Adds the result of {@code edits} to {@code transaction}, from which this was read. Returns the
+   * ids of the removed users and roles, also if a later edit reuses the name.
+   */
+  Set<String> writeEdits(List<? extends AccountEdit> edits, CatalogTransaction transaction) {
     Map<String, UserEntry> users = new HashMap<>(Maps.transformValues(accounts, Account::entry));
     Map<String, RoleEntry> nextRoles = new HashMap<>(roles);
-    change.applyTo(users, nextRoles);
+    Set<String> keptNames = new HashSet<>(accounts.keySet());
+    Set<String> keptRoleNames = new HashSet<>(roles.keySet());
+    for (AccountEdit edit : edits) {
+      edit.applyTo(users, nextRoles);
+      keptNames.retainAll(users.keySet());
+      keptRoleNames.retainAll(nextRoles.keySet());
+    }
     Map<String, Account> nextAccounts = new HashMap<>();
     users.forEach(
         (name, entry) -> {
           String id =
-              accounts.get(name) instanceof Account existing
+              keptNames.contains(name) && accounts.get(name) instanceof Account existing
                   ? existing.id()
                   : AccountId.formatId(name, UUID.randomUUID());
           nextAccounts.put(name, new Account(id, entry));
@@ -113,7 +126,7 @@ record AccountCatalog(
             return;
           }
           transaction.putEntry(CHANGED_ENTRIES, label, true);
-          if (!nextAccounts.containsKey(name) && importedFile.hasEntry(label)) {
+          if (!keptNames.contains(name) && importedFile.hasEntry(label)) {
             transaction.putEntry(REMOVED_ACCOUNTS, account.id(), name);
           }
         });
@@ -124,6 +137,11 @@ record AccountCatalog(
                     CHANGED_ENTRIES, EntryDigests.formatRoleLabel(role.getKey()), true));
     replaceEntries(transaction, ACCOUNTS, nextAccounts);
     replaceEntries(transaction, ROLES, nextRoles);
+    return Stream.concat(
+            Maps.filterKeys(accounts, name -> !keptNames.contains(name)).values().stream()
+                .map(Account::id),
+            Sets.difference(roles.keySet(), keptRoleNames).stream().map(AccountId::formatRoleId))
+        .collect(Collectors.toSet());
   }
 
   /** Keeps an existing entry, which may be a later reading. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.shunter.access.AccountChange;
 import dev.shunter.access.UsersFile;
 import dev.shunter.access.UsersFileTimes;
+import dev.shunter.catalog.store.ExtendedEntry;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.Member;
 import dev.shunter.cluster.admin.ClusterAdmin;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 sealed interface AccountRequest {
   String SERVICE = "accounts.1";
+
+  /** For the requests of which a planner of ec65f4c2 would silently ignore a part. */
+  String EXTENDED_SERVICE = "accounts.2";
 
   record ChangeAccounts(AccountChange change) implements AccountRequest {}
 
@@ -54,12 +58,14 @@ sealed interface AccountRequest {
 
   /** Each request waits for {@code accounts}, which starts after the member has become ready. */
   static void serveRequests(ClusterNode<?> cluster, CompletableFuture<AccountService> accounts) {
-    cluster.registerOperatorService(
-        SERVICE,
-        bytes ->
-            Json.encodeValue(
-                Json.decodeValue(bytes, AccountRequest.class)
-                    .executeOn(accounts.join(), Json.decodeValue(bytes, CommandRevision.class))));
+    for (String service : List.of(SERVICE, EXTENDED_SERVICE)) {
+      cluster.registerOperatorService(
+          service,
+          bytes ->
+              Json.encodeValue(
+                  Json.decodeValue(bytes, AccountRequest.class)
+                      .executeOn(accounts.join(), Json.decodeValue(bytes, CommandRevision.class))));
+    }
   }
 
   /**
@@ -81,12 +87,26 @@ sealed interface AccountRequest {
     }
   }
 
-  private static Reply callMember(
+  private String selectService() {
+    boolean isExtended =
+        switch (this) {
+          case ChangeAccounts(AccountChange.SetRole role) -> role.teamQueries() != null;
+          case ImportFile request ->
+              Stream.<ExtendedEntry>concat(
+                      request.file().convertUsers().values().stream(),
+                      request.file().roles().values().stream())
+                  .anyMatch(entry -> !entry.listFeatures().isEmpty());
+          default -> false;
+        };
+    return isExtended ? EXTENDED_SERVICE : SERVICE;
+  }
+
+  private Reply callMember(
       ClusterAdmin admin, Member member, ObjectNode request, String baseRevision)
       throws IOException {
     byte[] bytes = Json.encodeValue(request.put("baseRevision", baseRevision));
     try {
-      return Json.decodeValue(admin.callService(member, SERVICE, bytes), Reply.class);
+      return Json.decodeValue(admin.callService(member, selectService(), bytes), Reply.class);
     } catch (IOException exception) {
       throw new IOException(
           "%s did not answer: %s. If it runs an earlier release, upgrade it. Otherwise, \"user list\" shows whether a change was committed. It can still be committed until the next change of the accounts, so repeat this command or undo it"

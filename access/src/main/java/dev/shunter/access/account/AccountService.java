@@ -10,6 +10,7 @@ import dev.shunter.access.UserDirectory;
 import dev.shunter.access.UsersFile;
 import dev.shunter.access.reload.LiveConfiguration;
 import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.catalog.store.CatalogTransaction;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.configuration.ConfigurationException;
 import dev.shunter.core.concurrent.PeriodicTask;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +39,7 @@ public final class AccountService implements AutoCloseable {
   private final CatalogStore store;
   private final Runnable versionBarrier;
   private final UserSource source;
+  private final AccountWriter writer;
   private final LdapAccounts ldap;
   private final AccountImporter importer;
   private final MirroredEntries mirroredEntries;
@@ -60,6 +63,7 @@ public final class AccountService implements AutoCloseable {
     this.store = store;
     this.versionBarrier = versionBarrier;
     source = new UserSource(configuration, store);
+    writer = new AccountWriter(store, source::getUsers);
     mirroredEntries = new MirroredEntries(configuration.getConfiguration().node().dataDirectory());
     ldap = new LdapAccounts(source, store);
     importer =
@@ -108,9 +112,22 @@ public final class AccountService implements AutoCloseable {
    */
   void commitChange(AccountChange change, CommandRevision revision) {
     requireImport();
-    revision.commitChanges(
-        store, transaction -> AccountCatalog.read(transaction).writeChange(change, transaction));
+    writer.commitChange(change, revision);
     LOGGER.info("Committed {}", change);
+  }
+
+  /** Awaits the majority's accounts, and throws 55000 before the import of the users file. */
+  public AccountWriter openWriter() {
+    requireImport();
+    return writer;
+  }
+
+  /**
+   * Makes the objects of {@code source} prevent the removal of their owners. It reads {@link
+   * CatalogTransaction#getResultingEntries}.
+   */
+  public void registerOwnedObjects(Function<CatalogTransaction, Stream<OwnedObject>> source) {
+    writer.addOwnedObjects(source);
   }
 
   /** The leader alone tries this unprompted, because each try asks all members. */

@@ -14,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Orders the operator's commands by compare-and-set. A request takes effect only if no command was
  * committed since its client read {@code baseRevision}, and only a running client repeats it. So a
- * request that a paused planner has delayed undoes no later command.
+ * request that a paused planner has delayed undoes no later command. A change in SQL also writes a
+ * new revision, even if it changes nothing else.
  *
- * @param baseRevision null in an unconditional request, which a client of 95c7bc85 sends
+ * @param baseRevision null for SQL, and in the unconditional request of a client of 95c7bc85
  */
 record CommandRevision(@Nullable String baseRevision) {
   /** Matches no revision, so the reply to such a request names the current one. */
   static final String UNKNOWN = "";
+
+  static final CommandRevision UNCONDITIONAL = new CommandRevision(null);
 
   private static final CatalogSection<String> SECTION =
       new CatalogSection<>("command_revisions", String.class, 1 << 10, Protocol.CATALOG);
@@ -57,15 +60,19 @@ record CommandRevision(@Nullable String baseRevision) {
             editor.accept(transaction);
           });
     } catch (SqlException refusal) {
-      // No delayed request may create the user or grant that the operator is told does not exist.
-      if (refusal.getState() == SqlState.UNDEFINED_OBJECT) {
-        store.commitChanges(this::writeNextRevision);
-      }
+      recordRefusal(store, refusal);
       throw refusal;
     }
   }
 
-  private void writeNextRevision(CatalogTransaction transaction) {
+  /** No delayed request may create the user or grant that the operator is told does not exist. */
+  void recordRefusal(CatalogStore store, SqlException refusal) {
+    if (refusal.getState() == SqlState.UNDEFINED_OBJECT) {
+      store.commitChanges(this::writeNextRevision);
+    }
+  }
+
+  void writeNextRevision(CatalogTransaction transaction) {
     requireCurrent(transaction.getEntries(SECTION));
     transaction.putEntry(SECTION, KEY, UUID.randomUUID().toString());
   }

@@ -35,7 +35,9 @@ record EntryDigests(Map<String, String> digestsByLabel) {
                     new TreeSet<>(role.grants()),
                     role.statementTimeout(),
                     role.concurrentQueries(),
-                    role.queueShare())));
+                    role.teamQueries() == null
+                        ? role.queueShare()
+                        : Arrays.asList(role.queueShare(), role.teamQueries()))));
     return new EntryDigests(digests);
   }
 

@@ -40,7 +40,13 @@ public final class RoleCommand {
               names = "--queue-share",
               paramLabel = "WEIGHT",
               description = "The number of ordinary users that one member counts as in the queues.")
-          @Nullable Integer queueShare)
+          @Nullable Integer queueShare,
+      @Option(
+              names = "--team-queries",
+              paramLabel = "COUNT",
+              description =
+                  "The queries of all members on all planners, beyond which they wait; 0 sets no limit.")
+          @Nullable Integer teamQueryCount)
       throws IOException {
     target.applyChange(
         new AccountChange.SetRole(
@@ -48,7 +54,8 @@ public final class RoleCommand {
             grants.createEdit(),
             timeout == null ? null : parseTimeout(timeout),
             queryCount,
-            queueShare),
+            queueShare,
+            teamQueryCount),
         specification);
   }
 

@@ -2,11 +2,14 @@ package dev.shunter.access.account;
 
 import dev.shunter.access.UserDirectory;
 import dev.shunter.catalog.AccountId;
+import dev.shunter.catalog.store.CatalogFeature;
 import dev.shunter.catalog.store.CatalogSection;
+import dev.shunter.catalog.store.ExtendedEntry;
 import dev.shunter.cluster.Protocol;
 import dev.shunter.core.catalog.View;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -25,7 +28,8 @@ public record StoredView(
     View.Creation creation,
     boolean isOwnerExact,
     boolean isBarrierDisabled,
-    int formatVersion) {
+    int formatVersion)
+    implements ExtendedEntry {
 
   public static final CatalogSection<StoredView> SECTION =
       new CatalogSection<>(CatalogSection.VIEWS_NAME, StoredView.class, 8 << 20, Protocol.VIEWS);
@@ -47,6 +51,13 @@ public record StoredView(
             && plainView.resolveOwner(users).equals(owner)
         ? plainView
         : create(view, owner, users.isPasswordRequired());
+  }
+
+  @Override
+  public List<CatalogFeature> listFeatures() {
+    return AccountId.isRoleId(creation.owner())
+        ? List.of(new CatalogFeature("the views of roles", Protocol.SAVED_TABLES))
+        : List.of();
   }
 
   /** Returns the view, with the id that its owner has in {@code users}. */

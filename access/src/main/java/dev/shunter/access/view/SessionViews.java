@@ -2,6 +2,7 @@ package dev.shunter.access.view;
 
 import com.google.common.collect.Maps;
 import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.catalog.store.CatalogTransaction;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -113,15 +114,21 @@ public final class SessionViews {
   }
 
   /**
-   * Stores the changes of the cluster's views, or throws 40001 if they conflict with another
-   * session's.
+   * Adds the changes of the cluster's views to {@code transaction}, or throws 40001 if they
+   * conflict with another session's.
    */
-  public void commitChanges() {
+  public void writeChanges(CatalogTransaction transaction) {
     if (hasUncommittedChanges()) {
-      store.commitChanges(
-          Maps.filterKeys(state.changes(), name -> !isTemporary(name)), this::checkConflicts);
-      retainChanges(SessionViews::isTemporary, Map.of());
+      store.writeChanges(
+          Maps.filterKeys(state.changes(), name -> !isTemporary(name)),
+          this::checkConflicts,
+          transaction);
     }
+  }
+
+  /** Forgets the changes of {@link #writeChanges}, which are committed. */
+  public void finishCommit() {
+    retainChanges(SessionViews::isTemporary, Map.of());
   }
 
   /** Returns the created views that this session sees. */

@@ -6,6 +6,7 @@ import dev.shunter.access.account.StoredView;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.DeclaredSchemas;
 import dev.shunter.catalog.store.CatalogStore;
+import dev.shunter.catalog.store.CatalogTransaction;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -84,31 +85,28 @@ public final class ViewStore {
   }
 
   /**
-   * Commits {@code changes} atomically; an empty value drops its view. {@code check} validates the
-   * views that they are applied to.
+   * Adds {@code changes} to {@code transaction}; an empty value drops its view. {@code check}
+   * validates the views that they are applied to.
    */
-  void commitChanges(
-      Map<RelationName, Optional<View>> changes, Consumer<Map<RelationName, View>> check) {
-    store.commitChanges(
-        transaction -> {
-          UserDirectory users = accounts.getUsers();
-          check.accept(resolveViews(transaction.getEntries(StoredView.SECTION), users));
-          changes.forEach(
-              (name, view) -> {
-                String key =
-                    Quoting.quoteIdentifier(name.schema())
-                        + "."
-                        + Quoting.quoteIdentifier(name.name());
-                if (view.isPresent()) {
-                  transaction.putEntry(
-                      StoredView.SECTION,
-                      key,
-                      StoredView.convertView(view.get(), users, writeFormat.getAsInt()));
-                } else {
-                  transaction.removeEntry(StoredView.SECTION, key);
-                  declaredSchemas.addSchema(transaction, name.schema());
-                }
-              });
+  void writeChanges(
+      Map<RelationName, Optional<View>> changes,
+      Consumer<Map<RelationName, View>> check,
+      CatalogTransaction transaction) {
+    UserDirectory users = accounts.getUsers();
+    check.accept(resolveViews(transaction.getEntries(StoredView.SECTION), users));
+    changes.forEach(
+        (name, view) -> {
+          String key =
+              Quoting.quoteIdentifier(name.schema()) + "." + Quoting.quoteIdentifier(name.name());
+          if (view.isPresent()) {
+            transaction.putEntry(
+                StoredView.SECTION,
+                key,
+                StoredView.convertView(view.get(), users, writeFormat.getAsInt()));
+          } else {
+            transaction.removeEntry(StoredView.SECTION, key);
+            declaredSchemas.addSchema(transaction, name.schema());
+          }
         });
   }
 

@@ -29,6 +29,20 @@ public final class CatalogTransaction {
     return store.getContents(section, base).entries();
   }
 
+  /** Returns the entries as they will be after this transaction's changes so far. */
+  public <V> Map<String, V> getResultingEntries(CatalogSection<V> section) {
+    Map<String, V> entries = new HashMap<>(getEntries(section));
+    changes
+        .getOrDefault(section, Map.of())
+        .forEach(
+            (key, value) ->
+                entries.compute(
+                    key,
+                    (_, _) ->
+                        value.length == 0 ? null : Json.decodeValue(value, section.valueType())));
+    return entries;
+  }
+
   public <V> void putEntry(CatalogSection<V> section, String key, V value) {
     if (value instanceof ExtendedEntry entry) {
       entry.listFeatures().forEach(store::requireFeature);

@@ -27,6 +27,7 @@ import dev.shunter.cluster.runtime.MemberInspector;
 import dev.shunter.cluster.runtime.Polling;
 import dev.shunter.cluster.runtime.Supervisor;
 import dev.shunter.cluster.state.BatchId;
+import dev.shunter.cluster.state.ClusterId;
 import dev.shunter.cluster.state.ControlState;
 import dev.shunter.cluster.transport.Client;
 import java.io.IOException;
@@ -254,6 +255,12 @@ public final class ReplicatedNode<M> implements ClusterNode<M> {
       throw new NoQuorumException("node %s has not joined its cluster yet".formatted(nodeName));
     }
     return hashKey.clone();
+  }
+
+  @Override
+  public String getLogId() {
+    ClusterId id = getReplica().getStatus().view().getClusterId();
+    return "%x-%x-%x".formatted(id.foundingId(), id.recoveryId().number(), id.recoveryId().id());
   }
 
   @Override

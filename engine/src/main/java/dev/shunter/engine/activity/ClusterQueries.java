@@ -2,6 +2,7 @@ package dev.shunter.engine.activity;
 
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.engine.report.QueryRecord;
+import dev.shunter.engine.report.UsageRow;
 import dev.shunter.peers.ClusterCall;
 import java.time.Instant;
 import java.util.Comparator;
@@ -16,6 +17,7 @@ public final class ClusterQueries {
   private final ClusterCall<QueryFilter, QueryRecord> recent;
   private final ClusterCall<QueryFilter, FinishedQuery> archived;
   private final ClusterCall<Long, QueryDetail> detail;
+  private final ClusterCall<String, UsageRow> usage;
   private final ClusterCall<NodeQueries.CancelRequest, RunningQuery> cancel;
 
   public ClusterQueries(ClusterNode<?> cluster, String nodeName, NodeQueries local) {
@@ -52,6 +54,14 @@ public final class ClusterQueries {
             Long.class,
             QueryDetail[].class,
             queryId -> local.findQuery(queryId).stream().toList());
+    usage =
+        new ClusterCall<>(
+            cluster,
+            nodeName,
+            "queries.usage.1",
+            String.class,
+            UsageRow[].class,
+            _ -> local.listUsage());
     cancel =
         new ClusterCall<>(
             cluster,
@@ -85,6 +95,10 @@ public final class ClusterQueries {
     return archived.gatherRows(filter, warningListener).stream()
         .sorted(Comparator.comparingLong(FinishedQuery::queryId))
         .toList();
+  }
+
+  public List<UsageRow> listUsage(Consumer<String> warningListener) {
+    return usage.gatherRows("", warningListener);
   }
 
   public Optional<QueryDetail> findQuery(long queryId, Consumer<String> warningListener) {

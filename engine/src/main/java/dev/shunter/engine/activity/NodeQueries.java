@@ -10,6 +10,7 @@ import dev.shunter.engine.report.PlanDescriber;
 import dev.shunter.engine.report.QueryLog;
 import dev.shunter.engine.report.QueryRecord;
 import dev.shunter.engine.report.RunTimes;
+import dev.shunter.engine.report.UsageRow;
 import dev.shunter.peers.RowList;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,6 +45,10 @@ public final class NodeQueries implements AutoCloseable {
             configuration.log().historyRetention());
     writer.start(Duration.ofSeconds(1), archive::flushEntries);
     writer.start(Duration.ofMinutes(1), archive::deleteExpiredFiles);
+  }
+
+  List<UsageRow> listUsage() {
+    return engine.getLog().listUsage();
   }
 
   public void addActiveStatement(ActiveStatement statement) {

@@ -66,11 +66,14 @@ public final class QueryLog {
       ParameterValues parameters,
       long byteCount) {}
 
+  private record UserBackend(String user, String backend) {}
+
   private final String nodeName;
   private final QueryIds ids;
   private final Deque<Entry> entries = new ArrayDeque<>();
   private final Map<String, RunTrace.Usage> totals = new ConcurrentHashMap<>();
 
+  private final Map<UserBackend, RunTrace.Usage> userTotals = new ConcurrentHashMap<>();
   private final RetainedPlans plans = new RetainedPlans();
   private long entryByteCount;
 
@@ -178,10 +181,29 @@ public final class QueryLog {
             new IncumbentTimes(decision.plan().getPlanId(), 0, 0, rivalNanos)));
   }
 
-  public void addUsage(RunTrace trace) {
+  public void addUsage(String user, RunTrace trace) {
     trace
         .getUsages()
-        .forEach((backend, usage) -> totals.merge(backend, usage, RunTrace.Usage::add));
+        .forEach(
+            (backend, usage) -> {
+              totals.merge(backend, usage, RunTrace.Usage::add);
+              userTotals.merge(new UserBackend(user, backend), usage, RunTrace.Usage::add);
+            });
+  }
+
+  public List<UsageRow> listUsage() {
+    List<UsageRow> rows = new ArrayList<>();
+    userTotals.forEach(
+        (key, usage) ->
+            rows.add(
+                new UsageRow(
+                    key.user(),
+                    key.backend(),
+                    nodeName,
+                    usage.statementCount(),
+                    usage.transferredRows(),
+                    usage.busyNanos() / NANOS_PER_MILLI)));
+    return rows;
   }
 
   public Map<String, RunTrace.Usage> getTotals() {

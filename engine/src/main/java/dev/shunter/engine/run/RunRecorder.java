@@ -42,7 +42,7 @@ record RunRecorder(
     } catch (RuntimeException | Error thrown) {
       failure = thrown;
     }
-    log.addUsage(attempt.getTrace());
+    log.addUsage(request.user(), attempt.getTrace());
     metrics.recordAttempt(attempt);
     Status status = classifyEnd(limits.kind(), failure);
     return new EndedAttempt(

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +80,13 @@ public final class SessionSettings {
             snapshot.effective().withValue(name, newValue));
   }
 
+  /** As in PostgreSQL, this keeps the role. */
   public void resetAll() {
-    snapshot = new Snapshot(initialValues, initialValues);
+    UnaryOperator<SettingValues> reset =
+        values ->
+            initialValues.withValue(
+                SettingDefinitions.ROLE, values.getValue(SettingDefinitions.ROLE));
+    snapshot = new Snapshot(reset.apply(snapshot.session()), reset.apply(snapshot.effective()));
   }
 
   public Snapshot getSnapshot() {

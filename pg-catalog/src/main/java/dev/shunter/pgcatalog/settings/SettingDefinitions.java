@@ -41,6 +41,8 @@ public final class SettingDefinitions {
   public static final String ISOLATION = "transaction_isolation";
   public static final String DEFAULT_ISOLATION = "default_transaction_isolation";
   public static final String IS_SUPERUSER = "is_superuser";
+  public static final String ROLE = "role";
+  public static final String NO_ROLE = "none";
   public static final String SESSION_AUTHORIZATION = "session_authorization";
 
   private static final Map<String, Setting> SETTINGS = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -69,7 +71,7 @@ public final class SettingDefinitions {
     defineFixed("IntervalStyle", "postgres", true, "postgres");
     defineFixed("standard_conforming_strings", "on", true, "on|true|yes|1");
     defineFixed("bytea_output", "hex", false, "hex");
-    defineFixed("role", "none", false, "none");
+    define(ROLE, NO_ROLE, false, UnaryOperator.identity(), "The role of SET ROLE.");
     for (String category : List.of("lc_messages", "lc_monetary", "lc_numeric", "lc_time")) {
       defineFixed(category, "C", false, "c|posix|c\\.utf-?8|en_us(\\.utf-?8)?");
     }
@@ -228,7 +230,7 @@ public final class SettingDefinitions {
   }
 
   private static String normalizeDuration(String value) {
-    return Durations.format(Durations.parse(value.matches("[0-9.]+") ? value + "ms" : value));
+    return Durations.format(Durations.parseSetting(value));
   }
 
   private static String normalizeFloatDigits(String value) {

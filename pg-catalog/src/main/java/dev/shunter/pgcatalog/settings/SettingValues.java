@@ -36,6 +36,7 @@ public final class SettingValues {
   private final Duration statementTimeout;
   private final Duration queueTimeout;
   private final Policy policy;
+  private final @Nullable String role;
   private final ClientEncoding clientEncoding;
 
   /** Creates values from normalized assignments, which replace the defaults. */
@@ -51,15 +52,23 @@ public final class SettingValues {
               + " bytes together");
     }
     timeZone = TimeZones.parse(getValue(TIME_ZONE));
+    String roleValue = getValue(SettingDefinitions.ROLE);
+    role = roleValue.equals(SettingDefinitions.NO_ROLE) ? null : roleValue;
+    String userName = role == null ? getValue(SESSION_AUTHORIZATION) : role;
     searchPath =
         Identifiers.parseList(getValue(SEARCH_PATH), ',').stream()
-            .map(schema -> schema.equals("$user") ? getValue(SESSION_AUTHORIZATION) : schema)
+            .map(schema -> schema.equals("$user") ? userName : schema)
             .toList();
     Duration timeout = Durations.parse(getValue(STATEMENT_TIMEOUT));
     statementTimeout = timeout.isZero() ? LONGEST_TIMEOUT : timeout;
     clientEncoding = ClientEncoding.valueOf(getValue(SettingDefinitions.CLIENT_ENCODING));
     queueTimeout = Durations.parse(getValue(SettingDefinitions.QUEUE_TIMEOUT));
     policy = Policy.parse(getValue(POLICY));
+  }
+
+  /** Returns the name of SET ROLE, or null if there is none. */
+  public @Nullable String getRole() {
+    return role;
   }
 
   /** Returns the value of a defined parameter. */

@@ -105,7 +105,7 @@ public final class AuditLog implements AutoCloseable {
       try {
         recordOutcome(
             new StatementOutcome(
-                "", "", 0, text, null, true, false, 0, 0, SqlState.IO_ERROR, null));
+                "", null, "", 0, text, null, true, false, 0, 0, SqlState.IO_ERROR, null));
       } catch (SqlException _) {
         return Optional.of("log.audit_file cannot be written on node " + nodeName);
       }
@@ -143,6 +143,9 @@ public final class AuditLog implements AutoCloseable {
             .put("row_count", outcome.rowCount())
             .put("elapsed_ms", outcome.elapsedNanos() / 1000 / 1000.0)
             .put("observation_id", outcome.observationId());
+    if (outcome.role() != null) {
+      line.put("role", outcome.role());
+    }
     if (outcome.preparedText() != null) {
       line.put("prepared_statement", outcome.preparedText());
     }

@@ -8,6 +8,7 @@ import static dev.shunter.pgcatalog.settings.SettingDefinitions.MODEL_VERSION;
 import dev.shunter.access.GrantCheck;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
+import dev.shunter.access.command.SessionAccounts;
 import dev.shunter.access.view.SessionViews;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.backend.BackendDirectory;
@@ -59,6 +60,7 @@ final class ClientSession implements Session, SessionContext {
   final SessionSettings settings;
   final Transaction transaction;
   final SessionViews views;
+  final SessionAccounts accounts;
   final ActivityTracker activity;
   final SessionAnalysis analysis;
   final SessionProfile profile;
@@ -92,11 +94,17 @@ final class ClientSession implements Session, SessionContext {
     this.manager = manager;
     this.services = services;
     this.connection = connection;
-    user = new SessionUser(services.accounts(), connection, firstUser);
-    profile = new SessionProfile(() -> user.getUser().accountId());
-    views = new SessionViews(manager.viewStore, user::requireAccount);
     settings = new SessionSettings(defaults, connection.getStartupParameters(), firstUser);
-    transaction = new Transaction(settings, views, connection);
+    user =
+        new SessionUser(
+            services.accounts(), connection, firstUser, () -> settings.getValues().getRole());
+    if (settings.getValues().getRole() instanceof String role) {
+      user.requireRole(role);
+    }
+    profile = new SessionProfile(() -> user.getAccountUser().accountId());
+    views = new SessionViews(manager.viewStore, user::requireAccount);
+    accounts = new SessionAccounts(services.accounts()::openWriter);
+    transaction = new Transaction(settings, views, accounts, services.catalogStore(), connection);
     activity = new ActivityTracker(services.nodeName(), connection, settings, transaction);
     analysis = new SessionAnalysis(this, services);
     reportSettings();
@@ -205,7 +213,9 @@ final class ClientSession implements Session, SessionContext {
     Duration timeout = getStatementTimeout();
     long deadlineNanos =
         System.nanoTime() + (timeout.isZero() ? Long.MAX_VALUE : timeout.toNanos());
-    return services.executor().runMetered(getUser().name(), token, deadlineNanos, action);
+    return services
+        .executor()
+        .runMetered(user.getAccountUser().name(), token, deadlineNanos, action);
   }
 
   /** Runs work outside the execution of a statement, under its timeout and cancellation. */
@@ -214,7 +224,8 @@ final class ClientSession implements Session, SessionContext {
   }
 
   private SessionStatement createStatement(StatementText text, List<Type> parameterTypes) {
-    StatementRecorder failureRecorder = new StatementRecorder(this, manager, text.getText(), false);
+    StatementRecorder failureRecorder =
+        StatementRecorder.createForFailure(this, manager, text.getText());
     try {
       return runAnalysis(
           _ ->
@@ -249,7 +260,7 @@ final class ClientSession implements Session, SessionContext {
     queries.addActiveStatement(
         new ActiveStatement(
             getProcessId(),
-            user.getUser().name(),
+            user.getAccountUser().name(),
             profile.getAccountId(),
             statement.getText(),
             statement.isQuery(),
@@ -402,7 +413,7 @@ final class ClientSession implements Session, SessionContext {
   @Override
   public void handleError(SqlException error, String statementText) {
     if (!isErrorRecorded) {
-      new StatementRecorder(this, manager, statementText, false).tryRecordError(error);
+      StatementRecorder.createForFailure(this, manager, statementText).tryRecordError(error);
     }
     isErrorRecorded = false;
     transaction.handleError();
@@ -453,6 +464,15 @@ final class ClientSession implements Session, SessionContext {
     return Objects.requireNonNullElseGet(pinnedCatalog, views::getCatalog);
   }
 
+  /** Runs SET ROLE; a null {@code role} restores that of the session's start. */
+  void setRole(@Nullable String role, boolean isLocal) {
+    if (role != null && !role.equals(SettingDefinitions.NO_ROLE)) {
+      user.requireRole(role);
+    }
+    settings.setValue(SettingDefinitions.ROLE, role, isLocal, user.getSessionUser());
+    manager.setQueueShare(this);
+  }
+
   long getViewRevision() {
     return manager.viewStore.getRevision();
   }
@@ -474,7 +494,7 @@ final class ClientSession implements Session, SessionContext {
 
   @Override
   public Duration getStatementTimeout() {
-    return getUser().limits().limitTimeout(settings.getValues().getStatementTimeout());
+    return user.getAccountUser().limits().limitTimeout(settings.getValues().getStatementTimeout());
   }
 
   @Override
@@ -491,6 +511,10 @@ final class ClientSession implements Session, SessionContext {
 
   @Override
   public void setSetting(String name, @Nullable String value, boolean isLocal) {
+    // A view or a BI tool's user could otherwise change the role from inside a query.
+    if (name.equalsIgnoreCase(SettingDefinitions.ROLE)) {
+      throw SqlException.createUnsupported("set_config of the role").withHint("Use SET ROLE.");
+    }
     if (value == null && name.equalsIgnoreCase(ISOLATION)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "parameter \"" + ISOLATION + "\" cannot be reset");

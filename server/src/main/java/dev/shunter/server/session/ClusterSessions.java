@@ -124,10 +124,10 @@ final class ClusterSessions implements ActivityDirectory {
             : Stream.ofNullable(localSessions.get(request.processId()));
     List<SessionActivity> activities = new ArrayList<>();
     for (ClientSession session : candidates.toList()) {
-      String owner = session.getUser().name();
+      String owner = session.user.getSessionUser().name();
       if (request.isAdministrator()
           || (request.user().equals(owner)
-              && session.getUser().matchesAccountId(request.accountId()))) {
+              && session.user.getSessionUser().matchesAccountId(request.accountId()))) {
         activities.add(session.activity.describeActivity(owner));
         switch (request.action()) {
           case LIST -> {}

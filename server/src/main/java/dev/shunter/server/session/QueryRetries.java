@@ -133,7 +133,7 @@ final class QueryRetries implements RequestSource {
         query.getTemplate(),
         context,
         handle.getText(),
-        session.getUser().name(),
+        session.user.getAccountUser().name(),
         isPlanVisible,
         session.profile,
         settings.getPolicy(),

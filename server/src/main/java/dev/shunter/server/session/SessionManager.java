@@ -2,8 +2,10 @@ package dev.shunter.server.session;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.shunter.access.QueryLimits;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
+import dev.shunter.access.team.TeamQueue;
 import dev.shunter.access.view.ViewStore;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.backend.BackendDirectory;
@@ -52,6 +54,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   private final Map<Integer, TemplateAdmission.Connection> admissionsByProcessId =
       new ConcurrentHashMap<>();
   private final UserShares userShares;
+  private final TeamQueue teams;
   private final ClusterSessions clusterSessions;
   private final CancelForwarder cancelForwarder;
   private final PeriodicTask scheduler = new PeriodicTask("sessions");
@@ -74,6 +77,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     userShares = services.executor().getUserShares();
     nodeConnectionLimit = services.configuration().getConfiguration().listen().maxConnections();
     this.outcomeListener = outcomeListener;
+    teams = new TeamQueue(services.cluster(), services.nodeName());
     clusterSessions = new ClusterSessions(services, sessions);
     cancelForwarder = new CancelForwarder(services, sessions);
     outageMonitor = new OutageMonitor(services);
@@ -149,33 +153,43 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
 
   synchronized void removeSession(ClientSession session) {
     sessions.remove(session.getProcessId());
-    sessionCounts.remove(session.getUser().name());
+    sessionCounts.remove(session.user.getSessionUser().name());
     if (admissionsByProcessId.remove(session.getProcessId())
         instanceof TemplateAdmission.Connection connection) {
       connection.close();
     }
   }
 
-  /** Runs a query of an open session, within the limits of its user and its template. */
+  /** Runs a query of an open session, within the limits of its user, team and template. */
   <T> T runCounted(ClientSession session, Supplier<T> query) {
-    User user = session.getUser();
+    User user = session.user.getAccountUser();
     services.executor().recordClientQuery();
     int runningCount = runningQueryCounts.add(user.name(), 1) + 1;
     try {
       user.limits().checkQueryCount(user.name(), runningCount);
-      return runAdmitted(session, query);
+      return runAdmitted(session, user.limits(), query);
     } finally {
       runningQueryCounts.remove(user.name());
     }
   }
 
-  private <T> T runAdmitted(ClientSession session, Supplier<T> query) {
+  private <T> T runAdmitted(ClientSession session, QueryLimits limits, Supplier<T> query) {
     QueryTemplate template = session.getRunningTemplate();
     // A pool's validation query is no template that a slow one could displace.
     if (template.getTables().stream()
         .allMatch(table -> table.backend().equals(BackendDirectory.SYSTEM_BACKEND))) {
       return query.get();
     }
+    return limits.team() instanceof QueryLimits.TeamLimit team
+        ? teams.runQuery(
+            team,
+            session.settings.getValues().getQueueTimeout(),
+            () -> runWithinTemplateLimit(session, query))
+        : runWithinTemplateLimit(session, query);
+  }
+
+  private <T> T runWithinTemplateLimit(ClientSession session, Supplier<T> query) {
+    QueryTemplate template = session.getRunningTemplate();
     TemplateAdmission.Connection connection =
         Objects.requireNonNull(admissionsByProcessId.get(session.getProcessId()));
     connection.startQuery(template.getFingerprint(), () -> listQueues(template));
@@ -205,6 +219,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   public void close() {
     scheduler.close();
     outageMonitor.close();
+    teams.close();
   }
 
   private SettingValues createDefaultSettings(User user) {
@@ -244,9 +259,9 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     return List.copyOf(sessions.values());
   }
 
-  private synchronized void setQueueShare(ClientSession session) {
+  synchronized void setQueueShare(ClientSession session) {
     if (sessions.containsKey(session.getProcessId())) {
-      User user = session.user.getUser();
+      User user = session.user.getAccountUser();
       userShares.setShare(user.name(), user.limits().queueShare());
     }
   }

@@ -1,5 +1,6 @@
 package dev.shunter.server.session;
 
+import dev.shunter.access.command.Passwords;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -33,7 +34,7 @@ final class SessionStatement implements PreparedStatement {
       ClientSession session, Statement statement, String text, List<Type> declaredTypes) {
     this.session = session;
     this.statement = statement;
-    this.text = text;
+    this.text = statement instanceof Statement.ChangeAccounts ? Passwords.redactText(text) : text;
     this.declaredTypes = declaredTypes;
     registry = session.connection.getRegistry();
     PreparedQuery ownQuery = findOwnQuery(statement);
@@ -137,7 +138,9 @@ final class SessionStatement implements PreparedStatement {
           changeViews("ALTER VIEW", commands -> commands.alterView(alter));
       case Statement.DropView drop ->
           changeViews("DROP VIEW", commands -> commands.dropViews(drop));
-      case Statement.Unlisten _ -> new Command("UNLISTEN");
+      case Statement.ChangeAccounts(var command) ->
+          new AccountCommands(session).runCommand(command, text);
+      case Statement.Ignored ignored -> new Command(ignored.tag());
       case Statement.Show show -> SettingCommands.showSetting(session, show);
       case Statement.SetSetting set -> SettingCommands.setSetting(session, set);
       case Statement.Reset reset -> SettingCommands.resetSetting(session, reset.name());
@@ -328,6 +331,7 @@ final class SessionStatement implements PreparedStatement {
       registry.closeCursors();
       registry.removeNamedStatements();
       session.settings.resetAll();
+      session.setRole(null, false);
     }
     if (target.equals("ALL") || target.equals("TEMP")) {
       session.views.dropTemporaryViews();

@@ -6,25 +6,75 @@ import dev.shunter.access.account.AccountService;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.ClientConnection;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The user of one session, which follows the changes of its account. Thread-safe. */
 final class SessionUser {
   private record State(@Nullable UserDirectory users, User user, boolean isRemoved) {}
 
+  /** {@code user} is the result of SET ROLE in {@code state}. */
+  private record Assumed(State state, User user) {}
+
   private final AccountService accounts;
   private final ClientConnection connection;
+  private final Supplier<@Nullable String> role;
   private volatile State state;
+  private volatile @Nullable Assumed assumed;
 
-  SessionUser(AccountService accounts, ClientConnection connection, User user) {
+  SessionUser(
+      AccountService accounts,
+      ClientConnection connection,
+      User user,
+      Supplier<@Nullable String> role) {
+    this.role = role;
     this.accounts = accounts;
     this.connection = connection;
     state = new State(null, user, false);
   }
 
-  /** Returns the user as this planner knows it, without I/O. A removed one has no rights. */
-  User getUser() {
+  /** Returns the user who signed in, as this planner knows it. A removed one has no rights. */
+  User getSessionUser() {
     return getState().user();
+  }
+
+  /** Returns the current user, without I/O. It has no rights under a role that was revoked. */
+  @SuppressWarnings("ReferenceEquality")
+  User getUser() {
+    State current = getState();
+    String name = role.get();
+    if (name == null) {
+      return current.user();
+    }
+    Assumed cached = assumed;
+    if (cached == null || cached.state() != current || !cached.user().name().equals(name)) {
+      UserDirectory users = Objects.requireNonNull(current.users());
+      User user;
+      try {
+        user = users.assumeRole(current.user(), name);
+      } catch (SqlException _) {
+        user = users.createRevokedRole(name);
+      }
+      cached = new Assumed(current, user);
+      assumed = cached;
+    }
+    return cached.user();
+  }
+
+  /** Returns the user whose limits, queues and history apply: never a role without sign-in. */
+  User getAccountUser() {
+    if (role.get() == null) {
+      return getSessionUser();
+    }
+    User user = getUser();
+    // A revoked role has no owner ids.
+    return user.isRole() || user.ownerIds().isEmpty() ? getSessionUser() : user;
+  }
+
+  /** Throws unless SET ROLE may choose {@code name}. */
+  void requireRole(String name) {
+    accounts.readCurrentUsers().assumeRole(getSessionUser(), name);
   }
 
   /** Ends the session and throws 28000 if its account was removed. */
@@ -36,7 +86,7 @@ final class SessionUser {
         var error =
             new SqlException(
                 SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                "role \"" + getUser().name() + "\" was removed");
+                "role \"" + getSessionUser().name() + "\" was removed");
         connection.terminate(error);
         throw error;
       }

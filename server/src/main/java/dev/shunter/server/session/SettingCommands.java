@@ -76,8 +76,8 @@ final class SettingCommands {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "SET " + set.name() + " takes only one argument");
     }
-    session.setSetting(
-        set.name(), values.isEmpty() ? null : String.join(", ", values), set.isLocal());
+    assignSetting(
+        session, set.name(), values.isEmpty() ? null : String.join(", ", values), set.isLocal());
     return new StatementResult.Command("SET");
   }
 
@@ -85,7 +85,7 @@ final class SettingCommands {
     if (name == null) {
       session.settings.resetAll();
     } else {
-      session.setSetting(name, null, false);
+      assignSetting(session, name, null, false);
     }
     return new StatementResult.Command("RESET");
   }
@@ -98,6 +98,15 @@ final class SettingCommands {
       session.setSetting(SettingDefinitions.DEFAULT_ISOLATION, isolationLevel, false);
     }
     return new StatementResult.Command("SET");
+  }
+
+  private static void assignSetting(
+      ClientSession session, String name, @Nullable String value, boolean isLocal) {
+    if (name.equalsIgnoreCase(SettingDefinitions.ROLE)) {
+      session.setRole(value, isLocal);
+    } else {
+      session.setSetting(name, value, isLocal);
+    }
   }
 
   private static BatchSource createRowList(List<ResultColumn> columns, List<List<Object>> rows) {

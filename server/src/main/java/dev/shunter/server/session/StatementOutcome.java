@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One statement, for the metrics and the audit log.
  *
+ * @param role that of SET ROLE, or null
  * @param preparedText the statement that EXECUTE names, or null
  * @param isFinished false in the record that precedes an effect outside the session
  * @param isQuery false for a command that runs no query, such as SET, and for an analysis error
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record StatementOutcome(
     String user,
+    @Nullable String role,
     String clientAddress,
     int processId,
     String text,

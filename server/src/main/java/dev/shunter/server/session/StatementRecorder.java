@@ -1,5 +1,6 @@
 package dev.shunter.server.session;
 
+import dev.shunter.access.command.Passwords;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.engine.report.QueryProgress;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class StatementRecorder {
   private @Nullable String preparedText;
   private @Nullable String observationId;
   private boolean hasSuccessRecord;
+  private boolean isRedacted;
 
   StatementRecorder(ClientSession session, SessionManager manager, String text, boolean isQuery) {
     this.session = session;
@@ -30,6 +32,14 @@ final class StatementRecorder {
     this.text = text;
     this.isQuery = isQuery;
     progress = new QueryProgress(session.connection.getArrivalNanos());
+  }
+
+  /** Creates the recorder of a text that could not be analyzed, and so may hold a password. */
+  static StatementRecorder createForFailure(
+      ClientSession session, SessionManager manager, String text) {
+    var recorder = new StatementRecorder(session, manager, Passwords.redactText(text), false);
+    recorder.isRedacted = !recorder.text.equals(text);
+    return recorder;
   }
 
   void setPreparedText(String newText) {
@@ -67,7 +77,8 @@ final class StatementRecorder {
   }
 
   void recordError(SqlException error) {
-    recordEnd(0, error);
+    // The message of a syntax error quotes the text.
+    recordEnd(0, isRedacted ? new SqlException(error.getState(), "<redacted>") : error);
   }
 
   /** As {@link #recordError}, for an error that the client gets even if it cannot be recorded. */
@@ -86,7 +97,7 @@ final class StatementRecorder {
         .queries()
         .getLocal()
         .archiveStatement(
-            outcome.user(),
+            session.user.getAccountUser().name(),
             session.profile.getAccountId(),
             text,
             outcome.elapsedNanos(),
@@ -114,7 +125,8 @@ final class StatementRecorder {
   private StatementOutcome createOutcome(
       boolean isFinished, long rowCount, @Nullable SqlException error) {
     return new StatementOutcome(
-        session.getUser().name(),
+        session.user.getSessionUser().name(),
+        session.settings.getValues().getRole(),
         session.activity.getClientAddress(),
         session.getProcessId(),
         text,

@@ -1,6 +1,8 @@
 package dev.shunter.server.session;
 
+import dev.shunter.access.command.SessionAccounts;
 import dev.shunter.access.view.SessionViews;
+import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgcatalog.settings.SessionSettings;
@@ -25,6 +27,7 @@ final class Transaction {
       String name,
       SessionSettings.Snapshot settings,
       SessionViews.State views,
+      int accountEditCount,
       long lastPortalId,
       long totalByteCount) {}
 
@@ -32,6 +35,8 @@ final class Transaction {
 
   private final SessionSettings settings;
   private final SessionViews views;
+  private final SessionAccounts accounts;
+  private final CatalogStore catalogStore;
   private final ClientConnection connection;
   private final Set<String> readBackends = new HashSet<>(0);
   private final List<Savepoint> savepoints = new ArrayList<>(0);
@@ -42,7 +47,14 @@ final class Transaction {
   private String isolationLevel = "";
   private boolean isInImplicitBlock;
 
-  Transaction(SessionSettings settings, SessionViews views, ClientConnection connection) {
+  Transaction(
+      SessionSettings settings,
+      SessionViews views,
+      SessionAccounts accounts,
+      CatalogStore catalogStore,
+      ClientConnection connection) {
+    this.accounts = accounts;
+    this.catalogStore = catalogStore;
     this.views = views;
     startViews = views.getState();
     this.settings = settings;
@@ -91,7 +103,7 @@ final class Transaction {
     String previousIsolationLevel = isolationLevel;
     // If the commit fails, handleError rolls back.
     status = TransactionStatus.IDLE;
-    if (isCommit && views.hasUncommittedChanges()) {
+    if (isCommit && hasCatalogChanges()) {
       recorder.recordStart();
     } else {
       recorder.recordSuccess(0);
@@ -196,6 +208,7 @@ final class Transaction {
             name,
             settings.getSnapshot(),
             views.getState(),
+            accounts.getEditCount(),
             connection.getRegistry().getLastPortalId(),
             totalByteCount));
   }
@@ -229,6 +242,7 @@ final class Transaction {
     connection.getRegistry().closePortalsAfter(savepoints.getLast().lastPortalId());
     settings.restoreSnapshot(savepoints.getLast().settings());
     views.restoreState(savepoints.getLast().views());
+    accounts.discardEdits(savepoints.getLast().accountEditCount());
     status = TransactionStatus.IN_TRANSACTION;
   }
 
@@ -242,14 +256,35 @@ final class Transaction {
         SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
   }
 
+  /** Tests whether a commit would change the cluster's objects, apart from its accounts. */
+  boolean hasObjectChanges() {
+    return views.hasUncommittedChanges();
+  }
+
+  private boolean hasCatalogChanges() {
+    return hasObjectChanges() || accounts.hasUncommittedChanges();
+  }
+
+  private void commitCatalogChanges() {
+    if (hasCatalogChanges()) {
+      catalogStore.commitChanges(
+          transaction -> {
+            views.writeChanges(transaction);
+            accounts.writeChanges(transaction);
+          });
+      views.finishCommit();
+    }
+  }
+
   private void finish(boolean isCommit) {
     if (isCommit) {
-      views.commitChanges();
+      commitCatalogChanges();
       settings.commit();
     } else if (startSettings != null) {
       settings.restoreSnapshot(startSettings);
       views.restoreState(startViews);
     }
+    accounts.discardEdits(0);
     startViews = views.getState();
     startSettings = null;
     savepoints.clear();

@@ -208,10 +208,7 @@ public final class ViewCommands {
           "view \"" + name + "\" is defined in the configuration file");
     }
     String owner = view.creation().owner();
-    User user = session.getUser();
-    if (!user.isAdministrator()
-        && !(session.readUsers().findAccount(owner) instanceof User found
-            && found.accountId().equals(user.accountId()))) {
+    if (!GrantCheck.hasOwnerRights(session.getUser(), owner, session.readUsers())) {
       throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "must be owner of view " + name);
     }
     return owner;

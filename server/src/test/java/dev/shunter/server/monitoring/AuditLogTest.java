@@ -81,7 +81,7 @@ class AuditLogTest {
     Path renamedFile = logDirectory.resolve("audit.log");
     int lineCount = 3000;
     var outcome =
-        new StatementOutcome("ana", "", 1, "SELECT 1", null, true, true, 0, 1, null, null);
+        new StatementOutcome("ana", null, "", 1, "SELECT 1", null, true, true, 0, 1, null, null);
     try (AuditLog log = new AuditLog(renamedFile, "first")) {
       var writer =
           CompletableFuture.runAsync(

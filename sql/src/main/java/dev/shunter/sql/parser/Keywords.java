@@ -40,7 +40,7 @@ final class Keywords {
 
   /** The first words of PostgreSQL's other statements. */
   static final Set<String> UNSUPPORTED_COMMANDS =
-      splitWords("call do listen notify load lock checkpoint");
+      splitWords("call do listen notify load checkpoint");
 
   private Keywords() {}
 

@@ -2,6 +2,7 @@ package dev.shunter.sql.parser;
 
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.Statement.TransactionModes;
+import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.lexer.Token.Kind;
 import java.util.List;
 import java.util.Locale;
@@ -46,12 +47,13 @@ final class SessionCommandParser {
       }
       case "savepoint" -> new Statement.Savepoint(cursor.parseName());
       case "release" -> new Statement.ReleaseSavepoint(parseSavepointName());
+      case "lock" -> parseLock();
       case "discard" -> parseDiscard();
       case "unlisten" -> {
         if (!cursor.accept("*")) {
           cursor.parseName();
         }
-        yield new Statement.Unlisten();
+        yield new Statement.Ignored("UNLISTEN");
       }
       default -> {
         cursor.rewindTo(start);
@@ -161,6 +163,17 @@ final class SessionCommandParser {
       }
     }
     throw cursor.createUnexpected();
+  }
+
+  private Statement parseLock() {
+    int offset = cursor.getOffset();
+    cursor.accept("table");
+    cursor.parseList(cursor::parseQualifiedName);
+    if (!cursor.accept("in", "access", "share", "mode")) {
+      throw SqlErrors.createUnsupported(offset, "LOCK in a mode other than ACCESS SHARE");
+    }
+    cursor.accept("nowait");
+    return new Statement.Ignored("LOCK TABLE");
   }
 
   private Statement parseDiscard() {

@@ -5,6 +5,7 @@ import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.sql.AccountStatement;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.Statement.FetchDirection;
@@ -41,6 +42,9 @@ public final class StatementParser {
 
   /** Parses the tokens, which must form exactly one statement that is not a query. */
   public Statement parseStatement() {
+    if (new AccountCommandParser(cursor).parseCommand() instanceof AccountStatement command) {
+      return new Statement.ChangeAccounts(command);
+    }
     if (new ViewCommandParser(source, cursor).parseCommand() instanceof Statement command) {
       return command;
     }

@@ -24,7 +24,7 @@ record ViewCommandParser(String source, TokenCursor cursor) {
     int start = cursor.getIndex();
     if (cursor.accept("drop", "view")) {
       boolean isMissingAllowed = cursor.accept("if", "exists");
-      List<ViewName> names = cursor.parseList(this::parseViewName);
+      List<ViewName> names = cursor.parseList(() -> parseViewName(cursor));
       boolean isCascading = !cursor.accept("restrict") && cursor.accept("cascade");
       cursor.expectKind(Token.Kind.END);
       return new Statement.DropView(names, isMissingAllowed, isCascading);
@@ -47,7 +47,7 @@ record ViewCommandParser(String source, TokenCursor cursor) {
   }
 
   private Statement parseCreate(boolean isReplacing, boolean isTemporary, boolean isRecursive) {
-    ViewName name = parseViewName();
+    ViewName name = parseViewName(cursor);
     List<String> columnNames =
         isRecursive
             ? cursor.parseParenthesizedList(cursor::parseName)
@@ -76,7 +76,7 @@ record ViewCommandParser(String source, TokenCursor cursor) {
   /** Returns null for an action other than setting or resetting options. */
   private @Nullable Statement parseAlter() {
     boolean isMissingAllowed = cursor.accept("if", "exists");
-    ViewName name = parseViewName();
+    ViewName name = parseViewName(cursor);
     boolean isSecurityBarrier = true;
     if (cursor.isAt("set", "(")) {
       cursor.advance();
@@ -146,7 +146,7 @@ record ViewCommandParser(String source, TokenCursor cursor) {
     return new StatementText(source, start, end);
   }
 
-  private ViewName parseViewName() {
+  static ViewName parseViewName(TokenCursor cursor) {
     FromItem.NamedRelation relation = FromParser.parseRelationName(cursor, false);
     return new ViewName(relation.schema(), relation.name());
   }

@@ -1,0 +1,67 @@
+package dev.shunter.access.command;
+
+import com.google.common.primitives.Ints;
+import dev.shunter.access.QueryLimits;
+import dev.shunter.access.UsersFile.RoleEntry;
+import dev.shunter.configuration.Durations;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The limits of a role as the parameters of ALTER ROLE SET. */
+final class RoleLimits {
+  private static final String TIMEOUT = "statement_timeout";
+  private static final String CONCURRENT_QUERIES = "shunter.concurrent_queries";
+  private static final String TEAM_QUERIES = "shunter.team_queries";
+  private static final String QUEUE_SHARE = "shunter.queue_share";
+
+  private RoleLimits() {}
+
+  /** A null {@code setting} means all of them, and a null {@code value} removes the limit. */
+  static RoleEntry applySetting(RoleEntry role, @Nullable String setting, @Nullable String value) {
+    if (setting == null) {
+      return new RoleEntry(role.grants(), null, null, null, null);
+    }
+    List<String> names = List.of(TIMEOUT, CONCURRENT_QUERIES, TEAM_QUERIES, QUEUE_SHARE);
+    if (!names.contains(setting)) {
+      throw SqlException.createUnsupported("the parameter \"" + setting + "\" of a role")
+          .withHint("A role has the limits " + String.join(", ", names) + ".");
+    }
+    try {
+      return new RoleEntry(
+          role.grants(),
+          setting.equals(TIMEOUT) ? parseTimeout(value) : role.statementTimeout(),
+          setting.equals(CONCURRENT_QUERIES)
+              ? parseCount(value, 0, Integer.MAX_VALUE)
+              : role.concurrentQueries(),
+          setting.equals(QUEUE_SHARE)
+              ? parseCount(value, 1, QueryLimits.MAXIMUM_QUEUE_SHARE)
+              : role.queueShare(),
+          setting.equals(TEAM_QUERIES)
+              ? parseCount(value, 0, Integer.MAX_VALUE)
+              : role.teamQueries());
+    } catch (IllegalArgumentException exception) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value for parameter \"%s\": \"%s\": %s"
+              .formatted(setting, value, exception.getMessage()));
+    }
+  }
+
+  private static @Nullable Duration parseTimeout(@Nullable String value) {
+    return value == null ? null : Durations.parseSetting(value);
+  }
+
+  private static @Nullable Integer parseCount(@Nullable String value, int minimum, int maximum) {
+    if (value == null) {
+      return null;
+    }
+    if (Ints.tryParse(value) instanceof Integer count && count >= minimum && count <= maximum) {
+      return count;
+    }
+    throw new IllegalArgumentException(
+        "expected an integer from %d to %d".formatted(minimum, maximum));
+  }
+}

@@ -93,3 +93,28 @@ SELECT mode AS name FROM sales.carriers GROUP BY mode ORDER BY count(*) DESC, mo
 -- name: commodity
 -- zipf_exponent: 0.8
 SELECT commodity AS name FROM sales.order_lines GROUP BY commodity ORDER BY count(*) DESC, commodity;
+
+-- A domain with a clock has one row per second, and yields the row of the clock's current second.
+
+-- The present of a simulated week, two weeks before the dataset ends. It advances a minute per second.
+-- name: now
+-- clock: run
+SELECT time, time::DATE AS date, time::DATE::TIMESTAMP AS midnight, strftime(time, '%Y-%m') AS month,
+    strftime(time - INTERVAL 1 MONTH, '%Y-%m') AS previous_month
+FROM (SELECT (last_order_day() - 14)::TIMESTAMP + to_minutes(540 + range) AS time FROM range(10080)) ORDER BY time;
+
+-- Windows over the rows that a writer has just inserted, which include its next second or two.
+-- name: new_orders
+-- clock: orders
+SELECT first_write_time() + to_seconds(range - 5) AS start, first_write_time() + to_seconds(range + 2) AS end_time
+FROM range(86400) ORDER BY start;
+
+-- name: new_events
+-- clock: events
+SELECT first_write_time() + to_seconds(range - 3) AS start, first_write_time() + to_seconds(range + 2) AS end_time
+FROM range(86400) ORDER BY start;
+
+-- name: new_stops
+-- clock: stops
+SELECT first_write_time() + to_seconds(range - 8) AS start, first_write_time() + to_seconds(range + 2) AS end_time
+FROM range(86400) ORDER BY start;

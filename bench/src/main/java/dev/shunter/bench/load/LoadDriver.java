@@ -1,5 +1,6 @@
 package dev.shunter.bench.load;
 
+import dev.shunter.bench.workload.ArrivalSource;
 import dev.shunter.bench.workload.Query;
 import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
@@ -90,7 +91,8 @@ public final class LoadDriver implements AutoCloseable {
   /**
    * Sends load, waits for the last result, and returns the records in order of arrival.
    *
-   * @param rateAtSecond the arrivals per second at a time since the start; 0 ends the load early
+   * @param queries if it is an {@link ArrivalSource}, its groups of queries are the Poisson events
+   * @param rateAtSecond the queries per second at a time since the start; 0 ends the load early
    */
   public List<QueryRecord> runLoad(
       Supplier<Query> queries,
@@ -100,16 +102,19 @@ public final class LoadDriver implements AutoCloseable {
     Queue<QueryRecord> records = new ConcurrentLinkedQueue<>();
     long startNanos = System.nanoTime();
     int arrivalCount = 0;
-    for (double second = drawGap(rateAtSecond, 0);
+    ArrivalSource source = ArrivalSource.adaptSupplier(queries);
+    for (double second = source.getMeanQueryCount() * drawGap(rateAtSecond, 0);
         second * 1e9 < duration.toNanos();
-        second += drawGap(rateAtSecond, second)) {
-      Arrival arrival =
-          new Arrival(queries.get(), startNanos + (long) (second * 1e9), listener, records);
-      while (System.nanoTime() < arrival.scheduledNanos()) {
-        LockSupport.parkNanos(arrival.scheduledNanos() - System.nanoTime());
+        second += source.getMeanQueryCount() * drawGap(rateAtSecond, second)) {
+      List<Query> simultaneousQueries = source.drawArrival();
+      long scheduledNanos = startNanos + (long) (second * 1e9);
+      while (System.nanoTime() < scheduledNanos) {
+        LockSupport.parkNanos(scheduledNanos - System.nanoTime());
       }
-      arrivals.add(arrival);
-      arrivalCount++;
+      for (Query query : simultaneousQueries) {
+        arrivals.add(new Arrival(query, scheduledNanos, listener, records));
+      }
+      arrivalCount += simultaneousQueries.size();
       expireArrivals(timeout);
     }
     while (records.size() < arrivalCount) {

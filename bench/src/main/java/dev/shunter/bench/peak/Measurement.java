@@ -33,7 +33,7 @@ record Measurement(double rate, List<QueryRecord> records, ResourceUsage usage) 
     return LatencySummary.summarizeRecords(records);
   }
 
-  /** Returns the RESULT keys and values of each query class's p99. */
+  /** Returns the RESULT keys and values of each query class's latency. */
   List<Object> listClassResults() {
     List<Object> results = new ArrayList<>();
     records.stream()
@@ -41,11 +41,14 @@ record Measurement(double rate, List<QueryRecord> records, ResourceUsage usage) 
             Collectors.groupingBy(
                 record -> record.query().queryClass(), TreeMap::new, Collectors.toList()))
         .forEach(
-            (queryClass, group) ->
-                Collections.addAll(
-                    results,
-                    queryClass.getLabel() + "_p99_ms",
-                    LatencySummary.summarizeRecords(group).p99Millis()));
+            (queryClass, group) -> {
+              LatencySummary summary = LatencySummary.summarizeRecords(group);
+              String label = queryClass.getLabel();
+              Collections.addAll(results, label + "_p50_ms", summary.p50Millis());
+              Collections.addAll(results, label + "_p99_ms", summary.p99Millis());
+              Collections.addAll(results, label + "_p999_ms", summary.p999Millis());
+              Collections.addAll(results, label + "_max_ms", summary.maximumMillis());
+            });
     return results;
   }
 
@@ -70,7 +73,9 @@ record Measurement(double rate, List<QueryRecord> records, ResourceUsage usage) 
                 keyPrefix + "cpu_ms_per_query",
                 usage.getServerCpuMillis(),
                 keyPrefix + "planner_cpu_ms_per_query",
-                usage.cpuMillis().getOrDefault("planners", Double.NaN)));
+                usage.cpuMillis().getOrDefault("planners", Double.NaN),
+                keyPrefix + "engine_cpu_ms_per_query",
+                usage.getServerCpuMillis() - usage.cpuMillis().getOrDefault("planners", 0.0)));
     usage
         .cpuMillis()
         .forEach(

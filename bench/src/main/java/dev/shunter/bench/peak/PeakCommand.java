@@ -77,7 +77,7 @@ public final class PeakCommand implements Callable<Integer> {
       names = "--mix",
       paramLabel = "NAME|DIRECTORY",
       description =
-          "The templates: peak, validation, portal, dispatch, or a directory with your own.")
+          "The templates: peak, validation, portal, dispatch, billing, operations, stationary, or a directory with your own.")
   private String mixName = "peak";
 
   @Option(
@@ -220,7 +220,9 @@ public final class PeakCommand implements Callable<Integer> {
   private boolean measureTarget(
       BenchEnvironment environment, TargetKind kind, Target target, Consumer<String> resultLines)
       throws SQLException {
-    var workload = new PeakWorkload(mix, domains, environmentOptions.seed, target.rewrite());
+    var clock = new RunClock();
+    var workload =
+        new PeakWorkload(mix, domains.withClock(clock), environmentOptions.seed, target.rewrite());
     List<QueryRecord> checkedRecords = new ArrayList<>();
     Measurement measurement;
     Measurement fastest = Measurement.NONE;
@@ -250,6 +252,7 @@ public final class PeakCommand implements Callable<Integer> {
               connectionCount,
               LoadDriver.DEFAULT_TIMEOUT,
               environmentOptions.seed)) {
+        clock.startRun(writes);
         try (Timeline timeline = new Timeline(TIMELINE_INTERVAL)) {
           checkedRecords.addAll(
               driver.runLoad(

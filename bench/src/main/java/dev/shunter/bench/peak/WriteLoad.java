@@ -11,6 +11,7 @@ import dev.shunter.sandbox.write.WriteStream;
 import dev.shunter.sandbox.write.Writers;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -63,6 +64,15 @@ final class WriteLoad implements AutoCloseable {
             ? CompletableFuture.supplyAsync(
                 () -> readLedgers(target), Thread.ofPlatform().daemon()::start)
             : CompletableFuture.completedFuture(List.of());
+  }
+
+  /** Returns the seconds of its schedule that the stream with {@code label} has committed. */
+  long getCommittedSeconds(String label) {
+    return writers
+        .getSchedulePosition(
+            WriteStream.valueOf(label.toUpperCase(Locale.ROOT)),
+            commitCounts.getOrDefault(label, 0))
+        .toSeconds();
   }
 
   /** Returns the longest time from a commit's scheduled time to its end, during {@code load}. */

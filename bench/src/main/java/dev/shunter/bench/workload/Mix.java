@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,12 +18,16 @@ import java.util.function.Function;
  * A set of weighted templates, from a directory with one file per query class.
  *
  * @param weights each template's relative share of the traffic
+ * @param dashboardNames the dashboard of each template that has one; its tiles have equal weights
+ * @param lifetimeSeconds for how long each shape of a template with alternatives recurs
  * @param starJoinWeight the share of {@link TemplateGenerator}'s queries
  * @param domains the parameter domains that the mix adds or replaces
  */
 public record Mix(
     String label,
     Map<Template, Double> weights,
+    Map<Template, String> dashboardNames,
+    Map<Template, Long> lifetimeSeconds,
     double starJoinWeight,
     List<SqlScript.Entry> domains) {
   private static final Map<QueryClass, String> FILE_NAMES =
@@ -73,6 +78,9 @@ public record Mix(
   private static Mix createMix(
       String label, double starJoinWeight, Function<String, List<SqlScript.Entry>> readFile) {
     Map<Template, Double> weights = new LinkedHashMap<>();
+    Map<Template, String> dashboardNames = new HashMap<>();
+    Map<String, Double> weightsByDashboard = new HashMap<>();
+    Map<Template, Long> lifetimeSeconds = new HashMap<>();
     Set<String> names = new HashSet<>();
     FILE_NAMES.forEach(
         (queryClass, file) -> {
@@ -81,8 +89,24 @@ public record Mix(
               throw new SandboxException(
                   entry.location() + ": another template is named " + entry.getName());
             }
-            weights.put(
-                new Template(entry.getName(), queryClass, entry.text()), entry.getNumber("weight"));
+            var template = new Template(entry.getName(), queryClass, entry.text());
+            double weight = entry.getNumber("weight");
+            weights.put(template, weight);
+            if (entry.attributes().get("dashboard") instanceof String dashboardName) {
+              dashboardNames.put(template, dashboardName);
+              if (weightsByDashboard.computeIfAbsent(dashboardName, _ -> weight) != weight) {
+                throw new SandboxException(
+                    "%s: the weight differs from that of the other tiles of dashboard %s"
+                        .formatted(entry.location(), dashboardName));
+              }
+            }
+            if (entry.attributes().containsKey("lifetime")) {
+              long seconds = (long) entry.getNumber("lifetime");
+              if (seconds < 1) {
+                throw new SandboxException(entry.location() + ": lifetime must be at least 1");
+              }
+              lifetimeSeconds.put(template, seconds);
+            }
           }
         });
     if (weights.values().stream().noneMatch(weight -> weight > 0)) {
@@ -91,6 +115,11 @@ public record Mix(
               .formatted(label, String.join(", ", FILE_NAMES.values())));
     }
     return new Mix(
-        label, Collections.unmodifiableMap(weights), starJoinWeight, readFile.apply("domains.sql"));
+        label,
+        Collections.unmodifiableMap(weights),
+        Map.copyOf(dashboardNames),
+        Map.copyOf(lifetimeSeconds),
+        starJoinWeight,
+        readFile.apply("domains.sql"));
   }
 }

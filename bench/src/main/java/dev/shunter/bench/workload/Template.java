@@ -113,10 +113,19 @@ public final class Template {
 
   /** Draws parameter values, and binds them or writes them as literals. */
   public Query createQuery(ParameterDomains domains, RandomGenerator random, boolean isBound) {
+    return createQuery(domains, random, isBound, new HashMap<>());
+  }
+
+  /** Uses the domains' rows that {@code rows} has by name, and adds those that it draws. */
+  Query createQuery(
+      ParameterDomains domains,
+      RandomGenerator random,
+      boolean isBound,
+      Map<String, Object[]> rows) {
     // Drawing in the order of names gives equivalent templates the same values.
-    Map<String, Object[]> rows = new HashMap<>();
     rowDomainNames.forEach(
-        (rowName, domainName) -> rows.put(rowName, domains.getDomain(domainName).drawRow(random)));
+        (rowName, domainName) ->
+            rows.computeIfAbsent(rowName, _ -> domains.drawRow(domainName, random)));
     List<Object> values = new ArrayList<>(placeholders.size());
     for (Placeholder placeholder : placeholders) {
       ParameterDomains.Domain domain = domains.getDomain(placeholder.domainName());

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ final class RowFactory {
           "lanes.to_hub_id", WriteStream.HUBS);
 
   private final Map<String, TableRows> samples = new HashMap<>();
-  private final Map<String, Long> largestKeys = new HashMap<>();
+  private final Map<String, Long> largestKeys;
   private final LocalDateTime startTime;
   private final Duration offset;
 
@@ -57,33 +58,49 @@ final class RowFactory {
    */
   RowFactory(Dataset dataset, List<Dataset> addedDatasets, Duration offset) throws SQLException {
     this.offset = offset;
-    long lastDay = 0;
+    List<Dataset> datasets = Stream.concat(Stream.of(dataset), addedDatasets.stream()).toList();
+    largestKeys = findMaxima(datasets, column -> column.type().isInteger(), "");
+    startTime = findStartTime(datasets);
+    for (TableDefinition table : dataset.getTables()) {
+      samples.put(table.getQualifiedName(), TableRows.readSample(dataset, table, SAMPLE_ROW_COUNT));
+    }
+  }
+
+  /** Returns the start of the month after the last required date or timestamp. */
+  static LocalDateTime findStartTime(List<Dataset> datasets) throws SQLException {
+    long lastDay =
+        findMaxima(
+                datasets,
+                column ->
+                    !column.isNullable()
+                        && (column.type() == ColumnType.DATE
+                            || column.type() == ColumnType.TIMESTAMP),
+                "::DATE - DATE '1970-01-01'")
+            .values()
+            .stream()
+            .reduce(0L, Math::max);
+    return LocalDate.ofEpochDay(lastDay).withDayOfMonth(1).plusMonths(1).atStartOfDay();
+  }
+
+  /** Returns the maximum per column name, which the SQL {@code conversion} makes an integer. */
+  private static Map<String, Long> findMaxima(
+      List<Dataset> datasets, Predicate<ColumnDefinition> isSelected, String conversion)
+      throws SQLException {
+    Map<String, Long> maxima = new HashMap<>();
     try (Connection connection = DuckDb.openInMemory()) {
-      for (Dataset rows : Stream.concat(Stream.of(dataset), addedDatasets.stream()).toList()) {
+      for (Dataset rows : datasets) {
         for (TableDefinition table : rows.getTables()) {
-          for (ColumnDefinition column : table.columns()) {
-            String maximum =
-                "(SELECT max(%s) FROM (%s))"
-                    .formatted(Sql.quoteIdentifier(column.name()), rows.formatQuery(table));
-            if (column.type().isInteger()) {
-              largestKeys.merge(
-                  column.name(), Sql.queryLong(connection, "SELECT " + maximum), Math::max);
-            } else if (!column.isNullable()
-                && (column.type() == ColumnType.DATE || column.type() == ColumnType.TIMESTAMP)) {
-              lastDay =
-                  Math.max(
-                      lastDay,
-                      Sql.queryLong(
-                          connection, "SELECT " + maximum + "::DATE - DATE '1970-01-01'"));
-            }
+          for (ColumnDefinition column : table.columns().stream().filter(isSelected).toList()) {
+            String query =
+                "SELECT max(%s)%s FROM (%s)"
+                    .formatted(
+                        Sql.quoteIdentifier(column.name()), conversion, rows.formatQuery(table));
+            maxima.merge(column.name(), Sql.queryLong(connection, query), Math::max);
           }
         }
       }
     }
-    startTime = LocalDate.ofEpochDay(lastDay).withDayOfMonth(1).plusMonths(1).atStartOfDay();
-    for (TableDefinition table : dataset.getTables()) {
-      samples.put(table.getQualifiedName(), TableRows.readSample(dataset, table, SAMPLE_ROW_COUNT));
-    }
+    return maxima;
   }
 
   /** Returns the first key of a commit, as a Long or a LocalDate. Commits count from 0. */

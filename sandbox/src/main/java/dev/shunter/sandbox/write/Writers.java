@@ -9,6 +9,8 @@ import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +94,11 @@ public final class Writers implements AutoCloseable {
     sources.forEach(source -> threads.execute(() -> runStream(source, startNanos)));
   }
 
+  /** Returns the time of the first rows that writers add to {@code datasets}. */
+  public static LocalDateTime findFirstRowTime(List<Dataset> datasets) throws SQLException {
+    return RowFactory.findStartTime(datasets);
+  }
+
   public List<WriteStream> getStreams() {
     return streams;
   }
@@ -99,6 +106,11 @@ public final class Writers implements AutoCloseable {
   /** Returns the first key of a commit, as a Long or a LocalDate. Commits count from 0. */
   public Object getFirstKey(WriteStream stream, long commitIndex) {
     return rows.getFirstKey(stream, commitIndex);
+  }
+
+  /** Returns the time of a commit's rows, counted from {@link #findFirstRowTime}. */
+  public Duration getSchedulePosition(WriteStream stream, long commitIndex) {
+    return reservation.getOffset().plus(stream.getInterval().multipliedBy(commitIndex));
   }
 
   /** Returns whether the backends hold changes that earlier writers did not reverse. */

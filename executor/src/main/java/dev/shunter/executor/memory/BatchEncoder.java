@@ -1,27 +1,20 @@
 package dev.shunter.executor.memory;
 
-import dev.shunter.core.number.NonFiniteNumerics;
-import dev.shunter.core.type.Interval;
-import dev.shunter.core.type.NamedFieldList;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.DecimalVector;
 import dev.shunter.core.vector.DoubleVector;
 import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.ObjectVector;
+import dev.shunter.core.vector.ValueEncoder;
 import dev.shunter.core.vector.Vector;
-import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serializes a batch for a spill file. The format has no version, because a spill file is unlinked
  * and only the process that wrote it can read it.
  */
-public final class BatchEncoder {
+public final class BatchEncoder extends ValueEncoder {
   /** Precedes each vector. */
   enum VectorTag {
     LONG,
@@ -31,29 +24,8 @@ public final class BatchEncoder {
     OBJECT
   }
 
-  /** Precedes each value of an object vector. */
-  enum ValueTag {
-    NULL,
-    STRING,
-    DECIMAL,
-    NON_FINITE_DECIMAL,
-    LONG,
-    DOUBLE,
-    BOOLEAN,
-    BYTES,
-    INTERVAL,
-    UUID,
-    LIST,
-    NAMED_FIELD_LIST
-  }
-
-  /** Covers the tag and the fixed-size part of any vector or value. */
-  private static final int HEADER_BYTE_COUNT = 32;
-
-  private ByteBuffer buffer;
-
   private BatchEncoder(int capacity) {
-    buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+    super(capacity);
   }
 
   public static ByteBuffer encodeBatch(Batch batch) {
@@ -119,69 +91,6 @@ public final class BatchEncoder {
     writeBoolean(nulls != null);
     for (int row = 0; nulls != null && row < rowCount; row++) {
       writeBoolean(nulls[row]);
-    }
-  }
-
-  private void writeValue(@Nullable Object value) {
-    ensureRemaining(HEADER_BYTE_COUNT);
-    switch (value) {
-      case null -> writeTag(ValueTag.NULL);
-      case String text -> {
-        writeTag(ValueTag.STRING);
-        writeBytes(text.getBytes(StandardCharsets.UTF_8));
-      }
-      case BigDecimal decimal when !NonFiniteNumerics.isFinite(decimal) ->
-          writeTag(ValueTag.NON_FINITE_DECIMAL).putDouble(NonFiniteNumerics.toDouble(decimal));
-      case BigDecimal decimal -> {
-        writeTag(ValueTag.DECIMAL).putInt(decimal.scale());
-        writeBytes(decimal.unscaledValue().toByteArray());
-      }
-      case Long number -> writeTag(ValueTag.LONG).putLong(number);
-      case Double number -> writeTag(ValueTag.DOUBLE).putDouble(number);
-      case Boolean flag -> {
-        writeTag(ValueTag.BOOLEAN);
-        writeBoolean(flag);
-      }
-      case byte[] bytes -> {
-        writeTag(ValueTag.BYTES);
-        writeBytes(bytes);
-      }
-      case Interval(int months, int days, long microseconds) ->
-          writeTag(ValueTag.INTERVAL).putInt(months).putInt(days).putLong(microseconds);
-      case UUID uuid ->
-          writeTag(ValueTag.UUID)
-              .putLong(uuid.getMostSignificantBits())
-              .putLong(uuid.getLeastSignificantBits());
-      case NamedFieldList record -> {
-        writeTag(ValueTag.NAMED_FIELD_LIST).putInt(record.size());
-        record.getNames().forEach(this::writeValue);
-        record.forEach(this::writeValue);
-      }
-      case List<?> elements -> {
-        writeTag(ValueTag.LIST).putInt(elements.size());
-        elements.forEach(this::writeValue);
-      }
-      default -> throw new IllegalArgumentException("cannot spill a " + value.getClass());
-    }
-  }
-
-  private ByteBuffer writeTag(Enum<?> tag) {
-    return buffer.put((byte) tag.ordinal());
-  }
-
-  private void writeBoolean(boolean flag) {
-    buffer.put((byte) (flag ? 1 : 0));
-  }
-
-  private void writeBytes(byte[] bytes) {
-    ensureRemaining(Integer.BYTES + bytes.length);
-    buffer.putInt(bytes.length).put(bytes);
-  }
-
-  private void ensureRemaining(int byteCount) {
-    if (buffer.remaining() < byteCount) {
-      int capacity = Math.toIntExact(buffer.position() * 2L + byteCount);
-      buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
     }
   }
 }

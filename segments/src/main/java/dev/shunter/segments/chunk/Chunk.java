@@ -7,135 +7,141 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Immutable, compressed rows with some columns of a table. Columns are addressed by their index in
- * the table. A column gets an index when it is first searched selectively. Thread-safe.
+ * Immutable, compressed rows with some columns of a table, within a {@link DataFile}. Columns are
+ * addressed by their index in the table. Thread-safe.
  */
 public final class Chunk {
-  /** A row number fits a {@code char}. */
-  public static final int MAXIMUM_ROW_COUNT = 1 << 15;
+  static final int ROW_BIT_COUNT = 15;
 
-  private static final int MINIMUM_INDEXED_ROW_COUNT = 256;
-  private static final double MAXIMUM_INDEXED_SELECTIVITY = 1.0 / 4;
+  public static final int MAXIMUM_ROW_COUNT = 1 << ROW_BIT_COUNT;
 
-  private final @Nullable PackedColumn[] columns;
+  private final DataFile file;
+  private final int ordinal;
   private final int rowCount;
-  private final AtomicReferenceArray<char @Nullable []> indexes;
-  private final AtomicLong byteCount = new AtomicLong();
+  private final int byteCount;
 
-  Chunk(@Nullable PackedColumn[] columns, int rowCount) {
-    this.columns = columns;
+  Chunk(DataFile file, int ordinal, int rowCount) {
+    this.file = file;
+    this.ordinal = ordinal;
     this.rowCount = rowCount;
-    indexes = new AtomicReferenceArray<>(columns.length);
-    byteCount.set(128 + 8L * columns.length);
-    for (PackedColumn column : columns) {
-      byteCount.addAndGet(column == null ? 0 : column.getByteCount());
+    FileFooter footer = file.getFooter();
+    int length = 0;
+    for (int entry = ordinal; entry < footer.getEntryCount(); entry += footer.getChunkCount()) {
+      length += footer.getLength(entry);
     }
+    byteCount = Math.max(1, length);
+  }
+
+  public DataFile getFile() {
+    return file;
+  }
+
+  /** Returns the index of the chunk in its file. */
+  public int getOrdinal() {
+    return ordinal;
   }
 
   public int getRowCount() {
     return rowCount;
   }
 
-  /** Returns the heap size, with the indexes so far. */
+  /** Returns the size of the packed columns. */
   public long getByteCount() {
-    return byteCount.get();
+    return byteCount;
   }
 
   /** Decodes a column for the first {@code count} of {@code rows}. */
   public Vector gatherColumn(int columnIndex, int[] rows, int count) {
-    return Objects.requireNonNull(columns[columnIndex]).gatherRows(rows, count);
+    return file.getBytes()
+        .readBytes(() -> file.getColumn(ordinal, columnIndex).gatherRows(rows, count));
   }
 
   /** Decodes as many of {@code rows}, from the index {@code start}, as a batch should have. */
   public Batch gatherBatch(List<Integer> columnIndexes, IntArrayList rows, int start) {
     int rowLimit =
         Math.clamp(
-            (long) Batch.TARGET_BYTE_COUNT * rowCount / getByteCount(),
+            (long) Batch.TARGET_BYTE_COUNT * rowCount / byteCount,
             1,
             Batch.getTargetRowCount(columnIndexes.size()));
     int count = Math.min(rows.size() - start, rowLimit);
     int[] batchRows =
         start == 0 ? rows.elements() : Arrays.copyOfRange(rows.elements(), start, start + count);
-    List<Vector> vectors = new ArrayList<>(columnIndexes.size());
-    for (int columnIndex : columnIndexes) {
-      vectors.add(gatherColumn(columnIndex, batchRows, count));
-    }
-    return new Batch(vectors, count);
+    return file.getBytes().readBytes(() -> decodeBatch(columnIndexes, batchRows, count));
   }
 
   /** Tests whether the least and greatest keys of the chunk permit a match. */
   public boolean mayMatch(List<Constraint> constraints) {
+    FileFooter footer = file.getFooter();
     for (Constraint constraint : constraints) {
-      CodedKeys keys = getKeys(constraint.columnIndex());
-      if (!constraint.keys().overlapsRange(keys.getMinimum(), keys.getMaximum())) {
+      int entry = footer.getEntry(ordinal, constraint.columnIndex());
+      if (!constraint.keys().overlapsRange(footer.getMinimum(entry), footer.getMaximum(entry))) {
         return false;
       }
     }
     return true;
   }
 
-  public double estimateRowCount(List<Constraint> constraints) {
-    double estimate = rowCount;
-    for (Constraint constraint : constraints) {
-      estimate *= createSearch(constraint).estimateSelectivity();
-    }
-    return estimate;
+  /** Returns the rows that satisfy all {@code constraints}, in any order. Uses no index. */
+  public IntArrayList findRows(List<Constraint> constraints) {
+    return file.getBytes().readBytes(() -> filterRows(constraints, null));
   }
 
-  /** Returns the rows that satisfy all {@code constraints}, in any order. */
-  public IntArrayList findRows(List<Constraint> constraints) {
-    double[] selectivities = new double[constraints.size()];
+  /** Removes from {@code rows} those that fail {@code constraints}, and returns the others. */
+  IntArrayList retainRows(List<Constraint> constraints, IntArrayList rows) {
+    return constraints.isEmpty()
+        ? rows
+        : file.getBytes().readBytes(() -> filterRows(constraints, rows));
+  }
+
+  /** Requires {@link dev.shunter.segments.file.StoredFile#readBytes}. */
+  ColumnSearch createSearch(Constraint constraint) {
+    return new ColumnSearch(
+        file.getColumn(ordinal, constraint.columnIndex()).getKeys(), constraint.keys());
+  }
+
+  private Batch decodeBatch(List<Integer> columnIndexes, int[] rows, int count) {
+    List<Vector> vectors = new ArrayList<>(columnIndexes.size());
+    for (int columnIndex : columnIndexes) {
+      vectors.add(file.getColumn(ordinal, columnIndex).gatherRows(rows, count));
+    }
+    return new Batch(vectors, count);
+  }
+
+  /** {@code rows} is null for all rows. */
+  private IntArrayList filterRows(List<Constraint> constraints, @Nullable IntArrayList rows) {
+    @Nullable ColumnSearch[] searches = new ColumnSearch[constraints.size()];
+    double[] costs = new double[searches.length];
     int best = -1;
-    for (int index = 0; index < selectivities.length; index++) {
-      selectivities[index] = createSearch(constraints.get(index)).estimateSelectivity();
-      if (selectivities[index] == 0) {
+    for (int index = 0; index < searches.length; index++) {
+      ColumnSearch search = createSearch(constraints.get(index));
+      double selectivity = search.estimateSelectivity();
+      if (selectivity == 0) {
         return new IntArrayList();
+      } else if (selectivity < 1) {
+        searches[index] = search;
+        // A sorted column needs no scan.
+        costs[index] = search.column().isSorted() ? 2 * selectivity : 1 + 2 * selectivity;
+        best = best < 0 || costs[index] < costs[best] ? index : best;
       }
-      best = best < 0 || selectivities[index] < selectivities[best] ? index : best;
     }
-    if (best < 0 || selectivities[best] == 1) {
+    if (rows == null && best < 0) {
       int[] allRows = new int[rowCount];
-      Arrays.setAll(allRows, row -> row);
+      for (int row = 0; row < rowCount; row++) {
+        allRows[row] = row;
+      }
       return IntArrayList.wrap(allRows);
+    } else if (rows == null) {
+      rows = Objects.requireNonNull(searches[best]).findRows(rowCount);
+      searches[best] = null;
     }
-    IntArrayList rows = searchColumn(constraints.get(best), selectivities[best]);
-    selectivities[best] = 1;
-    for (int index = 0; index < selectivities.length && !rows.isEmpty(); index++) {
-      if (selectivities[index] < 1) {
-        createSearch(constraints.get(index)).retainRows(rows);
+    for (ColumnSearch search : searches) {
+      if (search != null && !rows.isEmpty()) {
+        search.retainRows(rows);
       }
     }
     return rows;
-  }
-
-  private IntArrayList searchColumn(Constraint constraint, double selectivity) {
-    ColumnSearch search = createSearch(constraint);
-    if (search.column().isSorted()) {
-      return search.findRows(null, rowCount);
-    }
-    if (selectivity > MAXIMUM_INDEXED_SELECTIVITY || rowCount < MINIMUM_INDEXED_ROW_COUNT) {
-      return search.scanRows(rowCount);
-    }
-    char[] order = indexes.get(constraint.columnIndex());
-    if (order == null) {
-      order = search.sortRows(rowCount);
-      if (indexes.compareAndSet(constraint.columnIndex(), null, order)) {
-        byteCount.addAndGet((long) Character.BYTES * rowCount);
-      }
-    }
-    return search.findRows(order, rowCount);
-  }
-
-  private ColumnSearch createSearch(Constraint constraint) {
-    return new ColumnSearch(getKeys(constraint.columnIndex()), constraint.keys());
-  }
-
-  private CodedKeys getKeys(int columnIndex) {
-    return Objects.requireNonNull(columns[columnIndex]).keys();
   }
 }

@@ -3,18 +3,22 @@ package dev.shunter.segments.chunk;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;
+import dev.shunter.segments.chunk.ColumnEncoder.EncodedColumn;
+import dev.shunter.segments.file.FileStorage;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects rows and packs them into chunks. Not thread-safe. */
+/** Collects rows and packs them into chunks, each in its own file on the heap. Not thread-safe. */
 public final class ChunkBuilder {
   private static final int INITIAL_CAPACITY = 16;
 
   private final Table table;
   private final List<Integer> keyColumnIndexes;
+  private final BitSet columns;
   private final int[] columnIndexes;
   private final Consumer<Chunk> sink;
   private VectorBuilder[] builders = {};
@@ -25,6 +29,7 @@ public final class ChunkBuilder {
       Table table, List<Integer> keyColumnIndexes, BitSet columns, Consumer<Chunk> sink) {
     this.table = table;
     this.keyColumnIndexes = keyColumnIndexes;
+    this.columns = columns;
     this.sink = sink;
     columnIndexes = columns.stream().toArray();
   }
@@ -63,13 +68,20 @@ public final class ChunkBuilder {
   /** Passes the rows so far to the sink. */
   public void flushRows() {
     if (rowCount > 0) {
-      @Nullable PackedColumn[] columns = new PackedColumn[table.columns().size()];
+      List<EncodedColumn> encodedColumns = new ArrayList<>(builders.length);
       for (int index = 0; index < builders.length; index++) {
-        columns[columnIndexes[index]] =
-            PackedColumn.packVector(
-                builders[index].build(), keyColumnIndexes.contains(columnIndexes[index]));
+        encodedColumns.add(
+            ColumnEncoder.encodeVector(
+                builders[index].build(), keyColumnIndexes.contains(columnIndexes[index])));
       }
-      Chunk chunk = new Chunk(columns, rowCount);
+      Chunk chunk =
+          DataFileWriter.createFile(
+                  FileStorage.IN_MEMORY,
+                  table.toString(),
+                  columns,
+                  rowCount,
+                  List.of(encodedColumns))
+              .getChunk(0);
       builders = new VectorBuilder[0];
       rowCount = 0;
       sink.accept(chunk);

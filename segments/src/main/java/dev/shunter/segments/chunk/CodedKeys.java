@@ -1,17 +1,25 @@
 package dev.shunter.segments.chunk;
 
 import com.google.common.math.LongMath;
+import dev.shunter.core.vector.ValueEncoder;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One nullable integer key for each row of a chunk, stored as a bit-packed code. Codes are ordered
- * as their keys are, and NULL has the greatest. A key is {@code minimum + code * step}, or an entry
- * of a sorted table. Immutable.
+ * A view of one nullable integer key for each row of a chunk, stored as a bit-packed code. Codes
+ * are ordered as their keys are, and NULL has the greatest. A key is {@code minimum + code * step},
+ * or an entry of a sorted table if the step is 0.
+ *
+ * <p>The bytes are: the minimum, the step, the code of NULL, flags, the codes, and the table.
  */
 final class CodedKeys {
+  private static final int HEADER_BYTE_COUNT = 3 * Long.BYTES + 1;
+  private static final int NULLS_FLAG = 1;
+  private static final int SORTED_FLAG = 2;
+
   private final PackedLongs codes;
   private final @Nullable PackedLongs keyTable;
   private final long minimum;
@@ -21,25 +29,20 @@ final class CodedKeys {
   private final boolean hasNulls;
   private final boolean isSorted;
 
-  private CodedKeys(
-      long[] rowCodes, long nullCode, @Nullable PackedLongs keyTable, long minimum, long step) {
-    codes = new PackedLongs(rowCodes);
-    this.nullCode = nullCode;
-    this.keyTable = keyTable;
-    this.minimum = minimum;
-    this.step = step;
-    long greatestCode = 0;
-    long differences = 0;
-    for (long code : rowCodes) {
-      differences |= code - greatestCode;
-      greatestCode = Math.max(greatestCode, code);
-    }
-    hasNulls = greatestCode == nullCode;
-    isSorted = differences >= 0;
+  CodedKeys(ByteBuffer bytes, int offset) {
+    minimum = bytes.getLong(offset);
+    step = bytes.getLong(offset + Long.BYTES);
+    nullCode = bytes.getLong(offset + 2 * Long.BYTES);
+    int flags = bytes.get(offset + 3 * Long.BYTES);
+    hasNulls = (flags & NULLS_FLAG) != 0;
+    isSorted = (flags & SORTED_FLAG) != 0;
+    codes = new PackedLongs(bytes, offset + HEADER_BYTE_COUNT);
+    keyTable = step == 0 ? new PackedLongs(bytes, codes.getEndOffset()) : null;
     maximum = nullCode == 0 ? minimum : getKey(nullCode - 1);
   }
 
-  static CodedKeys encodeKeys(long[] keys, boolean @Nullable [] nulls, int rowCount) {
+  static void writeKeys(
+      long[] keys, boolean @Nullable [] nulls, int rowCount, ValueEncoder output) {
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
     for (int row = 0; row < rowCount; row++) {
@@ -50,7 +53,8 @@ final class CodedKeys {
     }
     long[] rowCodes = new long[rowCount];
     if (minimum > maximum) {
-      return new CodedKeys(rowCodes, 0, null, 0, 1);
+      writeCodes(rowCodes, 0, 0, 1, output);
+      return;
     }
     if ((maximum - minimum) >>> PackedLongs.MAXIMUM_PACKED_WIDTH != 0) {
       long[] table =
@@ -64,7 +68,8 @@ final class CodedKeys {
           rowCodes,
           row ->
               nulls != null && nulls[row] ? table.length : Arrays.binarySearch(table, keys[row]));
-      return createFromTable(rowCodes, table);
+      writeTable(rowCodes, table, output);
+      return;
     }
     long step = 0;
     for (int row = 0; row < rowCount && step != 1; row++) {
@@ -78,17 +83,36 @@ final class CodedKeys {
       long offset = keys[row] - minimum;
       rowCodes[row] = nulls != null && nulls[row] ? nullCode : step == 1 ? offset : offset / step;
     }
-    return new CodedKeys(rowCodes, nullCode, null, minimum, step);
+    writeCodes(rowCodes, nullCode, minimum, step, output);
   }
 
   /** Each of {@code rowCodes} is an index of {@code sortedKeys}, or its length for NULL. */
-  static CodedKeys createFromTable(long[] rowCodes, long[] sortedKeys) {
-    return new CodedKeys(
-        rowCodes,
-        sortedKeys.length,
-        new PackedLongs(sortedKeys),
-        sortedKeys.length == 0 ? 0 : sortedKeys[0],
-        1);
+  static void writeTable(long[] rowCodes, long[] sortedKeys, ValueEncoder output) {
+    writeCodes(rowCodes, sortedKeys.length, sortedKeys.length == 0 ? 0 : sortedKeys[0], 0, output);
+    PackedLongs.writeValues(sortedKeys, output);
+  }
+
+  private static void writeCodes(
+      long[] rowCodes, long nullCode, long minimum, long step, ValueEncoder output) {
+    long greatestCode = 0;
+    long differences = 0;
+    for (long code : rowCodes) {
+      differences |= code - greatestCode;
+      greatestCode = Math.max(greatestCode, code);
+    }
+    int flags = (greatestCode == nullCode ? NULLS_FLAG : 0) | (differences >= 0 ? SORTED_FLAG : 0);
+    output
+        .ensureRemaining(HEADER_BYTE_COUNT)
+        .putLong(minimum)
+        .putLong(step)
+        .putLong(nullCode)
+        .put((byte) flags);
+    PackedLongs.writeValues(rowCodes, output);
+  }
+
+  /** Returns the offset of what follows in the buffer. */
+  int getEndOffset() {
+    return (keyTable == null ? codes : keyTable).getEndOffset();
   }
 
   PackedLongs getCodes() {
@@ -133,17 +157,7 @@ final class CodedKeys {
     if (keyTable == null) {
       return (key - minimum) / step + 1;
     }
-    int low = 0;
-    int high = (int) nullCode;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (keyTable.get(middle) <= key) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return keyTable.findFirstAtLeast(key + 1, 0, (int) nullCode);
   }
 
   /** Fills {@code keys} from {@code rows}, and returns the NULL flags if there can be any. */
@@ -165,9 +179,5 @@ final class CodedKeys {
       }
     }
     return nulls;
-  }
-
-  long getByteCount() {
-    return 56 + codes.getByteCount() + (keyTable == null ? 0 : keyTable.getByteCount());
   }
 }

@@ -1,12 +1,9 @@
 package dev.shunter.segments.chunk;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of a chunk whose keys in one column lie in {@code ranges}. */
 record ColumnSearch(CodedKeys column, KeyRanges ranges) {
-  private static final int RADIX_BIT_COUNT = 11;
-
   /** Returns the share of the column's codes that match: 0 only for no row, 1 only for all rows. */
   double estimateSelectivity() {
     long codeCount = 0;
@@ -19,36 +16,29 @@ record ColumnSearch(CodedKeys column, KeyRanges ranges) {
     return codeCount == totalCount ? 1 : Math.min(0.999, (double) codeCount / totalCount);
   }
 
-  /** Searches by bisection. {@code order} has the rows by code, or is null if they are sorted. */
-  IntArrayList findRows(char @Nullable [] order, int rowCount) {
+  /** Returns the matching rows. At least one code must match. */
+  IntArrayList findRows(int rowCount) {
+    return column.isSorted() ? bisectRows(rowCount) : scanRows(rowCount);
+  }
+
+  private IntArrayList bisectRows(int rowCount) {
     IntArrayList rows = new IntArrayList();
     PackedLongs codes = column.getCodes();
-    int position = 0;
+    int end = 0;
     for (int index = ranges.findFirstRange(column.getMinimum()); isRelevant(index); index++) {
-      long firstCode = column.countCodesBelow(ranges.getLow(index));
-      long endCode = column.countCodesUpTo(ranges.getHigh(index));
-      int end = rowCount;
-      while (position < end) {
-        int middle = (position + end) >>> 1;
-        if (codes.get(order == null ? middle : order[middle]) < firstCode) {
-          position = middle + 1;
-        } else {
-          end = middle;
-        }
-      }
-      for (; position < rowCount; position++) {
-        int row = order == null ? position : order[position];
-        if (codes.get(row) >= endCode) {
-          break;
-        }
+      int start =
+          codes.findFirstAtLeast(column.countCodesBelow(ranges.getLow(index)), end, rowCount);
+      end = codes.findFirstAtLeast(column.countCodesUpTo(ranges.getHigh(index)), start, rowCount);
+      rows.ensureCapacity(rows.isEmpty() ? end - start : 0);
+      for (int row = start; row < end; row++) {
         rows.add(row);
       }
     }
     return rows;
   }
 
-  /** Scans the blocks whose bounds permit a match. At least one code must match. */
-  IntArrayList scanRows(int rowCount) {
+  /** Scans the blocks whose bounds permit a match. */
+  private IntArrayList scanRows(int rowCount) {
     PackedLongs codes = column.getCodes();
     IntArrayList rows = new IntArrayList();
     CodeFilter filter = new CodeFilter(this, rowCount);
@@ -84,32 +74,6 @@ record ColumnSearch(CodedKeys column, KeyRanges ranges) {
       }
     }
     rows.size(retainedCount);
-  }
-
-  /** Returns the rows in the order of their codes, by a radix sort. */
-  char[] sortRows(int rowCount) {
-    PackedLongs codes = column.getCodes();
-    int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(column.getNullCode());
-    char[] order = new char[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      order[row] = (char) row;
-    }
-    int digitMask = (1 << RADIX_BIT_COUNT) - 1;
-    for (int shift = 0; shift < bitWidth; shift += RADIX_BIT_COUNT) {
-      int[] starts = new int[digitMask + 2];
-      for (int row = 0; row < rowCount; row++) {
-        starts[1 + ((int) (codes.get(row) >>> shift) & digitMask)]++;
-      }
-      for (int digit = 0; digit <= digitMask; digit++) {
-        starts[digit + 1] += starts[digit];
-      }
-      char[] sorted = new char[rowCount];
-      for (char row : order) {
-        sorted[starts[(int) (codes.get(row) >>> shift) & digitMask]++] = row;
-      }
-      order = sorted;
-    }
-    return order;
   }
 
   private boolean mayMatchBlock(int block) {

@@ -53,6 +53,14 @@ public final class KeyRanges {
     return index < 0 ? -index - 1 : index;
   }
 
+  /**
+   * Returns the number of ranges that overlap the closed range from {@code low} to {@code high}.
+   */
+  int countRanges(long low, long high) {
+    int last = findFirstRange(high);
+    return last - findFirstRange(low) + (last < rangeCount && lows[last] <= high ? 1 : 0);
+  }
+
   public boolean containsKey(long key) {
     return overlapsRange(key, key);
   }

@@ -2,16 +2,24 @@ package dev.shunter.segments.chunk;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one chunk that satisfy some constraints. They are found on demand. Immutable. */
 public final class RowSelection {
   private final VisibleRows rows;
   private final int index;
+  private final @Nullable IntArrayList indexedRows;
   private final List<Constraint> constraints;
 
-  RowSelection(VisibleRows rows, int index, List<Constraint> constraints) {
+  /** {@code constraints} remain to be tested on {@code indexedRows}, or on all if that is null. */
+  RowSelection(
+      VisibleRows rows,
+      int index,
+      @Nullable IntArrayList indexedRows,
+      List<Constraint> constraints) {
     this.rows = rows;
     this.index = index;
+    this.indexedRows = indexedRows;
     this.constraints = constraints;
   }
 
@@ -24,12 +32,11 @@ public final class RowSelection {
     return index;
   }
 
-  public double estimateRowCount() {
-    return rows.chunk().estimateRowCount(constraints);
-  }
-
   /** Returns, in a new list, the matching rows that are not deleted, in any order. */
   public IntArrayList findRows() {
-    return rows.findRows(constraints);
+    return indexedRows == null
+        ? rows.findRows(constraints)
+        : rows.removeDeletedRows(
+            rows.chunk().retainRows(constraints, new IntArrayList(indexedRows)));
   }
 }

@@ -22,16 +22,12 @@ public record VisibleRows(
   }
 
   public long getByteCount() {
-    return chunk.getByteCount() + (deletedRows == null ? 0 : deletedRows.size() / Byte.SIZE);
+    return chunk.getByteCount() + getBitmapByteCount();
   }
 
   /** As {@link Chunk#findRows}, without the deleted rows. */
   public IntArrayList findRows(List<Constraint> constraints) {
-    IntArrayList rows = chunk.findRows(constraints);
-    if (deletedRows != null) {
-      rows.removeIf(deletedRows::get);
-    }
-    return rows;
+    return removeDeletedRows(chunk.findRows(constraints));
   }
 
   /** {@code row} must be visible. */
@@ -42,5 +38,23 @@ public record VisibleRows(
     }
     newDeletedRows.set(row);
     return new VisibleRows(chunk, part, newDeletedRows, deletedRowCount + 1);
+  }
+
+  int getBitmapByteCount() {
+    return deletedRows == null ? 0 : deletedRows.size() / Byte.SIZE;
+  }
+
+  /** Modifies and returns {@code rows}. */
+  IntArrayList removeDeletedRows(IntArrayList rows) {
+    if (deletedRows != null) {
+      int[] elements = rows.elements();
+      int count = 0;
+      for (int index = 0; index < rows.size(); index++) {
+        elements[count] = elements[index];
+        count += deletedRows.get(elements[index]) ? 0 : 1;
+      }
+      rows.size(count);
+    }
+    return rows;
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.segments.read;
 
+import com.google.common.base.Suppliers;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.BatchSink;
@@ -7,6 +8,7 @@ import dev.shunter.core.vector.Vector;
 import dev.shunter.segments.chunk.Chunk;
 import dev.shunter.segments.chunk.ChunkList;
 import dev.shunter.segments.chunk.Constraint;
+import dev.shunter.segments.chunk.FileSearch;
 import dev.shunter.segments.chunk.RowSelection;
 import dev.shunter.segments.chunk.VisibleRows;
 import dev.shunter.segments.table.TableRead;
@@ -16,18 +18,30 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a filtered scan on segments. Its chunks may be read concurrently. */
 public final class ScanRead {
+  private static final class SelectedChunk {
+    final RowSelection selection;
+
+    /** The rows that pass the whole filter, if they are already known. */
+    @Nullable IntArrayList filteredRows;
+
+    SelectedChunk(RowSelection selection) {
+      this.selection = selection;
+    }
+  }
+
   private final FilteredScan scan;
   private final TableRead read;
   private final boolean isBound;
-  private final List<RowSelection> selections = new ArrayList<>();
+  private final List<FileSearch> searches = new ArrayList<>();
 
-  /** The rows of each selection that pass the whole filter, if they are already known. */
-  private final @Nullable IntArrayList[] filteredRows;
+  /** Most reads of a join are replaced by narrower ones before they need their chunks. */
+  private final Supplier<List<SelectedChunk>> chunks = Suppliers.memoize(this::selectChunks);
 
   private final double estimatedRowCount;
   private volatile @Nullable Set<Object> usedParts;
@@ -41,13 +55,12 @@ public final class ScanRead {
     this.scan = scan;
     this.read = read;
     this.isBound = isBound;
-    for (List<VisibleRows> chunks : read.chunkLists()) {
-      selections.addAll(ChunkList.copyOf(chunks).selectRows(constraints));
+    for (List<VisibleRows> chunkList : read.chunkLists()) {
+      searches.addAll(ChunkList.copyOf(chunkList).planSearches(constraints));
     }
-    filteredRows = new IntArrayList[selections.size()];
     double rowCount = 0;
-    for (RowSelection selection : selections) {
-      rowCount += selection.estimateRowCount();
+    for (FileSearch search : searches) {
+      rowCount += search.getEstimatedRowCount();
     }
     estimatedRowCount = rowCount;
   }
@@ -65,7 +78,7 @@ public final class ScanRead {
   }
 
   public int getChunkCount() {
-    return selections.size();
+    return chunks.get().size();
   }
 
   /** Estimates the rows that satisfy the conditions on search keys. */
@@ -81,14 +94,14 @@ public final class ScanRead {
     if (!isBound) {
       throw new IllegalStateException("the scan of %s is not bound".formatted(scan.getTable()));
     }
-    RowSelection selection = selections.get(chunkIndex);
-    VisibleRows chunk = selection.getRows();
+    SelectedChunk selected = chunks.get().get(chunkIndex);
+    VisibleRows chunk = selected.selection.getRows();
     if (usedParts instanceof Set<Object> parts && chunk.part() instanceof Object part) {
       parts.add(part);
     }
-    IntArrayList rows = filteredRows[chunkIndex];
+    IntArrayList rows = selected.filteredRows;
     if (rows == null) {
-      rows = selection.findRows();
+      rows = selected.selection.findRows();
       scan.applyResidual(chunk.chunk(), rows, context);
     }
     scan.produceRows(chunk.chunk(), rows, sink);
@@ -108,7 +121,7 @@ public final class ScanRead {
    */
   void recordUsedParts(Set<Object> parts) {
     Set<Object> excludedParts = collectParts();
-    selections.forEach(selection -> excludedParts.remove(selection.getRows().part()));
+    chunks.get().forEach(selected -> excludedParts.remove(selected.selection.getRows().part()));
     parts.addAll(excludedParts);
     usedParts = parts;
   }
@@ -124,15 +137,15 @@ public final class ScanRead {
   /** Decodes {@code column} of at least the rows that {@link #produceRows} will return. */
   List<Vector> readColumn(Column column, EvaluationContext context) {
     List<Vector> vectors = new ArrayList<>();
-    for (int index = 0; index < filteredRows.length; index++) {
-      Chunk chunk = selections.get(index).getRows().chunk();
-      IntArrayList rows = filteredRows[index];
+    for (SelectedChunk selected : chunks.get()) {
+      Chunk chunk = selected.selection.getRows().chunk();
+      IntArrayList rows = selected.filteredRows;
       if (rows == null) {
-        rows = selections.get(index).findRows();
+        rows = selected.selection.findRows();
         if (scan.isRepeatable()) {
           scan.applyResidual(chunk, rows, context);
           rows.trim();
-          filteredRows[index] = rows;
+          selected.filteredRows = rows;
         }
       }
       if (!rows.isEmpty()) {
@@ -140,5 +153,13 @@ public final class ScanRead {
       }
     }
     return vectors;
+  }
+
+  private List<SelectedChunk> selectChunks() {
+    List<RowSelection> selections = new ArrayList<>();
+    searches.forEach(search -> search.addSelections(selections));
+    List<SelectedChunk> selected = new ArrayList<>(selections.size());
+    selections.forEach(selection -> selected.add(new SelectedChunk(selection)));
+    return selected;
   }
 }

@@ -18,7 +18,9 @@ import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.segments.chunk.Chunk;
 import dev.shunter.segments.chunk.ChunkBuilder;
+import dev.shunter.segments.chunk.DataFileWriter;
 import dev.shunter.segments.chunk.VisibleRows;
+import dev.shunter.segments.file.FileStorage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -29,12 +31,15 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the statement of a load, and packs its rows into chunks of their segments. Used once. */
+/** Runs the statement of a load, and packs its rows into files of their segments. Used once. */
 final class SegmentReader {
   /** The unpacked rows of all segments together beyond which chunks are ended early. */
   private static final long MAXIMUM_BUFFERED_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 128;
 
   private record Destination(Segment segment, @Nullable Object part) {}
+
+  /** The files of a segment, and the part of each chunk in them. */
+  private record SegmentOutput(DataFileWriter writer, List<@Nullable Object> parts) {}
 
   private final TableCopy copy;
   private final SegmentLoad load;
@@ -42,7 +47,7 @@ final class SegmentReader {
   private final List<Integer> columnIndexes;
   private final PlanNode fragment;
   private final Map<Destination, ChunkBuilder> builders = new HashMap<>();
-  private final Map<Segment, List<VisibleRows>> chunks = new HashMap<>();
+  private final Map<Segment, SegmentOutput> outputs = new HashMap<>();
   private long packedByteCount;
   private long bufferedRowCount;
 
@@ -61,28 +66,34 @@ final class SegmentReader {
   /** Sets the chunks of the load's segments, and returns the state that they show. */
   TableState readSnapshot() {
     PreparedFragment prepared = prepareFragment();
-    Map<Table, TableState> states = runInSlot(() -> runSession(prepared));
-    if (!(states.get(copy.getTable()) instanceof TableState state)) {
-      throw copy.createChangeError();
+    try {
+      Map<Table, TableState> states = runInSlot(() -> runSession(prepared));
+      if (!(states.get(copy.getTable()) instanceof TableState state)) {
+        throw copy.createChangeError();
+      }
+      finishChunks().forEach(Segment::setChunks);
+      return state;
+    } finally {
+      closeOutputs();
     }
-    flushBuilders();
-    chunks.forEach(Segment::setChunks);
-    return state;
   }
 
   /** Returns the chunks that {@code parts} add to each segment. */
   Map<Segment, List<VisibleRows>> readParts(Set<?> parts) {
     var _ = prepareFragment();
-    return runInSlot(
-        () -> {
-          BackgroundMeter.runTask(
-              () ->
-                  copy.backend
-                      .getCopySource()
-                      .loadParts(fragment, parts, load.deadlineNanos(), this::addBatch));
-          flushBuilders();
-          return chunks;
-        });
+    try {
+      return runInSlot(
+          () -> {
+            BackgroundMeter.runTask(
+                () ->
+                    copy.backend
+                        .getCopySource()
+                        .loadParts(fragment, parts, load.deadlineNanos(), this::addBatch));
+            return finishChunks();
+          });
+    } finally {
+      closeOutputs();
+    }
   }
 
   private PreparedFragment prepareFragment() {
@@ -167,9 +178,33 @@ final class SegmentReader {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a load of %s exceeds byteLimit %d".formatted(copy.getTable(), load.byteLimit()));
     }
-    chunks
-        .computeIfAbsent(destination.segment, _ -> new ArrayList<>())
-        .add(new VisibleRows(chunk, destination.part));
+    SegmentOutput output = outputs.computeIfAbsent(destination.segment, this::createOutput);
+    output.writer.appendChunk(chunk);
+    output.parts.add(destination.part);
+  }
+
+  private SegmentOutput createOutput(Segment segment) {
+    return new SegmentOutput(
+        new DataFileWriter(FileStorage.IN_MEMORY, copy.getTable().toString(), segment.getColumns()),
+        new ArrayList<>());
+  }
+
+  private synchronized Map<Segment, List<VisibleRows>> finishChunks() {
+    flushBuilders();
+    Map<Segment, List<VisibleRows>> chunks = new HashMap<>();
+    outputs.forEach(
+        (segment, output) -> {
+          List<VisibleRows> rows = new ArrayList<>();
+          for (Chunk chunk : output.writer.finishChunks()) {
+            rows.add(new VisibleRows(chunk, output.parts.get(rows.size())));
+          }
+          chunks.put(segment, rows);
+        });
+    return chunks;
+  }
+
+  private synchronized void closeOutputs() {
+    outputs.values().forEach(output -> output.writer.close());
   }
 
   private synchronized void flushBuilders() {

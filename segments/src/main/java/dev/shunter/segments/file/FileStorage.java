@@ -1,0 +1,187 @@
+package dev.shunter.segments.file;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Places a planner's files on disk while that has room, and otherwise on the heap. The files of an
+ * earlier process are deleted. Thread-safe.
+ */
+public final class FileStorage implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileStorage.class);
+  private static final long HEAP_BYTE_COUNT = Runtime.getRuntime().maxMemory();
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("copy-files").daemon().factory());
+
+  /** For segments that belong to no planner's budget. */
+  public static final FileStorage IN_MEMORY =
+      new FileStorage(CopyLimits.createInMemory(HEAP_BYTE_COUNT / 8));
+
+  /** A file takes at most this part of its budget, since its rewrite needs as much again. */
+  private static final int FILE_SHARE_DIVISOR = 16;
+
+  private static final int MINIMUM_FILE_BYTE_LIMIT = 1 << 20;
+  private static final int MAXIMUM_DISK_FILE_BYTE_COUNT = 256 << 20;
+  private static final int MAXIMUM_HEAP_FILE_BYTE_COUNT = 32 << 20;
+  private static final long FAILURE_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long SHORTEST_COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long LONGEST_COLLECTION_INTERVAL_NANOS = Duration.ofHours(1).toNanos();
+
+  private final CopyLimits limits;
+  private final @Nullable FileDirectory directory;
+  private final Executor indexExecutor;
+
+  /** The heap of the files that are being written, or belong to an unfinished load. */
+  private final AtomicLong writtenHeapByteCount = new AtomicLong();
+
+  private final AtomicLong indexByteBudget = new AtomicLong(Long.MAX_VALUE);
+  private volatile long diskByteLimit;
+  private volatile long resumptionNanos = System.nanoTime();
+  private long collectionNanos = System.nanoTime();
+
+  public FileStorage(CopyLimits limits) {
+    this(limits, THREADS);
+  }
+
+  /** {@code executor} builds the indexes and deletes the files. */
+  public FileStorage(CopyLimits limits, Executor executor) {
+    this.limits = limits;
+    indexExecutor = MoreExecutors.newSequentialExecutor(executor);
+    directory =
+        limits.directory() instanceof Path path
+            ? new FileDirectory(path, MoreExecutors.newSequentialExecutor(executor))
+            : null;
+    if (directory != null) {
+      directory.deleteContent();
+    }
+    updateDiskLimit();
+  }
+
+  public long getMemoryByteLimit() {
+    return limits.memoryByteCount();
+  }
+
+  /** Returns what all files together may take at present. */
+  public long getByteLimit() {
+    return limits.memoryByteCount() + diskByteLimit;
+  }
+
+  public long getDiskByteLimit() {
+    return diskByteLimit;
+  }
+
+  public long getFreeDiskByteCount() {
+    return directory == null || isPaused()
+        ? 0
+        : Math.max(0, diskByteLimit - directory.getOccupiedByteCount());
+  }
+
+  /** Returns the size at which a file ends. */
+  public int getFileByteLimit(boolean isOnDisk) {
+    return Math.clamp(
+        (isOnDisk ? diskByteLimit : limits.memoryByteCount()) / FILE_SHARE_DIVISOR,
+        MINIMUM_FILE_BYTE_LIMIT,
+        isOnDisk ? MAXIMUM_DISK_FILE_BYTE_COUNT : MAXIMUM_HEAP_FILE_BYTE_COUNT);
+  }
+
+  public FileOutput createOutput() {
+    return new FileOutput(this);
+  }
+
+  /**
+   * Adds to the heap that unfinished loads occupy. A load that was planned for the disk may find no
+   * room there.
+   *
+   * @throws SqlException 53200 if they would take too much together
+   */
+  public void chargeHeapBytes(long byteCount) {
+    long byteLimit = Math.max(limits.memoryByteCount(), HEAP_BYTE_COUNT / 8);
+    if (writtenHeapByteCount.addAndGet(byteCount) > byteLimit && byteCount > 0) {
+      writtenHeapByteCount.addAndGet(-byteCount);
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          "the loads of copies need more than %d bytes of memory".formatted(byteLimit));
+    }
+  }
+
+  /** Sets the bytes that new indexes may take until the next call. */
+  public void setIndexByteBudget(long byteCount) {
+    indexByteBudget.set(byteCount);
+  }
+
+  /** Runs {@code builder} in the background, unless the budget lacks {@code byteCount}. */
+  public boolean submitIndex(long byteCount, Runnable builder) {
+    if (indexByteBudget.addAndGet(-byteCount) < 0) {
+      indexByteBudget.addAndGet(byteCount);
+      return false;
+    }
+    indexExecutor.execute(builder);
+    return true;
+  }
+
+  /** Follows the free space of the disk, and reclaims that of deleted files. */
+  public synchronized void updateDiskLimit() {
+    if (directory == null || !limits.allowsDisk()) {
+      return;
+    }
+    File disk = directory.getPath().toAbsolutePath().toFile();
+    while (!disk.exists()) {
+      disk = disk.getParentFile();
+    }
+    long occupiedByteCount = directory.getOccupiedByteCount();
+    long byteLimit =
+        limits.computeDiskLimit(disk.getUsableSpace() + occupiedByteCount, disk.getTotalSpace());
+    diskByteLimit = isPaused() ? Math.min(byteLimit, occupiedByteCount) : byteLimit;
+    // Only a collection ends the mapping of a deleted file, which keeps its blocks.
+    long deletedByteCount = directory.getDeletedByteCount();
+    boolean isUrgent = deletedByteCount > getFreeDiskByteCount();
+    if (deletedByteCount == 0) {
+      collectionNanos = System.nanoTime();
+    } else if (System.nanoTime() - collectionNanos
+        > (isUrgent ? SHORTEST_COLLECTION_INTERVAL_NANOS : LONGEST_COLLECTION_INTERVAL_NANOS)) {
+      collectionNanos = System.nanoTime();
+      THREADS.execute(System::gc);
+    }
+  }
+
+  /** Deletes all files from disk. */
+  @Override
+  public void close() {
+    if (directory != null) {
+      directory.close();
+    }
+  }
+
+  @Nullable FileDirectory findDirectory() {
+    return directory;
+  }
+
+  boolean reserveDiskBytes(long byteCount) {
+    return directory != null && !isPaused() && directory.reserveBytes(byteCount, diskByteLimit);
+  }
+
+  /** Keeps new files on the heap for a while, and returns the error to throw. */
+  SqlException reportWriteFailure(IOException failure) {
+    String message = "could not write a copy in %s: %s".formatted(limits.directory(), failure);
+    if (!isPaused()) {
+      LOGGER.warn("New copies stay in memory for a minute, since the planner {}", message);
+    }
+    resumptionNanos = System.nanoTime() + FAILURE_PAUSE_NANOS;
+    return new SqlException(SqlState.DISK_FULL, message, failure);
+  }
+
+  private boolean isPaused() {
+    return System.nanoTime() - resumptionNanos < 0;
+  }
+}

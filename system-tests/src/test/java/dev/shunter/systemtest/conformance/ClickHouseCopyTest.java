@@ -84,6 +84,32 @@ final class ClickHouseCopyTest extends ClickHouseFixture {
     }
   }
 
+  /** The hash of a compact part's files omits the order of its columns. */
+  @Test
+  void distinguishesEqualFilesOfExchangedTables() throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (a Int32, b Int32) ORDER BY () AS SELECT 1, 2",
+        "CREATE TABLE @.twin (b Int32, a Int32) ORDER BY () AS SELECT 1, 2",
+        "ALTER TABLE @.twin MODIFY COLUMN a Int32 FIRST");
+    assertThat(
+            executeStatement(
+                "SELECT uniqExact(name, hash_of_all_files) FROM system.parts WHERE database = '@' AND active"))
+        .isEqualToIgnoringWhitespace("1");
+    try (ConnectorHarness own = createHarness(Map.of())) {
+      assertThat(own.readRowsFromCopies("SELECT a, b FROM t")).containsExactly("1|2");
+      CopySource source = own.getConnector().findCopySource();
+      CopySource.Scope scope = new CopySource.Scope(own.getTable("t"), null);
+      long deadlineNanos = System.nanoTime() + Duration.ofMinutes(10).toNanos();
+      var state = (TableState.Parts) source.readBarrier(Set.of(scope), deadlineNanos).get(scope);
+      executeStatement("EXCHANGE TABLES @.t AND @.twin");
+      assertThat(own.readRows("SELECT a, b FROM t")).containsExactly("2|1");
+      assertThat(own.readRowsFromCopies("SELECT a, b FROM t")).containsExactly("2|1");
+      PlanNode scan = Plans.createScan(scope.table(), List.of(0));
+      assertThatThrownBy(() -> source.loadParts(scan, state.parts(), deadlineNanos, (_, _) -> {}))
+          .isInstanceOf(SnapshotChangedException.class);
+    }
+  }
+
   /** This server reads row policies only at its start. */
   @Test
   void noticesANewRowPolicy() throws Exception {

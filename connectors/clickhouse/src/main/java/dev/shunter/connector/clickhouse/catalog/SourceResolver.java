@@ -232,6 +232,7 @@ final class SourceResolver {
     String engine = storage.engine();
     // Only the counts of scanned parts show the effect of a row policy that the user may not list.
     if (storage.isMergeTree()
+        && storage.hasListedParts()
         && isGranted("parts")
         && (canListRowPolicies() || !hasOnlyVisibleParts(storage))) {
       return new Source.ListedParts(

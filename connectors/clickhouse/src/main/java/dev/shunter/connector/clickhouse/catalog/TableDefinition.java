@@ -27,6 +27,8 @@ import java.util.stream.Stream;
  *
  * @param engineClause the engine with its arguments, keys and settings
  * @param query the SELECT of a view
+ * @param hasListedParts whether {@code system.parts} has the table's parts, which it omits for a
+ *     lazily loaded table
  * @param fingerprints one for each {@link Aspect}
  */
 record TableDefinition(
@@ -38,13 +40,15 @@ record TableDefinition(
     String uuid,
     String sortKey,
     String partitionKey,
+    boolean hasListedParts,
     List<String> fingerprints) {
-  private static final int FIRST_FINGERPRINT_INDEX = 9;
+  private static final int FIRST_FINGERPRINT_INDEX = 10;
   private static final List<Aspect> ASPECTS = List.of(Aspect.values());
 
   /** The select list over {@code system.tables} that {@link #parseRow} reads. */
   static final String SELECT_LIST =
       "database, name, engine, engine_full, as_select, create_table_query, toString(uuid), sorting_key, partition_key, "
+          + "ifNull(toString(active_parts), ''), "
           + ASPECTS.stream().map(Aspect::getExpression).collect(joining(", "));
 
   static final int COLUMN_COUNT = FIRST_FINGERPRINT_INDEX + ASPECTS.size();
@@ -111,6 +115,7 @@ record TableDefinition(
         row.getString(6),
         row.getString(7),
         row.getString(8),
+        !row.getString(9).isEmpty(),
         IntStream.range(FIRST_FINGERPRINT_INDEX, COLUMN_COUNT).mapToObj(row::getString).toList());
   }
 

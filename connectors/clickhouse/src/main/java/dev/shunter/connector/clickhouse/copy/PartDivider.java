@@ -75,7 +75,7 @@ public record PartDivider(Table table, PartLoader loader) {
                 first + step < pieceCount
                     ? PartPiece.formatOffsetCondition(first, first + step)
                     : "_part_offset >= " + first * PartPiece.ROW_COUNT;
-            for (Row row : readDigests(part, digest, offsets)) {
+            for (Row row : readDigests(stored, digest, offsets)) {
               String identity =
                   row.getString(1).isEmpty() ? part.name() + part.hash() : row.getString(1);
               pieces.add(new PartPiece(stored, row.getLong(0), identity));
@@ -85,14 +85,14 @@ public record PartDivider(Table table, PartLoader loader) {
     return pieces;
   }
 
-  private List<Row> readDigests(Part part, PieceDigest digest, String offsetCondition) {
+  private List<Row> readDigests(StoredPart stored, PieceDigest digest, String offsetCondition) {
     List<String> settings = loader.runner().getSettings().listProjectionSettings();
     String query =
         DIGEST_QUERY.formatted(
                 PartPiece.ROW_COUNT,
                 digest.expression(),
                 ClickHouseTable.getSqlTable(table).sqlName(),
-                loader.formatPartCondition(List.of(part)),
+                loader.formatPartCondition(stored.tableId(), List.of(stored.part())),
                 offsetCondition)
             + (settings.isEmpty() ? "" : " SETTINGS " + String.join(", ", settings));
     return loader.runner().queryRows(query, Type.BIGINT, Type.TEXT);

@@ -10,6 +10,7 @@ import dev.shunter.connector.clickhouse.dialect.ScanTranslator;
 import dev.shunter.connector.clickhouse.http.PartReplacedException;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
 import dev.shunter.connector.clickhouse.pruning.FilteredScan;
+import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
 import dev.shunter.connector.clickhouse.snapshot.Part;
 import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.TokenReader;
@@ -54,7 +55,7 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
   private static final String PART_CONDITION =
       """
       toUInt8(if((SELECT countIf(%3$s = %4$s) FROM system.tables WHERE database = %1$s AND name = %2$s) = 1 \
-      AND (SELECT countIf(%5$s IN (%6$s)) = %7$d AND countIf(startsWith(name, 'patch-')) = 0 FROM system.parts WHERE database = %1$s AND table = %2$s AND active) \
+      AND (SELECT countIf(%5$s IN (%6$s) AND splitByChar('/', path)[-3] = %11$s) = %7$d AND countIf(startsWith(name, 'patch-')) = 0 FROM system.parts WHERE database = %1$s AND table = %2$s AND active) \
       AND (SELECT count() FROM system.row_policies WHERE database = %1$s AND table IN ('', %2$s)) = 0 AND %10$s, '1', '%8$s')) AND _part IN (%9$s)\
       """;
 
@@ -76,7 +77,9 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
     if (!wholePartsByName.isEmpty()) {
       runStatement(
           addVirtualColumn(fragment, PART_COLUMN, "LowCardinality(String)"),
-          formatPartCondition(wholePartsByName.values().stream().map(StoredPart::part).toList()),
+          formatPartCondition(
+              wholePartsByName.values().iterator().next().tableId(),
+              wholePartsByName.values().stream().map(StoredPart::part).toList()),
           batch ->
               splitBatch(batch, (names, row) -> wholePartsByName.get(names.getValue(row)), sink));
     }
@@ -89,7 +92,8 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
                   .collect(Collectors.joining(" OR ", " AND (", ")"));
           runStatement(
               addVirtualColumn(fragment, PartPiece.OFFSET_COLUMN, "UInt64"),
-              formatPartCondition(List.of(table.findLatestName(stored))) + offsets,
+              formatPartCondition(stored.tableId(), List.of(table.findLatestName(stored)))
+                  + offsets,
               batch ->
                   splitBatch(
                       batch,
@@ -100,7 +104,7 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
   }
 
   /** Formats a condition that selects {@code parts}, and fails unless they are still as listed. */
-  String formatPartCondition(List<Part> parts) {
+  String formatPartCondition(String tableId, List<Part> parts) {
     Source.Definition definition = table.getDefinition();
     return PART_CONDITION.formatted(
         quoteText(definition.name().database()),
@@ -112,7 +116,8 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
         parts.size(),
         PartReplacedException.MESSAGE,
         quoteNames(parts.stream().map(Part::name)),
-        Source.PlainProfile.CONDITION);
+        Source.PlainProfile.CONDITION,
+        quoteText(tableId));
   }
 
   /** Runs a {@code statement} that has a {@link #formatPartCondition}. */
@@ -128,9 +133,9 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
     }
   }
 
-  /** Evaluates {@code fragment} on a table that consists of {@code parts}. */
-  void loadTable(PlanNode fragment, List<Part> parts, BatchSink sink) {
-    runStatement(fragment, formatPartCondition(parts), sink);
+  /** Evaluates {@code fragment} on a table that consists of the parts of {@code token}. */
+  void loadTable(PlanNode fragment, ChangeToken token, BatchSink sink) {
+    runStatement(fragment, formatPartCondition(token.revision(), token.parts()), sink);
   }
 
   private void runStatement(PlanNode plan, String condition, BatchSink sink) {

@@ -7,13 +7,16 @@ import dev.shunter.connector.clickhouse.snapshot.Part;
  * ignores the name of a wide part. That of a compact part counts, since its hash need not change
  * when its columns are renamed.
  *
+ * @param tableId the revision of the table's token. Equal files can hold other rows in another
+ *     table, since the hash omits the order of a compact part's columns
  * @param definition the fingerprint of the table, which gives the files their meaning
  */
-record StoredPart(String definition, Part part) {
-  /** Tests whether {@code other} starts at the same block of a table with the same definition. */
+record StoredPart(String tableId, String definition, Part part) {
+  /** Tests whether {@code other} starts at the same block of the same table and definition. */
   boolean hasSamePosition(StoredPart other) {
     return part.firstBlock() == other.part.firstBlock()
         && part.partition().equals(other.part.partition())
+        && tableId.equals(other.tableId)
         && definition.equals(other.definition);
   }
 

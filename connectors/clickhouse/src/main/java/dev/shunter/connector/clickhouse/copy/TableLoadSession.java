@@ -38,7 +38,7 @@ public final class TableLoadSession implements StateSession {
         loader.tokenReader().readTokens(List.of(parts), loader.runner());
     state = loader.table().findState(tokens);
     if (state != null) {
-      loader.loadTable(planGetter.apply(fragment), requireNonNull(tokens.get(parts)).parts(), sink);
+      loader.loadTable(planGetter.apply(fragment), requireNonNull(tokens.get(parts)), sink);
     }
   }
 

@@ -122,10 +122,11 @@ public final class TrackedTable {
   }
 
   /**
-   * Returns null if {@code tokens} lack the table, or if a lightweight update patches its parts.
+   * Returns null if {@code tokens} lack the table's parts, or if a lightweight update patches its
+   * parts.
    */
   @Nullable TableState findState(Map<Source.Tracked, ChangeToken> tokens) {
-    if (!(tokens.get(parts) instanceof ChangeToken token)) {
+    if (!(tokens.get(parts) instanceof ChangeToken token) || token.equals(ChangeToken.UNLISTED)) {
       return null;
     }
     if (latestState instanceof KnownState known && known.token.equals(token)) {
@@ -139,7 +140,7 @@ public final class TrackedTable {
           case PARTS ->
               new TableState.Parts(
                   token.parts().stream()
-                      .map(part -> new StoredPart(definition.fingerprint(), part))
+                      .map(part -> new StoredPart(token.revision(), definition.fingerprint(), part))
                       .collect(Collectors.toUnmodifiableSet()));
           case VERSION -> new TableState.Version(List.of(definition.fingerprint(), token));
         };

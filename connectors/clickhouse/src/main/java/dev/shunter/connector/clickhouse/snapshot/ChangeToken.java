@@ -16,6 +16,9 @@ public record ChangeToken(String revision, List<Part> parts) {
   private static final Comparator<Part> BLOCK_ORDER =
       Comparator.comparing(Part::partition).thenComparingLong(Part::firstBlock);
 
+  /** Of a table that {@code system.parts} omits, although it may have rows. Proves nothing. */
+  public static final ChangeToken UNLISTED = new ChangeToken("/unlisted", List.of());
+
   public ChangeToken {
     parts = parts.stream().sorted(BLOCK_ORDER).toList();
   }

@@ -389,7 +389,16 @@ public final class SessionSnapshot {
   }
 
   private Map<Tracked, ChangeToken> readCut(QueryRunner runner) {
-    return new CutReader(client, tokenReader).readCut(cutSources, catalogCheck, runner);
+    Map<Tracked, ChangeToken> tokens =
+        new CutReader(client, tokenReader).readCut(cutSources, catalogCheck, runner);
+    tokens.forEach(
+        (source, token) -> {
+          if (token.equals(ChangeToken.UNLISTED)) {
+            throw ServerErrorException.createSchemaChange(
+                backendName, "system.parts no longer lists " + source.name());
+          }
+        });
+    return tokens;
   }
 
   /** Moves to a later cut, if the statements so far would have returned the same rows under it. */

@@ -133,6 +133,29 @@ public sealed interface Source {
   }
 
   /**
+   * The number of a table's active parts in {@code system.tables}. The revision is empty if the
+   * table is missing, or if {@code system.parts} omits it, as it does under {@code
+   * lazy_load_tables}.
+   */
+  record PartCount(TableName name) implements Listed {
+    @Override
+    public Object getBatchKey() {
+      return List.of(getClass(), name.database());
+    }
+
+    @Override
+    public String getRowKey() {
+      return name.table();
+    }
+
+    @Override
+    public String formatTokenQuery(Stream<String> rowKeys) {
+      return "name, ifNull(toString(active_parts), ''), '', toInt64(0) FROM system.tables WHERE database = %s AND name IN (%s)"
+          .formatted(quoteText(name.database()), quoteTexts(rowKeys));
+    }
+  }
+
+  /**
    * MergeTree parts that are found through the virtual columns of a table. ClickHouse answers from
    * metadata, unless a row policy or a lightweight delete applies.
    *

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class TokenReader {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration RELOAD_TIME_RESOLUTION = Duration.ofSeconds(1);
   private static final long RELOAD_POLL_MILLIS = 20;
+  private static final int MAXIMUM_LISTING_COUNT = 10;
 
   /** The older analyzer plans a query of system tables in a fifth less time. */
   private static final Map<String, String> SYSTEM_TABLE_SETTINGS = Map.of("enable_analyzer", "0");
@@ -107,7 +109,7 @@ public final class TokenReader {
     }
     Map<Tracked, ChangeToken> earlier = new HashMap<>();
     Map<Tracked, ChangeToken> later = new HashMap<>();
-    runQueries(queries, runner)
+    runConfirmedQueries(queries, runner)
         .forEach((query, tokens) -> (query.isEarly ? earlier : later).putAll(tokens));
     return List.of(earlier, later);
   }
@@ -146,7 +148,7 @@ public final class TokenReader {
     while (true) {
       long startNanos = System.nanoTime();
       Map<Tracked, ChangeToken> tokens = new HashMap<>();
-      runQueries(createQueries(sources), runner).values().forEach(tokens::putAll);
+      runConfirmedQueries(createQueries(sources), runner).values().forEach(tokens::putAll);
       // A dictionary's token becomes comparable once the second of its reload has ended.
       if (startNanos - firstStartNanos > RELOAD_TIME_RESOLUTION.toNanos()
           || !(ownSources.getFirst() instanceof Source.LoadedDictionary dictionary)
@@ -200,6 +202,51 @@ public final class TokenReader {
                     batch.getFirst().listTokenQueries(batch.stream().map(Tracked::getRowKey)),
                     false))
         .toList();
+  }
+
+  /**
+   * Accepts a listing without any part only if its statement has also counted no parts, and
+   * otherwise replaces it with {@link ChangeToken#UNLISTED}. A table that had parts at the last
+   * reading is not counted, so only its becoming empty costs another statement.
+   */
+  private Map<TokenQuery, Map<Tracked, ChangeToken>> runConfirmedQueries(
+      List<TokenQuery> queries, QueryRunner runner) {
+    Set<Tracked> countedTables = new HashSet<>();
+    for (TokenQuery query : queries) {
+      for (Tracked source : query.sources) {
+        if (source instanceof Source.ListedParts parts
+            && !(readings.getIfPresent(source) instanceof Reading reading
+                && !reading.token.parts().isEmpty())) {
+          countedTables.add(new Source.PartCount(parts.storage()));
+        }
+      }
+    }
+    for (int listingCount = 1; ; listingCount++) {
+      List<TokenQuery> countQueries = createQueries(countedTables);
+      Map<TokenQuery, Map<Tracked, ChangeToken>> results =
+          runQueries(Stream.concat(queries.stream(), countQueries.stream()).toList(), runner);
+      Map<Tracked, ChangeToken> counts = new HashMap<>();
+      countQueries.forEach(query -> counts.putAll(requireNonNull(results.remove(query))));
+      boolean isDecided = true;
+      for (Map<Tracked, ChangeToken> tokens : results.values()) {
+        for (Map.Entry<Tracked, ChangeToken> entry : tokens.entrySet()) {
+          if (entry.getKey() instanceof Source.ListedParts parts
+              && entry.getValue().revision().isEmpty()) {
+            Tracked table = new Source.PartCount(parts.storage());
+            countedTables.add(table);
+            String count = counts.get(table) instanceof ChangeToken token ? token.revision() : null;
+            if (!"0".equals(count)) {
+              entry.setValue(ChangeToken.UNLISTED);
+              // A positive count follows an insert during the statement.
+              isDecided &= "".equals(count);
+            }
+          }
+        }
+      }
+      if (isDecided || listingCount == MAXIMUM_LISTING_COUNT) {
+        return results;
+      }
+    }
   }
 
   private static Map<TokenQuery, Map<Tracked, ChangeToken>> runQueries(

@@ -189,6 +189,23 @@ class PostgresFeedTest extends PostgresFeedFixture {
     }
   }
 
+  /** The row is larger than a planner with this heap may buffer. */
+  @Test
+  void resetsOnlyTheTableOfAVeryLargeRow() throws Exception {
+    executeStatement(
+        "CREATE TABLE blob (id int PRIMARY KEY, body text); ALTER PUBLICATION shunter ADD TABLE blob");
+    FeedReplica blob = new FeedReplica(harness.discoverTables(), "blob");
+    replica = new FeedReplica(harness, "item");
+    long byteCount = Math.min(Runtime.getRuntime().maxMemory() / 20, 900 << 20);
+    executeStatement(
+        "BEGIN; INSERT INTO blob VALUES (1, repeat('x', %d)); %s; COMMIT"
+            .formatted(byteCount, UPDATE));
+    blob.assertReset();
+    assertThat(replica.readChanges(TIMEOUT)).isInstanceOf(TableChanges.Rows.class);
+    executeStatement(UPDATE);
+    assertThat(replica.compareWithLoad()).isZero();
+  }
+
   @Test
   void resetsAfterATransactionThatWroteBeforeItsTableWasPublished() throws Exception {
     executeStatement("CREATE TABLE late (id int PRIMARY KEY)");

@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql.feed;
 
+import dev.shunter.connector.postgresql.wire.ReplicationConnection;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -8,7 +9,9 @@ import java.util.Set;
 
 /** The published changes of one transaction. It does not change once it is in the log. */
 final class Transaction {
-  private static final int MAXIMUM_BYTE_COUNT = 8 << 20;
+  /** With the initial {@link #byteCount}, this also excludes each message that was cut. */
+  private static final int MAXIMUM_BYTE_COUNT = ReplicationConnection.MAXIMUM_MESSAGE_LENGTH;
+
   private static final int OVERHEAD_BYTE_COUNT = 128;
 
   record Change(long relationOid, RowMessage message) {}

@@ -28,15 +28,26 @@ final class MessageReader {
 
   /** Returns the type of the next message, whose content then starts at {@link #getBody}. */
   char readMessage() throws IOException {
+    return readMessage(MAXIMUM_MESSAGE_LENGTH);
+  }
+
+  /**
+   * Discards the end of a message that exceeds {@code maximumLength}, without buffering it.
+   *
+   * @param maximumLength above {@link #BUFFER_CAPACITY}, and the same in all calls
+   */
+  char readMessage(int maximumLength) throws IOException {
     receiveBytes(HEADER_LENGTH);
     char type = (char) buffer.get(messageEnd);
     int length = buffer.getInt(messageEnd + 1);
     if (length < Integer.BYTES || length > MAXIMUM_MESSAGE_LENGTH) {
       throw new ProtocolException("the server does not speak the PostgreSQL protocol");
     }
-    receiveBytes(length + 1);
+    int keptLength = Math.min(length, maximumLength);
+    receiveBytes(keptLength + 1);
+    input.skipNBytes(length - keptLength);
     buffer.position(messageEnd + HEADER_LENGTH);
-    messageEnd += length + 1;
+    messageEnd += keptLength + 1;
     return type;
   }
 

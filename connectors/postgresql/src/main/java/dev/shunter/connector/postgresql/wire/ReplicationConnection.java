@@ -15,6 +15,9 @@ import java.util.Map;
 public final class ReplicationConnection extends BackendConnection {
   public static final String APPLICATION_NAME = "shunter_feed";
 
+  /** Bounds the memory of a row's message, which has uncompressed values. */
+  public static final int MAXIMUM_MESSAGE_LENGTH = 8 << 20;
+
   private final MessageWriter writer = new MessageWriter();
   private MessageReader reader = new MessageReader(InputStream.nullInputStream());
   private OutputStream output = OutputStream.nullOutputStream();
@@ -43,7 +46,10 @@ public final class ReplicationConnection extends BackendConnection {
     }
   }
 
-  /** Returns the stream's next message, which is valid until the next call. */
+  /**
+   * Returns the stream's next message, which is valid until the next call. A longer one is cut to
+   * {@link #MAXIMUM_MESSAGE_LENGTH} bytes.
+   */
   public ByteBuffer readStreamMessage() throws IOException {
     if (skipUntil("dcC") != 'd') {
       throw new EOFException("the server ended the replication stream");
@@ -62,7 +68,7 @@ public final class ReplicationConnection extends BackendConnection {
 
   private char skipUntil(String expectedTypes) throws IOException {
     while (true) {
-      char type = reader.readMessage();
+      char type = reader.readMessage(MAXIMUM_MESSAGE_LENGTH);
       if (type == 'E') {
         throw reader.readError();
       }

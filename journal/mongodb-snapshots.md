@@ -43,6 +43,19 @@ The plan was the last option, with a fallback for long and split reads. The flus
 releases the change stream's events. It works on 7.0, 8.0 and 8.3. On 6.0 the abort flushes nothing, with `w: 1` or `majority` (90 ms).
 Flushes never overlap, so a planner adds at most the syncs of one writer with `j: true`.
 
+## A former primary
+
+A partitioned primary answers `hello` until it steps down, so its time can precede a write that its successor has acknowledged. With the members' links cut by proxies, a barrier returned that time.
+
+| Option | Verdict |
+|---|---|
+| A linearizable read, or a commit with `w: majority`, in each barrier | Exact, but a write and a round of replication for every barrier. Each no-op also makes the change stream poll |
+| The terms of a majority | `hello` shows neither hidden members nor votes, and `replSetGetConfig` needs another role |
+| **`hello` to every other electable member, beside that to the primary** | Chosen. A successor is one of them, and its last write has a higher term. No sequential round trip, and no command at all in a set without such a member |
+
+A member that is down, unreachable or slower than 100 ms proves nothing. An empty transaction is then committed with `w: majority`, which needs no privilege.
+A router gives no access to its shards' members, so a sharded cluster is not covered.
+
 ## Rules at commit 4f668420
 
 On a replica set or a sharded cluster, every command is a snapshot read, and all commands of a query

@@ -7,6 +7,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import javax.net.ServerSocketFactory;
@@ -22,6 +24,7 @@ final class CuttingProxy implements AutoCloseable {
   private final ServerSocket listener;
   private final AtomicLong remainingByteCount = new AtomicLong(Long.MAX_VALUE);
   private final int targetPort;
+  private final Set<Socket> clientSockets = ConcurrentHashMap.newKeySet();
   private volatile Interceptor interceptor = _ -> true;
   private volatile UnaryOperator<String> rewriter = UnaryOperator.identity();
 
@@ -55,10 +58,19 @@ final class CuttingProxy implements AutoCloseable {
     listener.close();
   }
 
+  /** Refuses new connections, and closes the open ones. */
+  void cutConnections() throws IOException {
+    listener.close();
+    for (Socket socket : clientSockets) {
+      socket.close();
+    }
+  }
+
   private void acceptConnections() {
     try {
       while (true) {
         Socket client = listener.accept();
+        clientSockets.add(client);
         Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
         Thread.startVirtualThread(
             () -> forwardBytes(client, server, new AtomicLong(Long.MAX_VALUE)));
@@ -92,6 +104,8 @@ final class CuttingProxy implements AutoCloseable {
       // The opposite direction has closed both sockets.
     } catch (Exception exception) {
       throw new IllegalStateException("the interceptor failed", exception);
+    } finally {
+      clientSockets.remove(source);
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
@@ -27,7 +28,7 @@ final class ClusterClock {
   /** A read at the time of a write waits until a majority of the members has that write. */
   private static final Duration MAXIMUM_COMMIT_LAG = Duration.ofSeconds(3);
 
-  private static final BsonDocument HELLO = BsonDocument.parse("{hello: 1}");
+  static final BsonDocument HELLO = BsonDocument.parse("{hello: 1}");
 
   /** A router knows the writes through other routers only after a command to all shards. */
   private static final BsonDocument SHARD_BROADCAST =
@@ -43,6 +44,7 @@ final class ClusterClock {
 
   private final String backend;
   private final JournalFlusher flusher;
+  private final PrimaryCheck primaryCheck;
   private final ChangeFeed feed;
   private final SharedCheck sharedRead = new SharedCheck();
   private volatile StreamPosition latestPosition = new StreamPosition(0, new BsonTimestamp());
@@ -50,7 +52,8 @@ final class ClusterClock {
   private @Nullable BsonTimestamp uncommittedTime;
   private long uncommittedSinceNanos;
 
-  ClusterClock(String backend, JournalFlusher flusher, ChangeFeed feed) {
+  ClusterClock(String backend, JournalFlusher flusher, PrimaryCheck primaryCheck, ChangeFeed feed) {
+    this.primaryCheck = primaryCheck;
     this.feed = feed;
     this.flusher = flusher;
     this.backend = backend;
@@ -68,7 +71,7 @@ final class ClusterClock {
                         backend,
                         "the time of its latest write",
                         cancellationCheck,
-                        () -> queryTime(client.get(), BoundedRead.TIMEOUT))
+                        () -> queryCurrentTime(client.get()))
                     // The server was restarted without its replica set, which a discovery detects.
                     .orElseThrow(() -> new SnapshotChangedException(backend))));
     return latestPosition;
@@ -92,11 +95,24 @@ final class ClusterClock {
    * @throws BackendUnavailableException if a snapshot at that time would be stale, or would block
    */
   Optional<Reading> queryTime(MongoClient client, Duration timeout) {
+    return queryTime(client, timeout, Supplier::get);
+  }
+
+  /** As {@link #queryTime}, but never returns the reading of a former primary. */
+  private Optional<Reading> queryCurrentTime(MongoClient client) {
+    return queryTime(
+        client, BoundedRead.TIMEOUT, command -> primaryCheck.readConfirmedHello(client, command));
+  }
+
+  private Optional<Reading> queryTime(
+      MongoClient client,
+      Duration timeout,
+      Function<Supplier<BsonDocument>, BsonDocument> helloReader) {
     MongoDatabase admin =
         client.getDatabase("admin").withTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
     if (client.getClusterDescription().getType() != ClusterType.SHARDED) {
       long startNanos = System.nanoTime();
-      BsonDocument hello = admin.runCommand(HELLO, BsonDocument.class);
+      BsonDocument hello = helloReader.apply(() -> admin.runCommand(HELLO, BsonDocument.class));
       if (!hello.containsKey("msg")) {
         requirePrimary(hello);
         requireAdvancingCommitPoint(hello, startNanos);

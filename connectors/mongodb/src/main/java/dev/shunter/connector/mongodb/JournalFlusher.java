@@ -1,13 +1,7 @@
 package dev.shunter.connector.mongodb;
 
-import com.mongodb.ClientSessionOptions;
-import com.mongodb.ReadConcern;
-import com.mongodb.ReadPreference;
-import com.mongodb.TransactionOptions;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
-import java.util.concurrent.TimeUnit;
-import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,22 +18,6 @@ final class JournalFlusher {
   static final int MINIMUM_WIRE_VERSION = 21;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalFlusher.class);
-
-  private static final ClientSessionOptions SESSION_OPTIONS =
-      ClientSessionOptions.builder()
-          .causallyConsistent(false)
-          .defaultTimeout(BoundedRead.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-          .defaultTransactionOptions(
-              TransactionOptions.builder()
-                  .readConcern(ReadConcern.LOCAL)
-                  .readPreference(ReadPreference.primary())
-                  .writeConcern(WriteConcern.W1.withJournal(true))
-                  .build())
-          .build();
-
-  /** Starts the transaction without a lock on a collection. */
-  private static final BsonDocument EMPTY_READ =
-      BsonDocument.parse("{aggregate: 1, pipeline: [{$documents: []}], cursor: {}}");
 
   private final ReplaceableClient client;
   private BsonTimestamp requestedTime = new BsonTimestamp();
@@ -75,10 +53,12 @@ final class JournalFlusher {
   }
 
   private void flushJournal() {
-    try (ClientSession session = client.getClient().startSession(SESSION_OPTIONS)) {
-      session.startTransaction();
-      client.getDatabase().runCommand(session, EMPTY_READ);
-      session.abortTransaction();
+    try {
+      EmptyTransaction.runTransaction(
+          client.getClient(),
+          client.getDatabase().getName(),
+          WriteConcern.W1.withJournal(true),
+          ClientSession::abortTransaction);
     } catch (RuntimeException exception) {
       LOGGER.debug("Could not flush MongoDB's journal; its periodic flush follows", exception);
     }

@@ -46,6 +46,7 @@ final class MongoConnector implements Connector {
 
   private final String backend;
   private final ReplaceableClient client;
+  private final PrimaryCheck primaryCheck;
   private final ClusterClock clock;
   private final Map<String, TableDeclaration> declarations;
   private final CollectionSampler sampler;
@@ -56,7 +57,8 @@ final class MongoConnector implements Connector {
     this.backend = backend;
     client = new ReplaceableClient(backend, settings, configuration.database());
     ChangeFeed feed = new ChangeFeed(client::getClient, configuration.database());
-    clock = new ClusterClock(backend, new JournalFlusher(client), feed);
+    primaryCheck = new PrimaryCheck(settings, configuration.database());
+    clock = new ClusterClock(backend, new JournalFlusher(client), primaryCheck, feed);
     declarations = configuration.tables();
     sampler =
         new CollectionSampler(
@@ -217,6 +219,7 @@ final class MongoConnector implements Connector {
   @Override
   public void close() {
     sharedState.feed().close();
+    primaryCheck.close();
     client.close();
   }
 

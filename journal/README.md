@@ -72,6 +72,7 @@ A partly superseded entry says which claims no longer hold.
 - [wire-protocol](wire-protocol.md): The server side of PostgreSQL's protocol. *Partly superseded.*
 - [system-catalogs](system-catalogs.md): Serving `pg_catalog` to real clients.
 - [client-memory](client-memory.md): Sharing memory and connections between users.
+- [access-in-sql](access-in-sql.md): Users, roles and grants in SQL, `SET ROLE`, and team limits.
 - [access-control](access-control.md): Users, grants and the configuration files. *Partly superseded.*
 - [created-views](created-views.md): Storing `CREATE VIEW` in the Raft log, and what a view fixes.
 - [view-barriers](view-barriers.md): Keeping a view's hidden rows out of errors.

@@ -3,7 +3,6 @@
 ## Problem
 
 Accounts could be changed only with commands on a planner's host. A BI tool had to read everything under one account. Thirty members of a role with `concurrent_queries: 2` ran thirty queries.
-One user's lists of ids filled the cluster's store of views.
 
 ## Decisions
 
@@ -13,6 +12,10 @@ One user's lists of ids filled the cluster's store of views.
 | `ON ALL TABLES IN SCHEMA` | Store the existing grant on a schema. That covers future tables, which PostgreSQL's statement does not | One grant per present table, and `SELECT ON SCHEMA` for the wider meaning |
 | A view's owner grants | Grants belong to names. An owner could grant a name, drop the view, and read another user's later view | Only administrators grant |
 | A tool's account | `GRANT user TO tool` needs one statement per person, and in PostgreSQL passes on their rights | That form without inheritance, and `IMPERSONATE ON ROLE` |
+| The owner of what is created under `SET ROLE` to a role | The first version kept the actor's account. An administrator who tested a role then read their own views with the role's narrower grants, and got a false 42501; and a team's objects still depended on one person | The role, with an id derived from its name. That is safe because a role that owns something cannot be dropped |
+| Dropping an owner | The first version allowed it, which silently stopped the refreshes of materialized views | Refused inside the catalog transaction, against the objects that it leaves. `user remove` still accepts the owner of plain views, which fail visibly |
+| A command that a paused planner has delayed | The first version left the commands' revision alone, so a delayed `user alter --grant` undid a `REVOKE` | Every commit of such statements writes a new revision, even if it changes nothing else. So does the refusal of an unknown name |
+| A user's grants | One set per user, copied from its roles. `ON ALL TABLES` can give a role 100,000 grants, which each member copied at every change, and which each listed table scanned for column grants | Members share their roles' sorted sets |
 | `set_config('role')` | Allowed in PostgreSQL. Any query or view could then leave the role | Refused |
 | A team's limit | A share per planner wastes slots, and cannot be below the number of planners. A Raft entry per query needs a disk write | Each planner reports its whole demand to one member, which gives free slots to the earliest queries. A report replaces the previous one, so nothing needs recovery |
 

@@ -1,7 +1,10 @@
 package dev.shunter.access;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import dev.shunter.access.UsersFile.RoleEntry;
 import dev.shunter.access.UsersFile.UserEntry;
@@ -22,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable users of one state of the accounts. */
@@ -39,6 +43,8 @@ public final class UserDirectory {
   private final Map<String, User> rolesByName = new HashMap<>();
   private final Map<String, User> usersById = new HashMap<>();
   private final Map<String, User> usersByKey = new HashMap<>();
+  private final Supplier<ListMultimap<String, String>> granteesByGrant =
+      Suppliers.memoize(this::indexGrantees);
 
   /** {@code ldapSearch} finds a view's owner whom an uncommitted {@code source} lacks, by id. */
   public UserDirectory(
@@ -81,6 +87,11 @@ public final class UserDirectory {
 
   public Map<String, RoleEntry> getRoles() {
     return source.roles();
+  }
+
+  /** Returns the names of the users and roles that have {@code grant} themselves. */
+  public List<String> listGrantees(String grant) {
+    return granteesByGrant.get().get(grant);
   }
 
   /** Tests whether LDAP checks the password of {@code name}. */
@@ -204,6 +215,16 @@ public final class UserDirectory {
         || resolveOwner(
                 Objects.requireNonNullElse(accountId, user.name()), accountId != null, startedAt)
             .equals(user.accountId());
+  }
+
+  private ListMultimap<String, String> indexGrantees() {
+    ImmutableListMultimap.Builder<String, String> index = ImmutableListMultimap.builder();
+    source
+        .accounts()
+        .forEach(
+            (name, account) -> account.entry().grants().forEach(grant -> index.put(grant, name)));
+    source.roles().forEach((name, role) -> role.grants().forEach(grant -> index.put(grant, name)));
+    return index.build();
   }
 
   private void addRole(String name, RoleEntry entry) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogCompleteness {
   private static final Set<String> COLUMN_LISTINGS =
-      Set.of("pg_attribute", "columns", "element_types");
+      Set.of("pg_attribute", "columns", "element_types", "column_privileges", "role_column_grants");
   private static final Set<String> TABLE_LISTINGS =
       Set.of(
           "pg_class",

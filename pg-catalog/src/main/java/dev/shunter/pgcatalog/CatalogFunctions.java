@@ -10,7 +10,9 @@ import dev.shunter.core.function.FunctionDefinitions;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,6 +28,7 @@ final class CatalogFunctions {
     defineFeatureStubs(stable);
     defineDefinitionFunctions(stable);
     defineCommentFunctions(stable);
+    AclItem.defineFunctions(stable);
     define(
         stable.withNullArguments(),
         "format_type(oid, int4) text",
@@ -78,6 +81,11 @@ final class CatalogFunctions {
         "pg_function_is_visible pg_collation_is_visible pg_operator_is_visible(oid) bool",
         true);
     defineConstants(stable, "pg_relation_is_publishable(regclass) bool", false);
+    // A client that reads only the rows newer than its last transaction id must read all again.
+    defineConstants(stable, "txid_current() int8; age(oid) int4", 0L);
+    stable.defineTable(
+        "pg_options_to_table(text[]) option_name text, option_value text",
+        (arguments, _) -> splitOptions(getArgument(arguments, 0)));
     stable.defineTable(
         "pg_partition_ancestors(regclass) relid regclass", (_, _) -> Collections.emptyIterator());
     stable.defineTable(
@@ -86,16 +94,31 @@ final class CatalogFunctions {
     stable.define("pg_size_pretty(int8) text", CatalogFunctions::formatByteCount);
   }
 
+  private static Iterator<@Nullable Object[]> splitOptions(List<@Nullable Object> options) {
+    return options.stream()
+        .filter(Objects::nonNull)
+        .<@Nullable Object[]>map(
+            option -> Arrays.copyOf(String.valueOf(option).split("=", 2), 2, Object[].class))
+        .iterator();
+  }
+
+  /** As in PostgreSQL, the text ends with a semicolon, which pg_dump removes unseen. */
+  private static @Nullable String formatDefinition(Relation relation) {
+    return relation.findDefinition() instanceof String text
+        ? text.strip().replaceFirst(";?\\z", ";")
+        : null;
+  }
+
   private static void defineDefinitionFunctions(FunctionDefinitions stable) {
     for (String suffix : List.of(") text", ", bool) text")) {
-      defineForRelation(stable, "pg_get_viewdef(oid" + suffix, (_, view) -> view.findDefinition());
+      defineForRelation(stable, "pg_get_viewdef(oid" + suffix, (_, view) -> formatDefinition(view));
       define(
           stable,
           "pg_get_viewdef(text" + suffix,
           (session, arguments) ->
               findRelation(
                       session, session.resolveName(TypeKind.REGCLASS, getArgument(arguments, 0)))
-                  .map(Relation::findDefinition)
+                  .map(CatalogFunctions::formatDefinition)
                   .orElse(null));
       define(
           stable,
@@ -219,7 +242,7 @@ final class CatalogFunctions {
         .orElse(oid == 0 ? "-" : "???");
   }
 
-  private static String getRoleName(SessionContext session, Long oid) {
+  static String getRoleName(SessionContext session, Long oid) {
     if (oid == ServerTables.OWNER_OID) {
       return ServerTables.OWNER_NAME;
     }

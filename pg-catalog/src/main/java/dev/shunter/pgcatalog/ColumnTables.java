@@ -54,19 +54,20 @@ final class ColumnTables {
   private static Stream<Row> listAttributes(SessionContext session, Relation relation) {
     List<Row> rows = new ArrayList<>();
     for (ListedColumn column : ListedColumn.listColumns(session, relation)) {
-      rows.add(describeAttribute(column, relation.oid(), column.number()));
+      rows.add(describeAttribute(session, column, relation.oid(), column.number()));
     }
     for (ListedConstraint key : ListedConstraint.listKeys(relation).toList()) {
       int number = 0;
       for (ListedColumn column : key.listColumns()) {
-        rows.add(describeAttribute(column, key.getIndexOid(), ++number));
+        rows.add(describeAttribute(session, column, key.getIndexOid(), ++number));
       }
     }
     return rows.stream();
   }
 
   /** {@code classOid} is the OID of the column's relation or of an index. */
-  private static Row describeAttribute(ListedColumn column, long classOid, int number) {
+  private static Row describeAttribute(
+      SessionContext session, ListedColumn column, long classOid, int number) {
     Type type = column.getType();
     return Row.createLazy(
         (name, defaultValue) ->
@@ -86,6 +87,10 @@ final class ColumnTables {
               case "attnotnull" ->
                   classOid == column.relation().oid() && !column.column().isNullable();
               case "atthasdef" -> column.details().defaultExpression() != null;
+              case "attacl" ->
+                  classOid == column.relation().oid()
+                      ? PrivilegeTables.listColumnAcl(session, column)
+                      : null;
               case "attidentity" -> column.details().identityCode();
               default -> defaultValue;
             });

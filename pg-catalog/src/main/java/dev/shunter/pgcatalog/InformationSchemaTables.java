@@ -43,8 +43,6 @@ final class InformationSchemaTables {
             "constraint_column_usage", InformationSchemaTables::listUsedColumns, "constraint_name"),
         createIndexedEntry(
             "referential_constraints", InformationSchemaTables::listForeignKeys, "constraint_name"),
-        createNameEntry("table_privileges", InformationSchemaTables::listPrivileges),
-        createNameEntry("role_table_grants", InformationSchemaTables::listPrivileges),
         createEntry(
             "character_sets",
             session ->
@@ -99,15 +97,6 @@ final class InformationSchemaTables {
         ? Stream.empty()
         : Stream.of(
             describeRelation(session, relation).set("view_definition", relation.findDefinition()));
-  }
-
-  private static Stream<Row> listPrivileges(SessionContext session, Relation relation) {
-    return Stream.of(
-        describeRelation(session, relation)
-            .set("grantee", session.getUser().name())
-            .set(
-                "grantor",
-                Objects.requireNonNullElse(relation.findOwner(), ServerTables.OWNER_NAME)));
   }
 
   private static Stream<Row> listColumns(SessionContext session, Relation relation) {
@@ -266,7 +255,7 @@ final class InformationSchemaTables {
     return describeRelation(session, column.relation()).set("column_name", column.getName());
   }
 
-  private static Row describeRelation(SessionContext session, Relation relation) {
+  static Row describeRelation(SessionContext session, Relation relation) {
     return describeName(session, "table", relation.schema(), relation.name());
   }
 

@@ -44,7 +44,7 @@ final class PrivilegeFunctions {
     defineOverloads(stable, "has_schema_privilege", "", "usage", PrivilegeFunctions::canUseSchema);
     defineOverloads(stable, "has_database_privilege", "", "connect", (_, _, _) -> true);
     defineOverloads(stable, "has_function_privilege", "", "execute", (_, _, _) -> true);
-    defineOverloads(stable, "pg_has_role", "", "usage|member", RoleTables::hasRole);
+    defineOverloads(stable, "pg_has_role", "", "usage|member|set", RoleTables::hasRole);
   }
 
   /** Defines the forms with and without a user, and with an object's name or OID. */

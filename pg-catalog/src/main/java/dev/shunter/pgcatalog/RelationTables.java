@@ -64,7 +64,15 @@ final class RelationTables {
 
   private static Stream<Row> listNamespaces(SessionContext session) {
     return listSchemas(session)
-        .map(schema -> new Row().set("oid", schema.getValue()).set("nspname", schema.getKey()));
+        .map(
+            schema ->
+                Row.createLazy(
+                        (column, defaultValue) ->
+                            column.equals("nspacl")
+                                ? PrivilegeTables.listSchemaAcl(session, schema.getKey())
+                                : defaultValue)
+                    .set("oid", schema.getValue())
+                    .set("nspname", schema.getKey()));
   }
 
   /** psql looks for a table's foreign keys only if the table has triggers, which enforce them. */
@@ -111,6 +119,7 @@ final class RelationTables {
               case "relpersistence" -> relation.schema().equals(View.TEMPORARY_SCHEMA) ? "t" : "p";
               case "relhasindex" -> relation.streamKeys().findAny().isPresent();
               case "relhastriggers" -> hasTriggers(session, relation);
+              case "relacl" -> PrivilegeTables.listRelationAcl(session, relation);
               case "relnatts" -> session.listColumns(relation).size();
               default -> defaultValue;
             });

@@ -3,6 +3,8 @@ package dev.shunter.pgcatalog;
 import com.google.common.collect.Lists;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
+import dev.shunter.access.UsersFile.RoleEntry;
+import dev.shunter.access.command.RoleLimits;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -10,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -41,6 +44,11 @@ final class RoleTables {
     }
     for (String name : listVisibleNames(session)) {
       rows.putIfAbsent(name, createRoleRow(getRoleOid(name), name, false));
+      if (session.readUsers().getRoles().get(name) instanceof RoleEntry role) {
+        List<String> settings = RoleLimits.formatSettings(role);
+        Objects.requireNonNull(rows.get(name))
+            .set("rolconfig", settings.isEmpty() ? null : settings);
+      }
     }
     return Stream.concat(
         Stream.of(createRoleRow(ServerTables.OWNER_OID, ServerTables.OWNER_NAME, false)),

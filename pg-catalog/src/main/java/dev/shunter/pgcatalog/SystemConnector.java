@@ -75,6 +75,7 @@ public final class SystemConnector implements Connector {
     sources.putAll(ConstraintTables.getSources());
     sources.putAll(TypeTables.getSources());
     sources.putAll(ServerTables.getSources());
+    sources.putAll(PrivilegeTables.getSources());
     sources.putAll(InformationSchemaTables.getSources());
     List<SystemTable> catalogTables = new ArrayList<>();
     for (CatalogDefinitions.Definition definition : CatalogDefinitions.listDefinitions()) {

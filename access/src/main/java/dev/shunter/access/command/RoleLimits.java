@@ -7,17 +7,35 @@ import dev.shunter.configuration.Durations;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The limits of a role as the parameters of ALTER ROLE SET. */
-final class RoleLimits {
+public final class RoleLimits {
   private static final String TIMEOUT = "statement_timeout";
   private static final String CONCURRENT_QUERIES = "shunter.concurrent_queries";
   private static final String TEAM_QUERIES = "shunter.team_queries";
   private static final String QUEUE_SHARE = "shunter.queue_share";
 
   private RoleLimits() {}
+
+  /** Returns the limits that {@code role} sets, each as {@code NAME=VALUE}. */
+  public static List<String> formatSettings(RoleEntry role) {
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    values.put(
+        TIMEOUT,
+        role.statementTimeout() instanceof Duration timeout ? Durations.format(timeout) : null);
+    values.put(CONCURRENT_QUERIES, role.concurrentQueries());
+    values.put(TEAM_QUERIES, role.teamQueries());
+    values.put(QUEUE_SHARE, role.queueShare());
+    values.values().removeIf(Objects::isNull);
+    return values.entrySet().stream()
+        .map(value -> value.getKey() + "=" + value.getValue())
+        .toList();
+  }
 
   /** A null {@code setting} means all of them, and a null {@code value} removes the limit. */
   static RoleEntry applySetting(RoleEntry role, @Nullable String setting, @Nullable String value) {

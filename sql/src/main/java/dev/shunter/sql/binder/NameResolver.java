@@ -5,13 +5,16 @@ import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Constructor;
+import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.sql.UndefinedColumnException;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.algebra.Predicates;
@@ -26,6 +29,7 @@ final class NameResolver {
   /** The value of a select list entry, with the name of its output column. */
   record NamedValue(String name, Expression value) {}
 
+  private static final long FROZEN_XID = 2;
   private static final int MAXIMUM_NAME_PARTS = 4;
 
   private final BindingContext context;
@@ -59,6 +63,9 @@ final class NameResolver {
       if (!matches.isEmpty()) {
         return useField(level, matches.getFirst(), offset);
       }
+      if (findSystemColumn(level, variable, name, offset) instanceof Expression value) {
+        return value;
+      }
       absentNames.rejectDormantName(level, variable, name, offset);
       if (variable != null) {
         throw createUndefinedColumn(variable.name() + "." + name, name, offset);
@@ -70,6 +77,25 @@ final class NameResolver {
       throw createUndefinedColumn(quote(name), name, offset);
     }
     return resolveWholeRow(qualifier.isEmpty() ? parts : qualifier, offset);
+  }
+
+  /** Resolves {@code tableoid} and {@code xmin} of a system catalog, whose rows count as frozen. */
+  private @Nullable Expression findSystemColumn(
+      Scope level, @Nullable RangeVariable qualified, String name, int offset) {
+    List<RangeVariable> variables =
+        qualified == null ? level.source().variables() : List.of(qualified);
+    if (!(name.equals("tableoid") || name.equals("xmin"))
+        || variables.size() != 1
+        || !(variables.getFirst().plan() instanceof Scan scan
+            && scan.table().handle() instanceof Table.FixedOid catalog)) {
+      return null;
+    }
+    RangeVariable variable = variables.getFirst();
+    Expression value =
+        new Literal(name.equals("xmin") ? FROZEN_XID : catalog.getOid(), Type.of(TypeKind.OID));
+    return variable.isPadded()
+        ? guardPaddedRow(value, List.of(), new Located(level, variable), offset)
+        : value;
   }
 
   /** Expands {@code *} or {@code qualifier.*}. */

@@ -47,6 +47,8 @@ class CatalogComparisonTest {
               key_column_usage:table_schema,table_name,constraint_name,column_name
               constraint_column_usage:table_schema,table_name,constraint_name,column_name
               referential_constraints:constraint_schema,constraint_name
+              column_privileges:table_schema,table_name,column_name,privilege_type
+              role_column_grants:table_schema,table_name,column_name,privilege_type
               table_privileges:table_schema,table_name,privilege_type
               role_table_grants:table_schema,table_name,privilege_type"""
                   .split("\\s+"))

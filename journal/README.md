@@ -85,6 +85,7 @@ A partly superseded entry says which claims no longer hold.
 
 ## Cluster
 
+- [cluster-spill](cluster-spill.md): Untrained observations beyond memory.
 - [cluster-replication](cluster-replication.md): Observations in leaderless streams instead of the Raft log. *Partly superseded.*
 - [cluster-group-commit](cluster-group-commit.md): The CPU cost of a commit. *Partly superseded.*
 - [cluster-bare-majority](cluster-bare-majority.md): Sending a commit to a bare majority first.

@@ -9,18 +9,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** The untrained batches that this node holds, of every origin. */
+/**
+ * The untrained batches that this node holds, of every origin. The oldest are in memory, and the
+ * rest in a {@link BatchSpill}; journal/cluster-spill.md explains the order.
+ */
 final class BatchStore {
-  /** Bounds memory: a node then refuses statements, and while its disk stalls, all batches. */
-  static final int MAXIMUM_UNTRAINED_MEGABYTES = 128;
-
   /** A disk that is this far behind gets no more batches, and so acknowledges none. */
   private static final long MAXIMUM_UNSYNCED_BYTES = 32 << 20;
 
   private final Environment environment;
   private final Map<BatchId, RecordBatch> batches = new LinkedHashMap<>();
   private final Map<BatchId, List<Runnable>> syncCallbacks = new LinkedHashMap<>();
+  private final BatchSpill spill;
   private BatchSet trained = BatchSet.EMPTY;
 
   /** The batches that earlier incarnations wrote, which stay on the disk until the leader asks. */
@@ -33,19 +35,16 @@ final class BatchStore {
   BatchStore(Environment environment, BatchSet inherited) {
     this.environment = environment;
     this.inherited = inherited;
+    spill = new BatchSpill(environment);
   }
 
-  /** Returns the batches in memory, in order of arrival. */
+  /** Returns the oldest batches, up to the memory limit, in order of arrival. */
   Collection<RecordBatch> getBatches() {
     return batches.values();
   }
 
   boolean containsBatch(BatchId id) {
-    return batches.containsKey(id);
-  }
-
-  boolean isFull() {
-    return byteCount >> 20 >= MAXIMUM_UNTRAINED_MEGABYTES;
+    return batches.containsKey(id) || spill.containsBatch(id);
   }
 
   /** A stalled disk may still complete batches, while its Raft log reports none as trained. */
@@ -53,8 +52,21 @@ final class BatchStore {
     isDiskStalled = isStalled;
   }
 
+  boolean isEmpty() {
+    return batches.isEmpty() && spill.isEmpty();
+  }
+
+  /** Returns whether the batches exceed both the memory limit and the spill limit. */
+  boolean isFull() {
+    return spill.isFull();
+  }
+
   BatchSet getInventory() {
-    return BatchSet.collectRecords(batches.values()).add(inherited);
+    return listQueuedBatches().add(inherited);
+  }
+
+  private BatchSet listQueuedBatches() {
+    return BatchSet.collectRecords(batches.values()).add(spill.getInventory());
   }
 
   boolean isTrained(BatchSet inventory) {
@@ -64,8 +76,10 @@ final class BatchStore {
   /** Passes some of the batches in {@code requested} to {@code callback}, if it holds any. */
   void readBatches(BatchSet requested, Consumer<List<RecordBatch>> callback) {
     List<RecordBatch> found =
-        batches.values().stream().filter(batch -> requested.contains(batch.id())).toList();
-    if (found.isEmpty() && !inherited.isEmpty()) {
+        Stream.concat(batches.values().stream(), spill.getBufferedBatches().stream())
+            .filter(batch -> requested.contains(batch.id()))
+            .toList();
+    if (found.isEmpty() && !(inherited.isEmpty() && spill.isEmpty())) {
       environment.readBatches(requested, callback);
     } else {
       callback.accept(found);
@@ -82,9 +96,9 @@ final class BatchStore {
     environment.readBatches(requested, callback);
   }
 
-  /** Returns the part of {@code inventory} that is neither in memory nor trained. */
+  /** Returns the part of {@code inventory} that is neither queued here nor trained. */
   BatchSet findMissing(BatchSet inventory) {
-    return inventory.subtract(trained).subtract(BatchSet.collectRecords(batches.values()));
+    return inventory.subtract(trained).subtract(listQueuedBatches());
   }
 
   /**
@@ -99,18 +113,21 @@ final class BatchStore {
       waiting.add(onDurable);
       return false;
     }
-    if (batches.containsKey(id) || trained.contains(id)) {
+    if (containsBatch(id) || trained.contains(id)) {
       onDurable.run();
       return false;
     }
-    if (unsyncedByteCount > MAXIMUM_UNSYNCED_BYTES || (isDiskStalled && isFull())) {
+    if (unsyncedByteCount > MAXIMUM_UNSYNCED_BYTES || (isDiskStalled && isMemoryFull())) {
       return false;
     }
     long size = batch.getByteCount();
     List<Runnable> callbacks = new ArrayList<>(List.of(onDurable));
-    batches.put(id, batch);
+    if (!isMemoryFull()) {
+      addToMemory(batch);
+    } else {
+      spill.addBatch(batch);
+    }
     syncCallbacks.put(id, callbacks);
-    byteCount += size;
     unsyncedByteCount += size;
     environment.writeBatch(
         batch,
@@ -120,6 +137,23 @@ final class BatchStore {
           callbacks.forEach(Runnable::run);
         });
     return true;
+  }
+
+  private boolean isMemoryFull() {
+    return !spill.isEmpty() || byteCount >= environment.getBatchMemoryLimitBytes();
+  }
+
+  private void addToMemory(RecordBatch batch) {
+    if (batches.put(batch.id(), batch) == null) {
+      byteCount += batch.getByteCount();
+    }
+  }
+
+  void handleTick() {
+    if (byteCount < environment.getBatchMemoryLimitBytes()) {
+      spill.takeBatches(this::addToMemory);
+    }
+    spill.evictBatches(id -> !syncCallbacks.containsKey(id));
   }
 
   /** Drops trained batches: the Raft entry that covers them is on a majority. */
@@ -137,6 +171,7 @@ final class BatchStore {
         iterator.remove();
       }
     }
+    spill.removeBatches(trained);
     inherited = inherited.subtract(trained);
   }
 }

@@ -77,6 +77,12 @@ public interface Environment {
   /** Calls {@code onDurable} after the batch is fsynced. */
   void writeBatch(RecordBatch batch, Runnable onDurable);
 
+  /** Returns the size of the untrained batches beyond which further ones stay only on the disk. */
+  long getBatchMemoryLimitBytes();
+
+  /** Returns the size of those further batches at which this node refuses statements. */
+  long getSpillLimitBytes();
+
   /** Lists every batch on the disk, trained or not. */
   void listStoredBatches(Consumer<BatchSet> callback);
 

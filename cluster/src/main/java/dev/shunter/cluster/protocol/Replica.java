@@ -413,7 +413,8 @@ public final class Replica<M> {
     committer.handleTick();
     startRound();
     collector.handleTick(status.refusal() == null, applied.control().formats());
-    trainer.handleTick(store.getBatches(), majoritySyncTicks);
+    store.handleTick();
+    trainer.handleTick(store, majoritySyncTicks);
     permitGrantor.handleTick();
     permitClient.handleTick();
   }
@@ -514,8 +515,7 @@ public final class Replica<M> {
     } else if (store.isFull()) {
       state = State.LAGGING;
       refusal =
-          "%d MB of observations wait for training"
-              .formatted(BatchStore.MAXIMUM_UNTRAINED_MEGABYTES);
+          "node %s has no disk space for more observations that wait for training".formatted(name);
     } else if (versions.isLagging()) {
       state = State.LAGGING;
       refusal = "node %s has not received model version %d".formatted(name, versions.getFloor());

@@ -115,10 +115,11 @@ final class Trainer<M> {
   }
 
   /** The wait for a commit is extended by {@code syncTicks} for each sync that it needs. */
-  void handleTick(Collection<RecordBatch> untrained, int syncTicks) {
+  void handleTick(BatchStore store, int syncTicks) {
+    Collection<RecordBatch> untrained = store.getBatches();
     long tick = peers.getTickCount();
     boolean hasWork = !isPaused && peers.isLeader() && !untrained.isEmpty();
-    if (untrained.isEmpty()
+    if (store.isEmpty()
         || isPaused
         || !peers.isFollowed()
         || !lastTrained.equals(applied.control().trained())) {

@@ -46,6 +46,8 @@ import org.slf4j.event.Level;
  */
 public final class Incarnation<M> implements Environment {
   private static final Logger LOGGER = LoggerFactory.getLogger(Incarnation.class);
+  private static final long BATCH_MEMORY_LIMIT_BYTES = 128L << 20;
+  private static final long SPILL_LIMIT_BYTES = 4L << 30;
 
   private final SecureRandom random = new SecureRandom();
   private final CommitQueue<M> queue = new CommitQueue<>();
@@ -342,6 +344,16 @@ public final class Incarnation<M> implements Environment {
   @Override
   public void writeBatch(RecordBatch batch, Runnable onDurable) {
     writer.writeBatch(batch, onDurable);
+  }
+
+  @Override
+  public long getBatchMemoryLimitBytes() {
+    return BATCH_MEMORY_LIMIT_BYTES;
+  }
+
+  @Override
+  public long getSpillLimitBytes() {
+    return batchLog.isDiskNearlyFull() ? 0 : SPILL_LIMIT_BYTES;
   }
 
   @Override

@@ -62,6 +62,7 @@ public final class BatchLog implements Closeable {
   private FileChannel channel;
   private long position;
   private CompletableFuture<Void> nextSegment;
+  private volatile boolean isDiskNearlyFull;
 
   private record Segment(Path file, BatchSet batches) {}
 
@@ -101,6 +102,18 @@ public final class BatchLog implements Closeable {
   /** Returns the damage that was found when the log was opened. */
   public List<Gap> listGaps() {
     return List.copyOf(gaps);
+  }
+
+  /**
+   * Returns whether less than 1 GB was free at the latest allocation or truncation. Thread-safe.
+   */
+  public boolean isDiskNearlyFull() {
+    return isDiskNearlyFull;
+  }
+
+  private boolean checkDiskNearlyFull() {
+    isDiskNearlyFull = directory.toFile().getUsableSpace() < MINIMUM_FREE_BYTES;
+    return isDiskNearlyFull;
   }
 
   /** Thread-safe. */
@@ -171,7 +184,7 @@ public final class BatchLog implements Closeable {
     }
     while (closedSegments.size() > RETAINED_SEGMENT_COUNT
         && trained.containsAll(closedSegments.getFirst().batches())
-        && directory.toFile().getUsableSpace() < MINIMUM_FREE_BYTES) {
+        && checkDiskNearlyFull()) {
       Path file = closedSegments.removeFirst().file();
       LOGGER.warn("The disk is nearly full; deleting {}, which an absent member lacks", file);
       Files.delete(file);
@@ -221,6 +234,7 @@ public final class BatchLog implements Closeable {
       }
     }
     DurableFiles.syncPath(directory);
+    checkDiskNearlyFull();
   }
 
   private Path getFile(long number) {

@@ -39,7 +39,10 @@ class BatchStoreTest {
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {Environment.class},
-            (_, _, arguments) -> {
+            (_, method, arguments) -> {
+              if (method.getName().equals("getBatchMemoryLimitBytes")) {
+                return 128L << 20;
+              }
               ((Runnable) arguments[1]).run();
               return null;
             });

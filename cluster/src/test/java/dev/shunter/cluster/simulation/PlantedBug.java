@@ -20,5 +20,7 @@ enum PlantedBug {
   /** A witness of a restart still votes in an election that began before it. */
   NO_ELECTION_TOKEN,
   /** A restarted process ignores the claims on its disk. */
-  FORGET_CLAIMS
+  FORGET_CLAIMS,
+  /** A spilled batch leaves the disk when it returns to memory, as in a queue file. */
+  DELETE_RELOADED_BATCHES
 }

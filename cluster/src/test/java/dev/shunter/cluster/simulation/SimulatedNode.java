@@ -448,6 +448,16 @@ final class SimulatedNode implements Environment {
   }
 
   @Override
+  public long getBatchMemoryLimitBytes() {
+    return simulation.batchMemoryLimitBytes;
+  }
+
+  @Override
+  public long getSpillLimitBytes() {
+    return simulation.spillLimitBytes;
+  }
+
+  @Override
   public void listStoredBatches(Consumer<BatchSet> callback) {
     scheduleDiskAccess(() -> callback.accept(BatchSet.collectRecords(disk.batches.values())));
   }
@@ -455,12 +465,17 @@ final class SimulatedNode implements Environment {
   @Override
   public void readBatches(BatchSet batches, Consumer<List<RecordBatch>> callback) {
     scheduleDiskAccess(
-        () ->
-            callback.accept(
-                disk.batches.values().stream()
-                    .filter(batch -> batches.contains(batch.id()))
-                    .limit(50)
-                    .toList()));
+        () -> {
+          List<RecordBatch> found =
+              disk.batches.values().stream()
+                  .filter(batch -> batches.contains(batch.id()))
+                  .limit(50)
+                  .toList();
+          if (simulation.bug == PlantedBug.DELETE_RELOADED_BATCHES) {
+            found.forEach(batch -> disk.batches.remove(batch.id()));
+          }
+          callback.accept(found);
+        });
   }
 
   @Override

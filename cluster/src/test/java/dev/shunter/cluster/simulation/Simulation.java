@@ -43,6 +43,9 @@ final class Simulation {
   /** Ratis does, since a pre-vote writes nothing. False keeps the schedules of recorded seeds. */
   boolean answersPreVotesOnHungDisks;
 
+  long batchMemoryLimitBytes = Long.MAX_VALUE;
+  long spillLimitBytes = Long.MAX_VALUE;
+
   private final BudgetChecker budget;
   private final List<Member> initialMembers = new ArrayList<>();
   private long loadEndNanos;

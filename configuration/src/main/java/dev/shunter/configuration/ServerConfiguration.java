@@ -51,6 +51,7 @@ public record ServerConfiguration(
   /** The {@code node} section. */
   public record Node(
       @Default("planner1") String name,
+      @Nullable String zone,
       @Default("shunter-data") Path dataDirectory,
       @Default("20s") Duration shutdownTimeout) {}
 

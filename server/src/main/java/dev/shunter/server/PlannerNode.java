@@ -45,6 +45,7 @@ import dev.shunter.pgwire.PgServer;
 import dev.shunter.pgwire.PgServerOptions;
 import dev.shunter.server.console.ConsoleServer;
 import dev.shunter.server.membership.MemberWarnings;
+import dev.shunter.server.membership.MemberZones;
 import dev.shunter.server.monitoring.AuditLog;
 import dev.shunter.server.monitoring.NodeMetrics;
 import dev.shunter.server.monitoring.WarningLog;
@@ -135,6 +136,7 @@ public final class PlannerNode implements AutoCloseable {
                 .toList();
     own(new WarningLog(warnings));
     MemberWarnings.serveWarnings(services.cluster(), warnings);
+    MemberZones.serveZone(services.cluster(), root.node().zone());
     if (root.cluster().tls() instanceof TlsFiles memberTls) {
       logMemberTlsProblem(memberTls);
       own(new PeriodicTask("member-certificate"))

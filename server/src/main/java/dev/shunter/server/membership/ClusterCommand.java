@@ -62,6 +62,7 @@ public final class ClusterCommand {
           printMembers(members);
           printRivalMembers(admin, members);
           printLostMembers(admin, members);
+          MemberZones.checkZones(admin, members).forEach(getOutput()::println);
           MemberWarnings.readWarnings(admin, members).forEach(getOutput()::println);
           long readyCount =
               members.stream()

@@ -30,7 +30,7 @@ class Reflection(unittest.TestCase):
     def test_loads_a_table_with_a_range(self) -> None:
         """USER75."""
         frame = pandas.read_sql_table("substitutes", self.engines[0], schema="sales")
-        self.assertEqual(list(frame["validity"]), ["[2024-01-01,2024-02-01)"])
+        self.assertEqual(list(frame["validity"]), ["{[2024-01-01,2024-02-01)}"])
 
 
 unittest.main()

@@ -10,7 +10,7 @@ CREATE DOMAIN sales.weight AS numeric(8, 3);
 CREATE TABLE sales.scalars (flag boolean, small smallint, medium integer, large bigint, single real, wide double precision,
   exact numeric, note text, label varchar, code bpchar, identifier name, letter "char", day date, clock time,
   local timestamp, instant timestamptz, span interval, token uuid, payload bytea, raw json, document jsonb, address inet,
-  network cidr, price money, object oid, priority sales.priority, stage sales.stage);
+  network cidr, period daterange, periods tstzrange[], price money, object oid, priority sales.priority, stage sales.stage);
 CREATE TABLE sales.arrays (flags boolean[], counts integer[], totals bigint[], notes text[], labels varchar(5)[],
   amounts numeric(6, 2)[], days date[], spans interval day[], documents jsonb[], priorities sales.priority[],
   stages sales.stage[], codes text[] COLLATE "C");
@@ -18,7 +18,7 @@ CREATE TABLE sales.modifiers (amount numeric(12, 2), whole numeric(7), hundreds 
   clock time(2), local timestamp(0), instant timestamptz(3), span interval(1), years interval year,
   months interval year to month, hours interval day to hour, seconds interval hour to second(3),
   bytewise text COLLATE "C", posix varchar(4) COLLATE "POSIX", unicode text COLLATE pg_c_utf8);
-CREATE TABLE sales.substitutes (validity daterange, validities daterange[], bits bit(3), weight sales.weight, item sales.item,
+CREATE TABLE sales.substitutes (validity datemultirange, validities datemultirange[], bits bit(3), weight sales.weight, item sales.item,
   email citext, german text COLLATE "de-x-icu", doubled integer GENERATED ALWAYS AS (weight * 2) STORED);
 CREATE TABLE sales.customers (customer_id integer GENERATED ALWAYS AS IDENTITY CONSTRAINT "Customer key" PRIMARY KEY,
   country char(2) NOT NULL DEFAULT 'DE', tax_number text, "Login" text UNIQUE NULLS NOT DISTINCT, card bigint,
@@ -38,5 +38,5 @@ COMMENT ON COLUMN sales.customers.country IS 'ISO 3166, größer';
 COMMENT ON COLUMN sales."Order lines".login IS 'The buyer';
 CREATE TABLE billing.invoices (invoice_id bigint PRIMARY KEY, stage billing.stage);
 INSERT INTO billing.invoices VALUES (1, 'open');
-INSERT INTO sales.substitutes (validity) VALUES ('[2024-01-01,2024-02-01)');
+INSERT INTO sales.substitutes (validity) VALUES ('{[2024-01-01,2024-02-01)}');
 CREATE VIEW billing.backend_view AS SELECT invoice_id FROM billing.invoices;

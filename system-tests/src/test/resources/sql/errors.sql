@@ -75,3 +75,5 @@ select (select count(hub_id) filter (where max(hub_id) > 1)) from routes.hubs;
 select 1 from routes.hubs a join routes.hubs b using (hub_id) as b;
 select sum(1) over (order by 2.5 range 'nan' preceding);
 select ('[1]'::jsonb)[0.5];
+select 'xg'::text::bit(8)::int;
+select 'xff'::text::bit(33)::int;

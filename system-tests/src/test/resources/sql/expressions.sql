@@ -55,3 +55,5 @@ select t::timestamptz from unnest(array['2013-08-09 10:00 MSK', '2008-08-09 10:0
 select interval '3 7:09' minute to second, interval '3 -7:09' minute to second, interval '3 7' day to hour, interval '1 year 5' month, interval 'P00030405T060708', interval 'P0003-04';
 select j['1'], j[0], j[-1], j['k'], j[0][0] from (values ('[4, [9]]'::jsonb), ('{"0": 3, "k": 2}'), ('17')) v(j);
 select row_to_json(c) ->> 'carrier_id', (c).x from sales.carriers c(x) where x = 3;
+select sum(('x' || md5(order_id::text))::bit(64)::bigint::decimal(38, 0)), max(('x' || substr(md5(order_id::text), 1, 5))::bit(32)::int) from sales.orders where order_id < 50;
+select 'xff'::text::bit(3)::int, '101'::text::bit(8)::bigint, 'B1'::text::bit(32)::int, ''::text::bit(4)::int, null::text::bit(4)::int, 'XfF'::bit(33)::bigint;

@@ -63,3 +63,7 @@ select count(*) from (values ('5'), ('06')) v(k) join sales.orders o on o.order_
 select h.hub_id, n.order_id from routes.hubs h left join lateral (select order_id from sales.orders where order_id < h.hub_id * 3 - 9 order by order_id desc limit 2) n on true where h.hub_id < 9;
 select hub_id, (select min(shipment_id) from warehouse.shipments where shipment_id > h.hub_id * 1000) from routes.hubs h where hub_id < 4;
 select to_char(occurred_at, 'YYYY Mon'), count(*) from events.carrier_events where md5(hub_id::text) < '4' and shipment_id < 500 group by 1;
+select h.region, count(l.*), count(*) from routes.hubs h left join routes.lanes l on l.from_hub_id = h.hub_id and l.lane_id % 7 = 0 group by 1;
+select count(i.*), count(o.*), count(*) from (select nullif(order_id % 3, 0) as n from sales.orders where order_id < 9) o full join (select null::int as n union all select 1 union all select 7) i using (n);
+select a.n, b, c from (values (1), (2), (3)) a(n) left join ((select null::int as m) b cross join (select nullif(1, 1) as k) c) on a.n = 2;
+select count(i) from lake.invoices i right join sales.orders o on i.order_id = o.order_id and i.invoice_id % 2 = 0 where o.order_id < 500;

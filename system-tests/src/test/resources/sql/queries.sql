@@ -74,3 +74,5 @@ select 1 a, 1 b, count(*) from routes.hubs group by rollup (a);
 select 1 a, 1 b, 1 + hub_id from routes.hubs group by hub_id, rollup (b);
 select 'x'::text, 'x'::text || 'y', grouping('x'::text) from routes.hubs group by rollup ('x'::text) order by 'x'::text nulls first;
 select 'all' as label, coalesce(hub_id::text, 'all') from routes.hubs group by rollup (label, hub_id);
+with recursive w(n) as (select 1 union all select n % 5 + 1 from w where not is_cycle and cardinality(path) < 4) cycle n set is_cycle using path select * from w;
+with recursive w(n) as (select 1 union all select x.* from w x where cardinality(x.position) < 3) search depth first by n set position select * from w;

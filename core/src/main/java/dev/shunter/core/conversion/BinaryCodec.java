@@ -147,6 +147,8 @@ public final class BinaryCodec {
           }
           case UUID -> new UUID(input.getLong(), input.getLong());
           case INET, CIDR -> NetworkAddress.read(type, input).format(type);
+          case INT4RANGE, INT8RANGE, NUMRANGE, DATERANGE, TSRANGE, TSTZRANGE ->
+              RangeCodec.formatValue(RangeCodec.readBinary(type, input));
           case BYTEA -> {
             byte[] bytes = new byte[input.remaining()];
             input.get(bytes);
@@ -266,6 +268,8 @@ public final class BinaryCodec {
       case List<?> elements -> writeComposite(type, elements, output);
       case String text when type.kind() == TypeKind.INET || type.kind() == TypeKind.CIDR ->
           NetworkAddress.parse(text).write(type, output);
+      case String text when type.kind().isRange() ->
+          RangeCodec.writeBinary(RangeCodec.parseValue(type, text), output);
       case String text when type.kind() == TypeKind.CHAR ->
           output.writeByte(text.isEmpty() ? 0 : text.charAt(0));
       default -> {

@@ -176,6 +176,11 @@ public final class Casts {
       return castComponents(
           (List<?>) TextCodec.parse(namedType, text, context.timeZone()), namedType, type, context);
     }
+    if (type.kind().isRange()) {
+      return RangeCodec.formatValue(
+          RangeCodec.parseText(
+              type, text, bound -> parseText(bound, type.getBoundType(), context)));
+    }
     if (TypeCategory.classify(type) == TypeCategory.DATETIME) {
       return DateTimeParser.parse(type, text, context.timeZone(), context::transactionTimestamp);
     }
@@ -189,7 +194,9 @@ public final class Casts {
 
   /** Tests whether {@code type}, or an element or field at any depth, is an OID alias type. */
   public static boolean containsObjectAlias(Type type) {
-    return isObjectAlias(type) || type.components().stream().anyMatch(Casts::containsObjectAlias);
+    return isObjectAlias(type)
+        || (!type.components().isEmpty()
+            && type.components().stream().anyMatch(Casts::containsObjectAlias));
   }
 
   private static List<@Nullable Object> castComponents(

@@ -10,10 +10,11 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The text form of arrays and records. */
+/** The text form of arrays, records and ranges. */
 final class CompositeText {
   private final String text;
   private final String description;
@@ -84,12 +85,28 @@ final class CompositeText {
     reader.skipWhitespace();
     for (Type fieldType : type.components()) {
       reader.expect(fields.isEmpty() ? '(' : ',');
-      String item = reader.readRecordField();
+      String item = reader.readField(",)");
       fields.add(item == null ? null : TextCodec.parse(fieldType, item, timeZone));
     }
     reader.expect(')');
     reader.expectEnd();
     return fields;
+  }
+
+  /** Returns the opening bracket, the two bounds and the closing bracket. */
+  static List<@Nullable String> splitRange(String text) {
+    CompositeText reader = new CompositeText(text, "range");
+    reader.skipWhitespace();
+    String opening = String.valueOf(reader.read());
+    String lower = reader.readField(",)]");
+    reader.expect(',');
+    String upper = reader.readField(",)]");
+    String closing = String.valueOf(reader.read());
+    reader.expectEnd();
+    if (!"[(".contains(opening) || closing.equals(",")) {
+      throw reader.createError();
+    }
+    return Arrays.asList(opening, lower, upper, closing);
   }
 
   private @Nullable String readArrayElement() {
@@ -124,11 +141,11 @@ final class CompositeText {
     return !hasEscape && value.equalsIgnoreCase("null") ? null : value;
   }
 
-  private @Nullable String readRecordField() {
+  private @Nullable String readField(String delimiters) {
     int start = position;
     StringBuilder item = new StringBuilder();
     boolean isQuoted = false;
-    while (isQuoted || (peek() != ',' && peek() != ')')) {
+    while (isQuoted || delimiters.indexOf(peek()) < 0) {
       if (!accept('"')) {
         accept('\\');
         item.append(read());

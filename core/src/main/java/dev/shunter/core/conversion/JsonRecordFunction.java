@@ -71,7 +71,8 @@ public record JsonRecordFunction(String name, List<String> columnNames, List<Typ
     return row;
   }
 
-  private static @Nullable Object convertValue(
+  /** A scalar is read by the input function of {@code type}, and a JSON null is NULL. */
+  public static @Nullable Object convertValue(
       @Nullable JsonValue value, Type type, EvaluationContext context) {
     if (value == null || value == JsonLiteral.NULL) {
       return null;

@@ -47,6 +47,10 @@ public final class TextCodec {
           case TEXT, VARCHAR, BPCHAR, CITEXT, OPAQUE, UNKNOWN -> text;
           case ENUM -> type.getLabels().get(type.getEnumeration().getIndex(text));
           case INET, CIDR -> NetworkAddress.parse(type, text).format(type);
+          case INT4RANGE, INT8RANGE, NUMRANGE, DATERANGE, TSRANGE, TSTZRANGE ->
+              RangeCodec.formatValue(
+                  RangeCodec.parseText(
+                      type, text, bound -> parse(type.getBoundType(), bound, timeZone)));
           case MONEY -> Money.parse(text);
           case NAME -> Texts.truncateName(text);
           case CHAR -> parseByte(text);
@@ -72,6 +76,7 @@ public final class TextCodec {
         writeLong(type, (Long) value, timeZone, output);
         yield output.toString();
       }
+      case TSTZRANGE -> RangeCodec.formatText(RangeCodec.parseValue(type, value), timeZone);
       case MONEY -> Money.format((Long) value);
       case INTERVAL -> DateTimeWriter.formatInterval((Interval) value);
       case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);

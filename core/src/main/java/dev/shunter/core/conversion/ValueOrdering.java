@@ -48,6 +48,8 @@ public final class ValueOrdering {
       case CITEXT -> Comparator.comparing(value -> normalizeKey(type, value), TEXT_ORDER);
       case ENUM -> Comparator.comparingInt(label -> type.getEnumeration().getIndex((String) label));
       case INET, CIDR -> Comparator.comparing(value -> NetworkAddress.parse((String) value));
+      case INT4RANGE, INT8RANGE, NUMRANGE, DATERANGE, TSRANGE, TSTZRANGE ->
+          Comparator.comparing(value -> RangeCodec.parseValue(type, value));
       case BPCHAR ->
           (left, right) ->
               Texts.compareText(
@@ -74,6 +76,7 @@ public final class ValueOrdering {
       case CITEXT -> type.getCaseMapping().toLowerCase((String) value);
       case INTERVAL -> Intervals.computeSpan((Interval) value);
       case BYTEA -> ByteBuffer.wrap((byte[]) value);
+      case NUMRANGE -> RangeCodec.parseValue(type, value).normalizeKey();
       case JSONB -> Jsonb.createKey((String) value);
       case ARRAY, RECORD -> {
         WorkMeter.chargeLoop(((List<?>) value).size());

@@ -48,6 +48,10 @@ public final class DateTimeParser {
 
   /** Parses {@code text}; {@code clock} supplies the instant for words such as {@code today}. */
   public static long parse(Type type, String text, ZoneId timeZone, LongSupplier clock) {
+    long isoValue = IsoDateTimes.parse(type.kind(), text, timeZone);
+    if (isoValue != IsoDateTimes.NO_MATCH) {
+      return isoValue;
+    }
     DateTimeParser parser = new DateTimeParser(new DateTimeInput(type, text), timeZone, clock);
     List<Token> tokens = DateTimeLexer.splitTokens(parser.input);
     if (parser.isTimeOnly && startsWithDate(tokens)) {

@@ -8,6 +8,8 @@ public class SqlException extends RuntimeException {
   private int position;
   private @Nullable String hint;
   private boolean isFromJoinKey;
+  private @Nullable String detail;
+  private @Nullable String context;
 
   public SqlException(SqlState state, String message) {
     this(state, message, null);
@@ -62,6 +64,26 @@ public class SqlException extends RuntimeException {
   /** Sets the one-based character position and returns this exception. */
   public SqlException withPosition(int position) {
     this.position = position;
+    return this;
+  }
+
+  public @Nullable String getDetail() {
+    return detail;
+  }
+
+  /** Sets the detail, which only the client receives, and returns this exception. */
+  public SqlException withDetail(String detail) {
+    this.detail = detail;
+    return this;
+  }
+
+  public @Nullable String getContext() {
+    return context;
+  }
+
+  /** Sets where the error arose, such as a line of COPY data, and returns this exception. */
+  public SqlException withContext(String context) {
+    this.context = context;
     return this;
   }
 

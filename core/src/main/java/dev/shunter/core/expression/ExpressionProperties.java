@@ -216,7 +216,7 @@ public final class ExpressionProperties {
       return false;
     }
     boolean parsesDateTime =
-        TypeCategory.classify(to) == TypeCategory.DATETIME
+        TypeCategory.classify(to.kind().isRange() ? to.getBoundType() : to) == TypeCategory.DATETIME
             && (TypeCategory.classify(from) == TypeCategory.STRING
                 || from.kind() == TypeKind.UNKNOWN);
     return parsesDateTime || hasContextDependentText(from) || hasContextDependentText(to);
@@ -224,6 +224,7 @@ public final class ExpressionProperties {
 
   private static boolean hasContextDependentText(Type type) {
     return type.kind() == TypeKind.TIMESTAMPTZ
+        || type.kind() == TypeKind.TSTZRANGE
         || Casts.isObjectAlias(type)
         || type.components().stream().anyMatch(ExpressionProperties::hasContextDependentText);
   }

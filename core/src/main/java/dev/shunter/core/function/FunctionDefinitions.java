@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Adds overloads to a registry that is being built.
  *
  * <p>A signature reads {@code "name alias(int4, text[]) bool"}, with catalog type names or the
- * pseudo-types any, anyelement, anynonarray, anyarray, anycompatible and anycompatiblearray. A last
- * parameter followed by {@code ...} is variadic. A set-returning function may name its columns:
- * {@code "json_each(json) key text, value json"}.
+ * pseudo-types any, anyelement, anynonarray, anyarray, anyrange, anycompatible and
+ * anycompatiblearray. A last parameter followed by {@code ...} is variadic. A set-returning
+ * function may name its columns: {@code "json_each(json) key text, value json"}.
  *
  * <p>A lambda takes the boxed arguments. If it has one more parameter than the signature, that
  * receives the {@link EvaluationContext} and the function is at least stable. It may return an

@@ -42,6 +42,7 @@ record Signature(
     ANYNONARRAY,
     ANYENUM,
     ANYARRAY,
+    ANYRANGE,
     /** The common type of all such slots. */
     ANYCOMPATIBLE,
     ANYCOMPATIBLEARRAY;
@@ -128,6 +129,11 @@ record Signature(
             case ANY, ANYELEMENT, ANYCOMPATIBLE -> true;
             // The source of an opaque type may define its own || operator.
             case ANYNONARRAY -> type.kind() != TypeKind.ARRAY && type.kind() != TypeKind.OPAQUE;
+            // A bound does not determine the type of a range.
+            case ANYRANGE ->
+                type.kind().isRange()
+                    || (type.kind() == TypeKind.UNKNOWN
+                        && argumentTypes.stream().anyMatch(each -> each.kind().isRange()));
             case ANYENUM -> type.kind() == TypeKind.ENUM;
             case ANYARRAY, ANYCOMPATIBLEARRAY ->
                 type.kind() == TypeKind.ARRAY || type.kind() == TypeKind.UNKNOWN;
@@ -157,8 +163,14 @@ record Signature(
           && polymorphism != Polymorphism.ANY
           && type.kind() != TypeKind.UNKNOWN) {
         elementTypes.add(
-            (polymorphism.isArray() ? type.getElementType() : type).withoutModifiers());
+            polymorphism == Polymorphism.ANYRANGE
+                ? type.getBoundType()
+                : (polymorphism.isArray() ? type.getElementType() : type).withoutModifiers());
       }
+    }
+    if (parameters.stream().anyMatch(slot -> slot.polymorphism() == Polymorphism.ANYRANGE)
+        && elementTypes.stream().anyMatch(type -> Types.findRangeType(type) == null)) {
+      return null;
     }
     if (!isCompatible) {
       return elementTypes.size() > 1
@@ -220,6 +232,9 @@ record Signature(
     if (elementType.kind() == TypeKind.UNKNOWN) {
       throw new SqlException(
           DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
+    }
+    if (slot.polymorphism() == Polymorphism.ANYRANGE) {
+      return requireNonNull(Types.findRangeType(elementType));
     }
     if (slot.polymorphism().isArray() && elementType.kind() == TypeKind.ARRAY) {
       throw SqlException.createUnsupported("a multidimensional array");

@@ -148,14 +148,17 @@ public record Type(
         : CaseMapping.SIMPLE;
   }
 
-  /** Tests whether this type, or an element or field at any depth, is of {@code searchedKind}. */
+  /**
+   * Tests whether this type, or an element, field or bound at any depth, is of {@code
+   * searchedKind}.
+   */
   public boolean containsKind(TypeKind searchedKind) {
     for (Type component : components) {
       if (component.containsKind(searchedKind)) {
         return true;
       }
     }
-    return kind == searchedKind;
+    return kind == searchedKind || kind.findBoundKind() == searchedKind;
   }
 
   /** Returns the name of a record's field, which is f1, f2 and so on if it is anonymous. */
@@ -179,6 +182,11 @@ public record Type(
 
   public Type getElementType() {
     return components.getFirst();
+  }
+
+  /** Returns the type of a range's bounds. */
+  public Type getBoundType() {
+    return of(Objects.requireNonNull(kind.findBoundKind()));
   }
 
   /** Returns the element type of an array, and any other type itself. */

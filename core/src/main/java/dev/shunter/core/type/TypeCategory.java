@@ -11,6 +11,7 @@ public enum TypeCategory {
   RECORD,
   ENUM,
   NETWORK,
+  RANGE,
   OTHER,
   INTERNAL,
   UNKNOWN;
@@ -34,6 +35,7 @@ public enum TypeCategory {
       case TEXT, VARCHAR, BPCHAR, NAME, CITEXT -> STRING;
       case ENUM -> ENUM;
       case INET, CIDR -> NETWORK;
+      case INT4RANGE, INT8RANGE, NUMRANGE, DATERANGE, TSRANGE, TSTZRANGE -> RANGE;
       case CHAR -> INTERNAL;
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DATETIME;
       case INTERVAL -> TIMESPAN;

@@ -1,5 +1,7 @@
 package dev.shunter.core.type;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The built-in types. Each constant documents the class of its boxed values, which is the only
  * representation that crosses a module boundary outside a vector. SQL NULL is Java null.
@@ -57,6 +59,18 @@ public enum TypeKind {
   INET("inet", "inet", 869, 1041, Storage.OBJECT),
   /** {@code String}: the text that PostgreSQL prints for the value. */
   CIDR("cidr", "cidr", 650, 651, Storage.OBJECT),
+  /** {@code String}: the text that PostgreSQL prints for the value. */
+  INT4RANGE("int4range", "int4range", 3904, 3905, Storage.OBJECT),
+  /** {@code String}: the text that PostgreSQL prints for the value. */
+  INT8RANGE("int8range", "int8range", 3926, 3927, Storage.OBJECT),
+  /** {@code String}: the text that PostgreSQL prints for the value. */
+  NUMRANGE("numrange", "numrange", 3906, 3907, Storage.OBJECT),
+  /** {@code String}: the text that PostgreSQL prints for the value. */
+  DATERANGE("daterange", "daterange", 3912, 3913, Storage.OBJECT),
+  /** {@code String}: the text that PostgreSQL prints for the value. */
+  TSRANGE("tsrange", "tsrange", 3908, 3909, Storage.OBJECT),
+  /** {@code String}: the text that PostgreSQL prints for the value in UTC. */
+  TSTZRANGE("tstzrange", "tstzrange", 3910, 3911, Storage.OBJECT),
   /** {@code Long}: cents. */
   MONEY("money", "money", 790, 791, Storage.LONG),
   /** {@code Long}. */
@@ -122,6 +136,23 @@ public enum TypeKind {
   /** Tests whether the kind alone, without an element type or a definition, is a type. */
   public boolean isCompleteType() {
     return this != ARRAY && this != ENUM && this != OPAQUE;
+  }
+
+  /** Returns the kind of a range's bounds, or null if this is no range. */
+  public @Nullable TypeKind findBoundKind() {
+    return switch (this) {
+      case INT4RANGE -> INTEGER;
+      case INT8RANGE -> BIGINT;
+      case NUMRANGE -> NUMERIC;
+      case DATERANGE -> DATE;
+      case TSRANGE -> TIMESTAMP;
+      case TSTZRANGE -> TIMESTAMPTZ;
+      default -> null;
+    };
+  }
+
+  public boolean isRange() {
+    return findBoundKind() != null;
   }
 
   public int getOid() {

@@ -171,6 +171,7 @@ public final class Types {
       case UNKNOWN -> -2;
       case NUMERIC, TEXT, VARCHAR, BPCHAR, BYTEA, JSON, JSONB, ARRAY, RECORD -> -1;
       case CITEXT, ENUM, OPAQUE, INET, CIDR -> -1;
+      case INT4RANGE, INT8RANGE, NUMRANGE, DATERANGE, TSRANGE, TSTZRANGE -> -1;
     };
   }
 
@@ -188,6 +189,16 @@ public final class Types {
       case TIME, TIMESTAMP, TIMESTAMPTZ -> name.replaceFirst(" ", "(" + type.precision() + ") ");
       default -> name + "(" + type.precision() + ")";
     };
+  }
+
+  /** Returns the type of the ranges of {@code boundType}, or null if it has none. */
+  public static @Nullable Type findRangeType(Type boundType) {
+    for (TypeKind kind : TypeKind.values()) {
+      if (kind.findBoundKind() == boundType.kind()) {
+        return Type.of(kind);
+      }
+    }
+    return null;
   }
 
   public static boolean isInteger(Type type) {
@@ -517,7 +528,7 @@ public final class Types {
     return switch (type.kind()) {
       case NUMERIC -> type.scale() == Type.UNCONSTRAINED;
       case BPCHAR -> type.precision() == Type.UNCONSTRAINED;
-      case REAL, DOUBLE, INTERVAL, CITEXT, OPAQUE, JSON, JSONB -> true;
+      case REAL, DOUBLE, INTERVAL, CITEXT, OPAQUE, JSON, JSONB, NUMRANGE -> true;
       default ->
           type.hasMixedFieldNames()
               || type.components().stream().anyMatch(Types::hasSeveralSpellings);

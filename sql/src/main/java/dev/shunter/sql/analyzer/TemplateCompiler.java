@@ -1,5 +1,6 @@
 package dev.shunter.sql.analyzer;
 
+import dev.shunter.sql.binder.MissingRowMarkerException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.core.catalog.RecordingCatalog;
@@ -45,16 +46,35 @@ final class TemplateCompiler {
       TemplateEnvironment environment,
       FunctionRegistry functions,
       Laziness laziness) {
+    try {
+      return compileTemplate(query, fingerprint, context, environment, functions, laziness, false);
+    } catch (MissingRowMarkerException _) {
+      return compileTemplate(query, fingerprint, context, environment, functions, laziness, true);
+    }
+  }
+
+  private static Compiled compileTemplate(
+      Query query,
+      Fingerprint fingerprint,
+      AnalysisContext context,
+      TemplateEnvironment environment,
+      FunctionRegistry functions,
+      Laziness laziness,
+      boolean hasRowMarkers) {
     ParameterTable parameters = new ParameterTable(fingerprint, context.parameterTypes());
     PlanFactory factory = new PlanFactory(functions, parameters, laziness);
     RecordingCatalog catalog = new RecordingCatalog(context.catalog());
     BindingContext binding =
         new BindingContext(context.withCatalog(catalog), factory, environment.hasViewBarriers());
+    if (hasRowMarkers) {
+      binding.enableRowMarkers();
+    }
     BoundQuery bound = new QueryBinder(binding).bindQuery(query);
     PlanNode boundPlan =
         CollationResolver.resolveCollations(
             SettingChanges.applyToPlan(
-                binding.defineStatementRelations(bound.projectOutputs(binding)), binding));
+                binding.defineStatementRelations(bound.projectOutputs(binding)), binding),
+            factory);
     boundPlan = binding.addColumnVerification(boundPlan);
     if (binding.getTables().stream()
         .anyMatch(table -> table.handle() instanceof Table.DerivedTypes)) {

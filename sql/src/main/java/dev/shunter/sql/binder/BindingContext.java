@@ -79,10 +79,31 @@ public final class BindingContext {
   private boolean hasSettingChange;
   private boolean hasCollations;
 
+  private final Set<Column> unexpandedColumns = new HashSet<>(0);
+  private boolean hasRowMarkers;
+
   public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
     this.hasViewBarriers = hasViewBarriers;
     this.analysis = analysis;
     this.factory = factory;
+  }
+
+  /** Gives each joined relation a {@link RangeVariable#rowMarker}, which few queries need. */
+  public void enableRowMarkers() {
+    hasRowMarkers = true;
+  }
+
+  boolean hasRowMarkers() {
+    return hasRowMarkers;
+  }
+
+  /** Keeps {@code columns} out of {@code *}, although a query can name them. */
+  void excludeFromStar(List<Column> columns) {
+    unexpandedColumns.addAll(columns);
+  }
+
+  boolean isInStar(Column column) {
+    return !unexpandedColumns.contains(column);
   }
 
   public List<Table> getTables() {

@@ -125,7 +125,8 @@ final class CallBinder {
   List<Expression> bindArguments(String name, FunctionCall call) {
     List<String> parameterNames = PARAMETER_NAMES.get(name);
     if (parameterNames == null || call.arguments().size() > parameterNames.size()) {
-      return terms.bindTerms(call.arguments());
+      return terms.bindTerms(
+          call.arguments().stream().map(term -> JsonPathArguments.removeCast(name, term)).toList());
     }
     List<Expression> arguments =
         new ArrayList<>(Collections.nCopies(parameterNames.size(), new Literal(0L, Type.INTEGER)));

@@ -1,5 +1,6 @@
 package dev.shunter.sql.binder;
 
+import com.ibm.icu.util.ULocale;
 import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -7,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The collation of a value, with the strength of its derivation. A record has the collation of its
@@ -100,7 +102,11 @@ record Collation(
     return ASCII_NAMES.contains(name);
   }
 
-  /** Tests whether only a backend knows this collation's order and case. */
+  @Nullable ULocale findIcuLocale() {
+    return isNondeterministic || !fields.isEmpty() ? null : IcuFunction.findLocale(name);
+  }
+
+  /** Tests whether this collation has an order and a case of its own, from ICU or a backend. */
   boolean isForeign() {
     return !isAscii() && !UNICODE_NAMES.contains(name);
   }

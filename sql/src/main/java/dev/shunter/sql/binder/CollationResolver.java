@@ -1,5 +1,6 @@
 package dev.shunter.sql.binder;
 
+import com.ibm.icu.util.ULocale;
 import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.error.SqlException;
@@ -21,6 +22,7 @@ import dev.shunter.core.type.TypeCategory;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.binder.Collation.Strength;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,10 +34,10 @@ import java.util.regex.Pattern;
 
 /**
  * Derives the collation of each text value of a bound plan, as PostgreSQL does. Under "C", case
- * functions and pattern matches become ASCII-only. Under a backend's own collation, they and every
- * ordering are refused; equality is bytewise under any deterministic collation. Text under a
- * nondeterministic one can only be selected, converted and concatenated. Conflicting collations get
- * PostgreSQL's errors.
+ * functions and pattern matches become ASCII-only. {@link IcuRewriter} implements ICU's. Under a
+ * backend's own collation, they and every ordering are refused; equality is bytewise under any
+ * deterministic collation. Text under a nondeterministic one can only be selected, converted and
+ * concatenated. Conflicting collations get PostgreSQL's errors.
  */
 public final class CollationResolver {
   private static final Pattern SEARCH_FUNCTION =
@@ -46,7 +48,7 @@ public final class CollationResolver {
   private static final Pattern EQUALITY_FREE_FUNCTION =
       Pattern.compile(
           "\\|\\||concat.*|.*length|cardinality|record_field|array_(subscript|slice)|unnest|pg_typeof|num_(non)?nulls|.*to_jsonb?|jsonb?_build_.*");
-  private static final Set<String> ORDERING_FUNCTIONS =
+  static final Set<String> ORDERING_FUNCTIONS =
       Set.of(
           "min",
           "max",
@@ -64,11 +66,15 @@ public final class CollationResolver {
   /** Whether a collation other than those of the types text and name has occurred. */
   private boolean hasOwnCollations;
 
-  private CollationResolver() {}
+  private final IcuRewriter icu;
+
+  private CollationResolver(PlanFactory factory) {
+    icu = new IcuRewriter(factory, this::getCollation);
+  }
 
   /** Returns {@code plan} without {@link CollationMarker}s, or raises 0A000, 42P21 or 42P22. */
-  public static PlanNode resolveCollations(PlanNode plan) {
-    return new CollationResolver().resolveNode(plan);
+  public static PlanNode resolveCollations(PlanNode plan, PlanFactory factory) {
+    return new CollationResolver(factory).resolveNode(plan);
   }
 
   static boolean isCollatable(Type type) {
@@ -86,7 +92,7 @@ public final class CollationResolver {
         PlanExpressions.mapOwn(
             Plans.mapChildren(bound, this::resolveNode), this::resolveExpression);
     resolveOperator(bound);
-    return node;
+    return hasOwnCollations ? icu.rewriteOperator(node) : node;
   }
 
   /** Derives the collations of the columns that {@code node} defines, and checks its orderings. */
@@ -260,7 +266,7 @@ public final class CollationResolver {
   }
 
   /** Returns the form of {@code value} for operands of {@code collation}, or raises 0A000. */
-  private static Expression applyCollation(Expression value, Collation collation) {
+  private Expression applyCollation(Expression value, Collation collation) {
     String operation =
         value instanceof Call call
             ? call.function().getName()
@@ -272,10 +278,16 @@ public final class CollationResolver {
       throw createRefusal(operation, collation);
     }
     if (isOrdering(value)) {
-      checkOrdering(collation);
+      checkOrdering(Expressions.getChildren(value).getFirst().type(), collation);
+      if (collation.findIcuLocale() instanceof ULocale locale) {
+        return IcuRewriter.rewriteOrdering(value, locale);
+      }
     }
     if (value instanceof Call call && usesCharacterClasses(call)) {
-      if (collation.isForeign()) {
+      if (collation.findIcuLocale() instanceof ULocale locale
+          && icu.rewriteCaseFunction(call, locale) instanceof Expression rewritten) {
+        return rewritten;
+      } else if (collation.isForeign()) {
         throw createRefusal(operation, collation);
       } else if (collation.isAscii()) {
         return new Call(new AsciiOnlyFunction(call.function()), call.arguments(), call.type());
@@ -349,7 +361,7 @@ public final class CollationResolver {
       if (collation.isIndeterminate()) {
         throw CollationConflict.createError(SqlState.INDETERMINATE_COLLATION, functionName);
       }
-      checkOrdering(collation);
+      checkOrdering(output.type(), collation);
     }
     collationsByColumn.put(output, deriveResultCollation(output.type(), values));
   }
@@ -398,7 +410,7 @@ public final class CollationResolver {
     for (SortKey key : keys) {
       Collation collation = getCollation(key.column());
       collation.requireDeterminate("ordering");
-      checkOrdering(collation);
+      checkOrdering(key.column().type(), collation);
     }
   }
 
@@ -412,8 +424,8 @@ public final class CollationResolver {
     }
   }
 
-  private static void checkOrdering(Collation collation) {
-    if (collation.isForeign()) {
+  private static void checkOrdering(Type type, Collation collation) {
+    if (collation.isForeign() && !IcuRewriter.canOrder(type, collation)) {
       throw createRefusal("ordering", collation);
     }
   }

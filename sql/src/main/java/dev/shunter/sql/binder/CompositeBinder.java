@@ -218,6 +218,15 @@ final class CompositeBinder {
 
   Expression bindSubscript(Term.Subscript subscript) {
     Expression operand = terms.bindTerm(subscript.operand());
+    if (operand.type().kind() == TypeKind.NAME
+        && terms
+            .context
+            .getParameters()
+            .pinLiterals(bindIndex(subscript.index()))
+            .equals(new Literal(0L, Type.INTEGER))) {
+      return PlanFactory.convertType(
+          PlanFactory.convertType(operand, Type.TEXT), Type.of(TypeKind.CHAR));
+    }
     if (operand.type().kind() == TypeKind.JSONB) {
       return bindJsonSubscript(operand, subscript.index());
     }

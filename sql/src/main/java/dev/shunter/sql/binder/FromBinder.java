@@ -16,6 +16,7 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Literal;
+import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Join;
@@ -130,12 +131,27 @@ final class FromBinder {
       }
       case FromItem.SampledTable table -> bindSample(table, preceding);
       case FromItem.JoinedTable join -> {
-        Source left = bindItem(join.left(), preceding);
-        Source right = bindItem(join.right(), preceding.combineWith(left, left.plan()));
+        Source left = addRowMarker(bindItem(join.left(), preceding));
+        Source right =
+            addRowMarker(bindItem(join.right(), preceding.combineWith(left, left.plan())));
         yield locateErrors(
             join.offset(), () -> new JoinBinder(context, outer, block).bindJoin(join, left, right));
       }
     };
+  }
+
+  private Source addRowMarker(Source source) {
+    if (!context.hasRowMarkers()
+        || source.variables().size() != 1
+        || source.variables().getFirst().rowMarker() != null
+        || source.variables().getFirst().isPadded()) {
+      return source;
+    }
+    Column marker = context.getFactory().createColumn("is_present", Type.BOOLEAN);
+    return new Source(
+        Nodes.addColumns(source.plan(), List.of(new Assignment(marker, Literal.TRUE))),
+        List.of(source.variables().getFirst().withRowMarker(marker)),
+        source.fields());
   }
 
   private Source bindSample(FromItem.SampledTable table, Source preceding) {

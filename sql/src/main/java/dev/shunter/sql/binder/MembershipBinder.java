@@ -125,6 +125,15 @@ final class MembershipBinder {
   }
 
   Expression bindArrayTest(Term.ArrayTest test) {
+    if (test.array() instanceof Term.Subquery(var kind, var query, _)
+        && kind == Term.SubqueryKind.ARRAY
+        && OperatorBinder.findComparison(test.symbol()) != null
+        && !(test.left() instanceof Term.RowConstructor)) {
+      return new SubqueryBinder(terms)
+          .bindElementTest(
+              new Term.SubqueryTest(
+                  test.symbol(), test.isAll(), test.left(), query, test.offset()));
+    }
     Expression value = terms.bindTerm(test.left());
     Expression array = terms.bindTerm(test.array());
     if (!Coercer.isUnknown(array) && array.type().kind() != TypeKind.ARRAY) {

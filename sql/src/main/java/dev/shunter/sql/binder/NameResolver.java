@@ -109,7 +109,8 @@ final class NameResolver {
     context.getFactory().recordImplicitColumns();
     new AbsentNames(context, scope)
         .recordExpansion(level, located == null ? null : located.variable());
-    return useFields(level, fields, offset);
+    return useFields(
+        level, fields.stream().filter(field -> context.isInStar(field.column())).toList(), offset);
   }
 
   /** Returns the row of a relation as a record, which is NULL where an outer join padded it. */
@@ -150,11 +151,7 @@ final class NameResolver {
         values.stream()
             .filter(value -> Predicates.isNeverNull(value, nonNull))
             .findFirst()
-            .orElseThrow(
-                () ->
-                    createUnsupported(
-                        offset,
-                        "a whole-row reference to an outer-joined relation without a NOT NULL column"));
+            .orElseThrow(MissingRowMarkerException::new);
     return Predicates.createGuarded(Predicates.createIsNotNull(witness), row);
   }
 

@@ -64,7 +64,7 @@ final class OperatorBinder {
       return createOperation(
           symbol, first, new Operand(new SubqueryBinder(terms).bindRowSubquery(subquery), true));
     }
-    return createOperation(symbol, first, bindOperand(right));
+    return createOperation(symbol, first, bindOperand(JsonPathArguments.removeCast(symbol, right)));
   }
 
   Expression createOperation(String symbol, Operand left, Operand right) {

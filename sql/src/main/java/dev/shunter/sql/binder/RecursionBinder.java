@@ -78,8 +78,14 @@ final class RecursionBinder {
     List<String> allNames = Nodes.concatenate(names, TraversalBinder.getAddedNames(table));
     List<Column> columns = setOperations.createColumns(allNames, allTypes);
     int relationId = context.getFactory().createRelationId();
+    CommonTableBinding working =
+        new CommonTableBinder(context).createBinding(relationId, columns, allNames, List.of());
     CommonTableBinding self =
-        new CommonTableBinder(context).createBinding(relationId, columns, names, List.of());
+        offset -> {
+          CommonTableBinding.Use use = working.createUse(offset);
+          context.excludeFromStar(use.plan().columns().subList(names.size(), allNames.size()));
+          return use;
+        };
     BoundQuery step =
         queries.bindQuery(union.operands().getLast(), scope.addCommonTable(table.name(), self));
     List<Reference> references = CommonTables.findReferences(step.input(), relationId);

@@ -25,6 +25,7 @@ import dev.shunter.sql.syntax.Query;
 import dev.shunter.sql.syntax.Term;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Binds subqueries in expressions to pending joins. */
 final class SubqueryBinder {
@@ -55,6 +56,15 @@ final class SubqueryBinder {
   }
 
   Expression bindTest(Term.SubqueryTest test) {
+    return bindTest(test, _ -> {});
+  }
+
+  /** Binds {@code x = ANY (ARRAY(query))} as {@code x = ANY (query)}, which becomes a join. */
+  Expression bindElementTest(Term.SubqueryTest test) {
+    return bindTest(test, type -> CompositeBinder.createArrayType(type.withoutModifiers()));
+  }
+
+  private Expression bindTest(Term.SubqueryTest test, Consumer<Type> columnValidator) {
     OperatorBinder operators = new OperatorBinder(terms);
     Operand written = operators.bindOperand(test.left());
     Operand left =
@@ -65,6 +75,7 @@ final class SubqueryBinder {
       throw createSyntaxError(
           test.offset(), "subquery has too " + (excess > 0 ? "many" : "few") + " columns");
     }
+    plan.columns().forEach(column -> columnValidator.accept(column.type()));
     Expression comparison =
         operators.createOperation(
             test.symbol(), left, new Operand(Nodes.createReferences(plan.columns()), left.isRow()));

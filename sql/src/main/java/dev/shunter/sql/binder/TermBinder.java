@@ -196,6 +196,13 @@ final class TermBinder {
 
   private Expression bindCast(Term.TypeCast cast) {
     Type type = coercer.resolveCatalogType(cast.type());
+    if (cast.operand() instanceof Term.TypeCast(var digits, var bits, _)
+        && bits.name().equals("bit")
+        && bits.modifiers().size() == 1
+        && !bits.isArray()
+        && (type.equals(Type.INTEGER) || type.equals(Type.BIGINT))) {
+      return bindBitString(digits, bits.modifiers().getFirst(), type);
+    }
     if (cast.operand() instanceof Term.ArrayConstructor array && type.kind() == TypeKind.ARRAY) {
       return new CompositeBinder(this).bindArray(array, type);
     }
@@ -203,6 +210,20 @@ final class TermBinder {
     return cast.type().intervalFields().isEmpty()
         ? coercer.castExplicitly(operand, type, cast.offset())
         : bindQualifiedInterval(operand, cast.type(), type);
+  }
+
+  /** Binds {@code text::bit(length)::type}, the only use of bit strings. */
+  private Expression bindBitString(Term digits, int length, Type type) {
+    Expression text = bindTerm(digits);
+    if (!Coercer.isUnknown(text) && text.type().kind() != TypeKind.TEXT) {
+      throw SqlException.createUnsupported("a cast from " + text.type() + " to bit");
+    }
+    return context
+        .getFactory()
+        .createCall(
+            type.equals(Type.INTEGER) ? "bits_to_int4" : "bits_to_int8",
+            coercer.castExplicitly(text, Type.TEXT, digits.offset()),
+            new Literal((long) length, Type.INTEGER));
   }
 
   /**
@@ -241,7 +262,14 @@ final class TermBinder {
           collation.offset(),
           "collations are not supported by type " + type);
     }
-    if (new Collation(collation.name(), Collation.Strength.EXPLICIT).isForeign()) {
+    if (new Collation(collation.name(), Collation.Strength.EXPLICIT).isForeign()
+        && IcuFunction.findLocale(collation.name()) == null) {
+      if (collation.name().endsWith("-x-icu")) {
+        throw createError(
+            SqlState.UNDEFINED_OBJECT,
+            collation.offset(),
+            "collation " + quote(collation.name()) + " for encoding \"UTF8\" does not exist");
+      }
       throw createUnsupported(collation.offset(), "collation " + quote(collation.name()));
     }
     context.recordCollation();

@@ -25,10 +25,10 @@ final class UnsupportedBuiltIns {
   private static final Set<String> TYPES =
       splitWords(
           """
-      aclitem bit box cid circle datemultirange daterange int2vector int4multirange int4range
-      int8multirange int8range jsonpath line lseg macaddr macaddr8 nummultirange numrange oidvector path
+      aclitem bit box cid circle datemultirange int2vector int4multirange
+      int8multirange jsonpath line lseg macaddr macaddr8 nummultirange oidvector path
       pg_lsn pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper
-      regoperator regprocedure regrole tid timetz tsmultirange tsquery tsrange tstzmultirange tstzrange
+      regoperator regprocedure regrole tid timetz tsmultirange tsquery tstzmultirange
       tsvector txid_snapshot varbit xid xid8 xml
       """);
   private static final Set<String> SYSTEM_COLUMNS = splitWords("cmax cmin ctid tableoid xmax xmin");

@@ -312,6 +312,37 @@ final class PostgresDatabaseTest {
     }
   }
 
+  /** PUB42. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"details ->> 'reference' | 'reference', 'a'", "left(code, 3) | 3, 'a'"})
+  void usesAnExpressionIndexUnderALinguisticCollation(String expression, String arguments)
+      throws SQLException {
+    server.executeIn(
+        "english",
+        """
+        DROP TABLE IF EXISTS parcels;
+        CREATE TABLE parcels (id int, code text, details jsonb);
+        CREATE INDEX parcels_expression ON parcels ((%s))
+        """
+            .formatted(expression));
+    try (ConnectorHarness harness =
+            server.createHarness(Map.of("database", "english")).discoverTables();
+        Connection english = server.openDatabase("english")) {
+      String text =
+          harness
+              .prepareQuery("SELECT id FROM parcels WHERE " + expression + " = 'a'")
+              .prepared()
+              .getNativeText();
+      Sql.executeStatement(english, "SET enable_seqscan = off; PREPARE search AS " + text);
+      assertThat(Queries.readRows(english, "EXPLAIN EXECUTE search(" + arguments + ")").toString())
+          .as(text)
+          .contains("parcels_expression");
+    }
+  }
+
   @Test
   void readsOrdinaryTypesAndMixedCaseNames() throws SQLException {
     server.executeStatement(

@@ -42,22 +42,23 @@ final class PostgresDefinitionTest {
         """
         CREATE EXTENSION citext;
         CREATE COLLATION folding (provider = icu, locale = 'und-u-ks-level1', deterministic = false);
+        CREATE COLLATION german (provider = icu, locale = 'de');
         CREATE TYPE priority AS ENUM ('low', 'medium', 'high');
-        CREATE TYPE period AS (level priority, days int4range);
+        CREATE TYPE period AS (level priority, days int4multirange);
         CREATE TYPE pair AS (name text, amount money);
         CREATE TABLE anchor (id int);
         CREATE TABLE words AS
-          SELECT w COLLATE "de-x-icu" AS german, w COLLATE "C" AS code, w::name COLLATE "C" AS label, w AS plain
+          SELECT w COLLATE german AS german, w COLLATE "C" AS code, w::name COLLATE "C" AS label, w AS plain
           FROM unnest(ARRAY['Äpfel', 'apfel', 'Zoë b']) w;
-        CREATE TYPE spelling AS (german text COLLATE "de-x-icu", code text COLLATE "C", label name, plain text);
+        CREATE TYPE spelling AS (german text COLLATE german, code text COLLATE "C", label name, plain text);
         CREATE TYPE entry AS (spelling spelling, folded text COLLATE folding);
         CREATE TABLE entries AS SELECT s, ARRAY[s] AS list, (s, 'Alpha')::entry AS entry
           FROM (SELECT (german, code, label, plain)::spelling AS s FROM words) w;
         CREATE TABLE typed (id int, level priority, email citext, address inet, amount money, code char(4),
-          token uuid, span int4range, folded text COLLATE folding, period period, pairs pair[]);
+          token uuid, span int4multirange, folded text COLLATE folding, period period, pairs pair[]);
         INSERT INTO typed VALUES
-          (1, 'high', 'Zürich', '10.0.0.1', 9, 'ab', md5('')::uuid, '[1,5)', 'Alpha', ('low', '[1,2)'), '{"(a,1)"}'),
-          (2, 'medium', 'b', '9.0.0.1/8', 1000, 'c', NULL, '[10,20)', 'b', ('high', NULL), '{}'),
+          (1, 'high', 'Zürich', '10.0.0.1', 9, 'ab', md5('')::uuid, '{[1,5)}', 'Alpha', ('low', '{[1,2)}'), '{"(a,1)"}'),
+          (2, 'medium', 'b', '9.0.0.1/8', 1000, 'c', NULL, '{[10,20)}', 'b', ('high', NULL), '{}'),
           (3, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, (NULL, NULL), NULL);
         INSERT INTO typed (id) VALUES (4)
         """);
@@ -105,7 +106,7 @@ final class PostgresDefinitionTest {
         "max(ARRAY[span])",
         "span || 'x'",
         "count(DISTINCT folded)",
-        "coalesce(span, '[1,1]')",
+        "coalesce(span, '{[1,1]}')",
         "to_json(span)"
       })
   void refusesOperationsOnOpaqueTypes(String expression) {
@@ -133,7 +134,7 @@ final class PostgresDefinitionTest {
   void refusesOrderAndCaseUnderABackendsCollation(String query) {
     try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
       assertThatThrownBy(() -> harness.readRows(query))
-          .hasMessageContaining("collation \"de-x-icu\"; add COLLATE");
+          .hasMessageContaining("collation \"public.german (de)\"; add COLLATE");
     }
   }
 

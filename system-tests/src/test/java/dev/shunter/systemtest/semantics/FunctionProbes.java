@@ -23,8 +23,12 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.core.vector.VectorBuilder;
+import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.PlanExpressions;
+import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.binder.CollationResolver;
+import dev.shunter.sql.lexer.Fingerprint;
+import dev.shunter.sql.parameter.ParameterTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -44,6 +48,8 @@ final class FunctionProbes {
   private static final FunctionRegistry REGISTRY = BuiltInFunctions.getRegistry();
   private static final List<Type> ELEMENT_TYPES =
       List.of(Type.INTEGER, Type.TEXT, Type.NUMERIC, Type.BOOLEAN, Type.TIMESTAMPTZ, Type.DOUBLE);
+  private static final List<Type> BOUND_TYPES =
+      List.of(Type.INTEGER, Type.BIGINT, Type.NUMERIC, Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ);
   private static final int TABLE_ROW_LIMIT = 20;
 
   /** Functions without a repeatable result, or without a counterpart that SQL can call. */
@@ -54,6 +60,15 @@ final class FunctionProbes {
           "transaction_timestamp",
           "statement_timestamp",
           "tablesample",
+          "@?",
+          "@@",
+          "jsonb_path_exists",
+          "jsonb_path_match",
+          "jsonb_path_query",
+          "jsonb_path_query_array",
+          "jsonb_path_query_first",
+          "bits_to_int4",
+          "bits_to_int8",
           "clock_timestamp",
           "gen_random_uuid",
           "uuidv4",
@@ -71,27 +86,31 @@ final class FunctionProbes {
         .filter(declaration -> !declaration.parameterTypeNames().contains("record"))
         .flatMap(
             declaration ->
-                ELEMENT_TYPES.stream()
-                    .flatMap(
-                        elementType -> {
-                          List<Type> types =
-                              declaration.parameterTypeNames().stream()
-                                  .map(name -> bindType(name, elementType))
-                                  .toList();
-                          Stream<List<Type>> variants = Stream.of(types);
-                          if (declaration.isVariadic()) {
-                            Type repeatedType =
-                                declaration.parameterTypeNames().getLast().equals("any")
-                                    ? Type.TEXT
-                                    : types.getLast();
-                            variants =
-                                Stream.of(
-                                    types,
-                                    Stream.concat(types.stream(), Stream.of(repeatedType))
-                                        .toList());
-                          }
-                          return variants.map(variant -> Map.entry(declaration.name(), variant));
-                        }))
+                (declaration.parameterTypeNames().contains("anyrange")
+                        ? BOUND_TYPES
+                        : ELEMENT_TYPES)
+                    .stream()
+                        .flatMap(
+                            elementType -> {
+                              List<Type> types =
+                                  declaration.parameterTypeNames().stream()
+                                      .map(name -> bindType(name, elementType))
+                                      .toList();
+                              Stream<List<Type>> variants = Stream.of(types);
+                              if (declaration.isVariadic()) {
+                                Type repeatedType =
+                                    declaration.parameterTypeNames().getLast().equals("any")
+                                        ? Type.TEXT
+                                        : types.getLast();
+                                variants =
+                                    Stream.of(
+                                        types,
+                                        Stream.concat(types.stream(), Stream.of(repeatedType))
+                                            .toList());
+                              }
+                              return variants.map(
+                                  variant -> Map.entry(declaration.name(), variant));
+                            }))
         .distinct();
   }
 
@@ -105,6 +124,9 @@ final class FunctionProbes {
   }
 
   private static Type bindType(String name, Type elementType) {
+    if (name.equals("anyrange")) {
+      return Types.findRangeType(elementType);
+    }
     if (name.startsWith("any")) {
       return name.equals("anyarray") || name.equals("anycompatiblearray")
           ? Type.createArray(elementType)
@@ -230,7 +252,10 @@ final class FunctionProbes {
         new PlanNode.Values(
             List.of(new Column(0, "result", resolved.resultType())),
             List.of(List.of(new Call(resolved.function(), operands, resolved.resultType()))));
-    return ((Call) PlanExpressions.getOwn(CollationResolver.resolveCollations(plan)).getFirst())
+    ParameterTable parameters = new ParameterTable(new Fingerprint("", List.of(), 0), List.of());
+    PlanFactory factory = new PlanFactory(REGISTRY, parameters, Laziness.NONE);
+    return ((Call)
+            PlanExpressions.getOwn(CollationResolver.resolveCollations(plan, factory)).getFirst())
         .function();
   }
 

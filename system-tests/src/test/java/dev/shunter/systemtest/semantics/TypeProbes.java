@@ -54,6 +54,12 @@ final class TypeProbes {
               "inet",
               "cidr",
               "money",
+              "int4range",
+              "int8range",
+              "numrange",
+              "daterange",
+              "tsrange",
+              "tstzrange",
               "_int4",
               "_text",
               "_numeric")
@@ -153,6 +159,7 @@ final class TypeProbes {
     return switch (type.kind()) {
       case ARRAY -> "array_send";
       case MONEY -> "cash_send";
+      case INT4RANGE, INT8RANGE, NUMRANGE, DATERANGE, TSRANGE, TSTZRANGE -> "range_send";
       case INET, CIDR, NUMERIC, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, UUID, JSON, JSONB ->
           type.kind().getCatalogName() + "_send";
       default -> type.kind().getCatalogName() + "send";

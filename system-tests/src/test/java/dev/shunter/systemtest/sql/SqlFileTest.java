@@ -34,7 +34,8 @@ class SqlFileTest {
           "queries",
           "fingerprints",
           "errors",
-          "rewrites");
+          "rewrites",
+          "ranges");
 
   @Test
   void equalsPostgresOnStandinsUnderEveryPolicy() {

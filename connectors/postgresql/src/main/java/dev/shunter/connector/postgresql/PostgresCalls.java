@@ -10,6 +10,7 @@ import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -26,6 +27,27 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
 
   /** The flags of a regular expression that ignore case or white space. */
   private static final Pattern LOCALIZED_FLAGS = Pattern.compile("[ix]");
+
+  /** The functions whose result is the same under every deterministic collation. */
+  private static final Set<String> COLLATION_INDEPENDENT_FUNCTIONS =
+      Set.of(
+          "->",
+          "->>",
+          "#>",
+          "#>>",
+          "||",
+          "btrim",
+          "ltrim",
+          "rtrim",
+          "left",
+          "right",
+          "substr",
+          "substring",
+          "split_part",
+          "replace",
+          "reverse",
+          "md5",
+          "length");
 
   private static final int GARAY_LETTER_COUNT = 22;
 
@@ -71,13 +93,26 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
           arguments.getFirst(),
           arguments.getLast());
     }
+    if (arguments.stream().anyMatch(argument -> argument.getKind().isRange())
+        && !PostgresValues.isCollatable(type)) {
+      return values.createValue(formatRangeCall(name, arguments), type);
+    }
     boolean isCitextMatch =
         name.startsWith("~~") && arguments.getFirst().getKind() == TypeKind.CITEXT;
     if (!isCitextMatch
         && !PostgresFunctions.CHARACTER_CLASS_FUNCTIONS.contains(name)
         && !isRegexSubstring(name, arguments)) {
+      // An index on an expression matches only the same expression, without COLLATE.
+      boolean isStored =
+          COLLATION_INDEPENDENT_FUNCTIONS.contains(name)
+              && arguments.stream().allMatch(PostgresValues::hasDefaultCollation);
       return values.createValue(
-          formatCall(name, arguments.stream().map(SqlExpression::text).toList()), type);
+          formatCall(
+              name,
+              arguments.stream()
+                  .map(isStored ? SqlExpression::getStoredText : SqlExpression::text)
+                  .toList()),
+          type);
     }
     String textName = isCitextMatch ? "~~*" : name;
     String text =
@@ -86,6 +121,20 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
             : formatUnderUnicode(textName, arguments);
     return values.createValue(
         PostgresValues.isCollatable(type) ? values.collateBytewise(text) : text, type);
+  }
+
+  /**
+   * The functions lower and upper of a range do not depend on a collation. Since version 17, the
+   * planner replaces a containment in an empty or unbounded constant by a constant, even for a NULL
+   * element. The added terms restore NULL, and do not keep a filter from using an index.
+   */
+  private static String formatRangeCall(String name, List<SqlExpression> arguments) {
+    String call = formatCall(name, arguments.stream().map(SqlExpression::text).toList());
+    SqlExpression element = name.equals("<@") ? arguments.getFirst() : arguments.getLast();
+    return (name.equals("<@") || name.equals("@>")) && !element.getKind().isRange()
+        ? "((%1$s AND ((%2$s) IS NOT NULL OR NULL)) OR ((%2$s) IS NULL AND NULL))"
+            .formatted(call, element.text())
+        : call;
   }
 
   /** The stored column has its own collation, which takes precedence over the constant's. */
@@ -142,12 +191,8 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
     List<String> operands = new ArrayList<>(collateAll(arguments, PostgresValues::collateAsAscii));
     if (name.equals("~~*")) {
       requireSupport(arguments.getFirst().getKind() != TypeKind.BPCHAR, "ILIKE on padded text");
-      requirements.requireConstant(
-          arguments.getLast(),
-          pattern -> pattern.chars().allMatch(unit -> unit < 0x80),
-          "an ILIKE pattern that is not ASCII");
-      // Only the Kelvin sign and the dotted capital I have an ASCII lower-case form.
-      operands.set(0, "pg_catalog.translate(" + operands.getFirst() + ", E'\\u212A\\u0130', 'ki')");
+      requireAscii(arguments.getLast());
+      operands.set(0, mapToAscii("lower", operands.getFirst()));
     } else {
       int argumentCountWithoutFlags = name.equals("regexp_replace") ? 3 : 2;
       boolean hasFlags =
@@ -167,6 +212,32 @@ record PostgresCalls(PostgresValues values, StatementRequirements requirements) 
           "a regular expression with a character class");
     }
     return formatCall(name, operands);
+  }
+
+  /** Translates {@code function(text) operator constant}, where the function is lower or upper. */
+  SqlExpression compareFoldedText(
+      String function, SqlExpression text, String operator, SqlExpression constant) {
+    requireAscii(constant);
+    List<String> operands = collateAll(List.of(text, constant), PostgresValues::collateAsAscii);
+    String folded = formatCall(function, List.of(mapToAscii(function, operands.getFirst())));
+    return SqlExpression.createPredicate(formatCall(operator, List.of(folded, operands.getLast())));
+  }
+
+  private void requireAscii(SqlExpression constant) {
+    requirements.requireConstant(
+        constant,
+        text -> text.chars().allMatch(unit -> unit < 0x80),
+        "a case-insensitive comparison with text that is not ASCII");
+  }
+
+  /**
+   * Replaces the only other letters that {@code function} maps to ASCII: the Kelvin sign and the
+   * dotted capital I for lower, and the long s and the dotless i for upper.
+   */
+  private static String mapToAscii(String function, String text) {
+    return function.equals("lower")
+        ? "pg_catalog.translate(" + text + ", E'\\u212A\\u0130', 'ki')"
+        : "pg_catalog.translate(" + text + ", E'\\u017F\\u0131', 'SI')";
   }
 
   private static boolean isRegexSubstring(String name, List<SqlExpression> arguments) {

@@ -25,6 +25,8 @@ final class PostgresFunctions {
           json_array_length jsonb_array_length json_typeof jsonb_typeof json_extract_path
           jsonb_extract_path json_extract_path_text jsonb_extract_path_text
           host masklen family network broadcast hostmask netmask set_masklen
+          int4range int8range numrange daterange tsrange tstzrange isempty lower_inc lower_inf
+          upper_inc upper_inf range_merge
           """);
 
   /**

@@ -87,6 +87,11 @@ record PostgresValues(DatabaseProfile profile) {
         || rightCollation.equals(DEFAULT_COLLATION);
   }
 
+  /** Tests whether the stored form of {@code value} has the database's collation, or none. */
+  static boolean hasDefaultCollation(SqlExpression value) {
+    return value.stored() == null || value.stored().storageType().equals(DEFAULT_COLLATION);
+  }
+
   static boolean isCollatable(Type type) {
     return switch (type.kind()) {
       case TEXT, VARCHAR, BPCHAR, NAME, CITEXT, OPAQUE, UNKNOWN -> true;

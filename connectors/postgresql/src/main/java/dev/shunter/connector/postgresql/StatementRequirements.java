@@ -96,7 +96,8 @@ final class StatementRequirements {
       case INTERVAL -> requireSetting("IntervalStyle");
       case REAL, DOUBLE -> requireSetting("extra_float_digits");
       case BYTEA -> requireSetting("bytea_output");
-      case MONEY -> throw new UnsupportedPushdownException("the text form of money");
+      case MONEY, INT4RANGE, INT8RANGE, NUMRANGE, DATERANGE, TSRANGE, TSTZRANGE ->
+          throw new UnsupportedPushdownException("the text form of " + type);
       case ARRAY -> requireTextForm(type.getElementType());
       default -> {}
     }

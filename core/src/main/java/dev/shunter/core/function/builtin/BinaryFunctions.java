@@ -40,6 +40,7 @@ final class BinaryFunctions {
       total.define(
           "sha" + size + "(bytea) bytea", (byte[] bytes) -> computeDigest("SHA-" + size, bytes));
     }
+    BitStrings.defineAll(fallible);
     Map.of("to_hex", 16, "to_oct", 8, "to_bin", 2)
         .forEach(
             (name, radix) -> {

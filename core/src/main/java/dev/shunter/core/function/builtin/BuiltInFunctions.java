@@ -33,6 +33,7 @@ public final class BuiltInFunctions {
     SeriesFunctions.defineAll(definitions);
     CitextFunctions.defineAll(definitions);
     NetworkFunctions.defineAll(definitions);
+    RangeFunctions.defineAll(definitions);
     MoneyOperators.defineAll(definitions);
     BasicAggregates.defineAll(definitions);
     ReducingAggregates.defineAll(definitions);

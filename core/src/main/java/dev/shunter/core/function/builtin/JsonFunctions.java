@@ -35,6 +35,7 @@ final class JsonFunctions {
       defineExpansions(fallible, type);
       defineConstructors(fallible, type);
     }
+    JsonPathFunctions.defineAll(fallible);
     FunctionDefinitions stable = total.withVolatility(Volatility.STABLE);
     for (String signature : List.of("row_to_json(record) json", "array_to_json(anyarray) json")) {
       stable.defineTyped(

@@ -37,3 +37,10 @@ First run through a client, with execution, over two PostgreSQL databases on a b
 | 100-way clique | 489 ms; 1.2 s as a new process's first query | 52 ms |
 | 1,500 unions of a join | 905 ms | 52 ms |
 | 150,000 disjuncts (2 MB) | 7.5 s | 643 ms; the lexer does not check |
+
+## Long disjunctions
+
+Adjacent equalities of one column now become one array parameter before the rewrites. Analyzing 150,000 disjuncts went from 6.1 to 8.5 s to 2.7 to 6.5 s
+on an overloaded machine. Normalization is 5% of what remains, and binding 55%.
+
+Folding the tokens into an `IN` list would skip the binding, and share one template among all lengths. It was rejected on paper, because `IN` compares a `real` column in another type.

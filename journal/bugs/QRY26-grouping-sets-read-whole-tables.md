@@ -8,7 +8,7 @@
 
 **Fix.** The other connectors declare their stored tables too. A backend's view may be volatile, so it is read once;
 `CommonFilters` moves the conditions that all references have into that read. Bind keys do not reach a view below a domain join,
-or a sample in a correlated look-up, which costs time only.
+which costs time only. `SampleInliner` inlines a sample that the decorrelated plan reads once, so keys reach it.
 
 **Test.** `LayoutTest.declaresItsScansRepeatable` and `QueryLoweringTest.filtersAViewBelowGroupingSetsInItsBackend`;
-`filtersASampleOfACorrelatedSubqueryInItsBackend` is expected to fail.
+`filtersASampleOfACorrelatedSubqueryInItsBackend` for the sample.

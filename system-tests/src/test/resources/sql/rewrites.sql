@@ -45,3 +45,42 @@ select count(*) from sales.orders where extract(year from ordered_at) > 99999 or
 select count(*) from warehouse.shipments where extract(year from ship_date) = null or extract(year from ship_date) >= '-Infinity';
 select count(*) from sales.orders where extract(year from promised_date)::int between 2025 and 9999 and extract(epoch from ordered_at)::bigint < 1767225600000;
 select count(*) from sales.orders where to_char(ordered_at, 'YYYY-Mm-DD') = '2026-Mm-01';
+-- NOT IN over nullable columns
+select count(*) from routes.hubs h where h.hub_id not in (select hub_id from events.carrier_events where event_id < 300);
+select count(*) from routes.hubs h where h.hub_id not in (select hub_id from events.carrier_events where event_id < 300 and hub_id > 0) and h.kind <> 'port';
+select count(*) from events.carrier_events where event_id < 900 and hub_id not in (select origin_hub_id from sales.orders where order_id < 500);
+select count(*) from events.carrier_events where event_id < 900 and delay_minutes not in (select priority from sales.orders where order_id < 0);
+select count(*) from sales.orders where order_id < 900 and promised_date not in (select delivered_at::date from warehouse.shipments where shipment_id < 40 and is_late);
+select count(*) from sales.orders where order_id < 900 and promised_date + 1 not in (select max(delivered_at)::date from warehouse.shipments group by order_id);
+-- Inequalities with any or all rows of a subquery
+select order_id, promised_date >= all (select delivered_at::date from warehouse.shipments where shipment_id < 30), promised_date < any (select delivered_at from warehouse.shipments) from sales.orders where order_id < 200;
+select event_id, delay_minutes > all (select priority from sales.orders where order_id < 0), delay_minutes <= any (select nullif(priority, priority) from sales.orders) from events.carrier_events where event_id < 100;
+select count(*) from sales.orders where total_amount > all (select revenue from warehouse.shipments where is_late);
+select count(*) from sales.orders o where exists (select from warehouse.shipments s where s.delivered_at < o.ordered_at - interval '30 days');
+select count(*) from sales.customers c where not exists (select from routes.hubs h where c.name <= h.city and h.hub_id < 20);
+select count(*) from sales.customers c where not exists (select from routes.hubs h where c.name <= h.city and h.hub_id < 0);
+select count(*) from routes.lanes where distance_km >= all (select distance_km from warehouse.shipments where carrier_id = 3);
+-- The array of a subquery
+select count(*) from warehouse.shipments where order_id = any (array(select order_id from sales.orders where priority = 1 order by ordered_at limit 50));
+select hub_id, hub_id <> all (array(select hub_id from events.carrier_events where event_id < 50)), null::int = any (array(select 1 where false)), 'port' = any (array(select kind)) from routes.hubs where hub_id < 50;
+-- The first ranks of a join
+select * from (select s.shipment_id, rank() over (order by s.ship_date desc, o.priority) as position from warehouse.shipments s join sales.orders o using (order_id)) ranked where position <= 7;
+select count(*), max(position), max(number) from (select rank() over w as position, row_number() over w as number from warehouse.shipments s join sales.orders o using (order_id) window w as (order by s.ship_date)) ranked where number < 40;
+select count(*) from (select rank() over (order by s.is_late desc) as position from warehouse.shipments s left join sales.orders o using (order_id)) ranked where position = 1;
+-- Conditions as indicators; the texts share their fingerprints
+select count(*) from sales.orders where case when promised_date >= '2026-03-01' and priority < 3 then 1 else 0 end = 1;
+select count(*) from sales.orders where case when promised_date >= '2026-03-01' and priority < 3 then 1 else 0 end = 0;
+select count(*) from sales.orders where case when promised_date >= '2026-03-01' and priority < 3 then 1 else 1 end = 1;
+select count(*) from sales.orders o join warehouse.shipments s using (order_id) where case when s.is_late and o.priority = 1 then 5 end > 2;
+-- A divisor that is zero only in rows that the join removes
+select k.mode, sum(s.revenue / (s.carrier_id - 1)) from warehouse.shipments s join sales.carriers k using (carrier_id) where k.name <> (select name from sales.carriers where carrier_id = 1) group by 1;
+select k.mode, sum(s.revenue / (s.carrier_id - 1)) from warehouse.shipments s join sales.carriers k using (carrier_id) group by 1;
+select o.order_id from sales.orders o join routes.hubs h on h.hub_id = o.priority where h.code <> (select code from routes.hubs where hub_id = 1) order by o.total_amount / (o.priority - 1) desc, 1 limit 5;
+select h.kind, avg(o.total_amount / (o.priority - 1)) from sales.orders o join routes.hubs h on h.hub_id = o.priority where h.code <> (select code from routes.hubs where hub_id = 1) group by 1;
+-- Times of day in formats
+select to_char(delivered_at, 'Dy HH24'), count(*) from warehouse.shipments group by 1;
+select to_char(occurred_at, 'HH12:MI AM'), count(*) from events.carrier_events group by 1;
+select to_char(delivered_at, 'MI:SS'), count(*) from warehouse.shipments group by 1;
+-- The domain of a correlated subquery
+select e.event_id, (select count(*) from sales.carriers k where k.carrier_id < e.carrier_id + e.hub_id) from events.carrier_events e where e.delay_minutes > 200;
+select s.shipment_id, (select max(k.name) from sales.carriers k where k.carrier_id > s.lane_id or k.carrier_id = s.carrier_id) from warehouse.shipments s left join sales.orders o on o.order_id = s.order_id and o.priority = 1 where s.cost > 2500;

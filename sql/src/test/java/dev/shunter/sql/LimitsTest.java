@@ -164,7 +164,7 @@ class LimitsTest {
   void boundsMemoryOfRewrites() {
     String union = String.join(" union all ", Collections.nCopies(1_000, "select id from orders"));
     String text =
-        "select id from (" + union + ") u where " + join(20_000, " or ", index -> "id = " + index);
+        "select id from (" + union + ") u where " + join(20_000, " or ", index -> "id > " + index);
     assertThat(database.catchError(text).getState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 

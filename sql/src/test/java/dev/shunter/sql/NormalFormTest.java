@@ -37,6 +37,9 @@ class NormalFormTest {
       factors a disjunction and derives filters from it
       select 1 from orders o, customers c where (c.id = customer and name = 'a' and due is null) or (customer = c.id and name = 'b')
       Project(INNER(orders[customer, due], Filter[(name = $) OR (name = $)](customers[id, name])))
+      combines adjacent equalities of one column
+      select 1 from orders where id = 1 or id = 2 or id = 3 or quantity = 4 or note = 'a' or note = 'b'
+      Project(Filter[(id = ANY ($)) OR (quantity = $) OR (note = ANY ($))](orders[id, quantity, note]))
       keeps a conjunct that can fail above the joins
       select 1 from (select * from orders where 10 / quantity > 1 and quantity / 2 > 1) o join customers c on c.id = customer
       Project(Filter[($ / quantity) > $](INNER(Filter[(quantity / 2) > $](orders[customer, quantity]), customers[id])))

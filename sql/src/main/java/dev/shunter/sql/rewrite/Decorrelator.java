@@ -50,18 +50,27 @@ final class Decorrelator {
   private final PlanFactory factory;
 
   private final boolean keepsIndexSearches;
-
-  private Decorrelator(PlanFactory factory, boolean keepsIndexSearches) {
-    this.factory = factory;
-    this.keepsIndexSearches = keepsIndexSearches;
-  }
+  private final boolean sharesDomains;
+  private boolean hasCopiedScan;
 
   /**
-   * With {@code keepsIndexSearches}, the joins that {@link #hasIndexSearch} finds are evaluated per
-   * row.
+   * @param formNumber with {@link PlanForms#PER_ROW}, the joins that {@link #hasIndexSearch} finds
+   *     are evaluated per row
    */
-  static PlanNode decorrelate(PlanNode plan, PlanFactory factory, boolean keepsIndexSearches) {
-    return new Decorrelator(factory, keepsIndexSearches).rewriteNode(plan);
+  Decorrelator(PlanFactory factory, int formNumber) {
+    this.factory = factory;
+    keepsIndexSearches = (formNumber & PlanForms.PER_ROW) != 0;
+    sharesDomains = (formNumber & PlanForms.SHARED_DOMAINS) != 0;
+  }
+
+  /** Tests whether {@link #decorrelate} made a domain join read a table again. */
+  boolean hasCopiedScan() {
+    return hasCopiedScan;
+  }
+
+  private boolean allowCopy(PlanNode source) {
+    Plans.visitAll(source, node -> hasCopiedScan |= !sharesDomains && node instanceof Scan);
+    return !sharesDomains;
   }
 
   /**
@@ -94,8 +103,8 @@ final class Decorrelator {
     };
   }
 
-  private PlanNode rewriteNode(PlanNode plan) {
-    PlanNode node = Plans.mapChildren(plan, this::rewriteNode);
+  PlanNode decorrelate(PlanNode plan) {
+    PlanNode node = Plans.mapChildren(plan, this::decorrelate);
     return node instanceof Join join
         ? Plans.selectColumns(rewriteJoin(join), join.columns())
         : node;
@@ -116,7 +125,7 @@ final class Decorrelator {
       result = new CorrelationPuller(correlation, factory).rewriteJoin(join);
     }
     if (result == null) {
-      result = DomainJoin.rewriteJoin(join, correlation, factory);
+      result = DomainJoin.rewriteJoin(join, correlation, factory, this::allowCopy);
     }
     if (result != null) {
       return result;

@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +65,14 @@ final class DomainJoin {
     this.factory = factory;
   }
 
-  /** Returns a plan with at least the columns of {@code join}, or null if this method fails. */
-  static @Nullable PlanNode rewriteJoin(Join join, List<Column> correlation, PlanFactory factory) {
+  /**
+   * Returns a plan with at least the columns of {@code join}, or null if this method fails.
+   *
+   * @param mayCopy decides whether the domain comes from a second evaluation of a repeatable input,
+   *     which a backend can join, instead of from the shared left input
+   */
+  static @Nullable PlanNode rewriteJoin(
+      Join join, List<Column> correlation, PlanFactory factory, Predicate<PlanNode> mayCopy) {
     // Neither equality nor a record's text tells rows with different field names apart.
     if (!correlation.stream().allMatch(column -> Types.isOrderable(column.type()))
         || correlation.stream().anyMatch(column -> column.type().containsMixedFieldNames())
@@ -90,12 +97,16 @@ final class DomainJoin {
         Nodes.concatenate(correlation, spellings.stream().map(Assignment::column).toList());
     PlanNode left = Nodes.addColumns(join.left(), spellings);
     return joinDomain(
-        new Join(join.kind(), left, join.right(), join.condition(), join.mark()), keys, factory);
+        new Join(join.kind(), left, join.right(), join.condition(), join.mark()),
+        keys,
+        factory,
+        mayCopy);
   }
 
-  private static PlanNode joinDomain(Join join, List<Column> correlation, PlanFactory factory) {
+  private static PlanNode joinDomain(
+      Join join, List<Column> correlation, PlanFactory factory, Predicate<PlanNode> mayCopy) {
     PlanNode source = findDomainSource(join.left(), correlation);
-    if (PlanProperties.isRepeatable(source)) {
+    if (PlanProperties.isRepeatable(source) && mayCopy.test(source)) {
       return new DomainJoin(correlation, new Aggregate(source, correlation, List.of()), factory)
           .joinTo(join.left(), join);
     }

@@ -64,6 +64,8 @@ record MonotonicTime(Column column, boolean isDecreasing, long marginDays) {
             case CONVERSION -> marginDays + zoneDays;
             // Two truncated values are equal, or at least half as far apart as the values.
             case TRUNCATION -> 2 * (marginDays + zoneDays) + zoneDays;
+            // Quotients are rounded to different scales, which can swap two very close ones.
+            case DIVISION -> marginDays + 1;
             case INTERVAL_ADDITION -> marginDays + INTERVAL_MARGIN_DAYS;
           };
       node = operand;
@@ -87,6 +89,7 @@ record MonotonicTime(Column column, boolean isDecreasing, long marginDays) {
   private enum Step {
     CONVERSION,
     TRUNCATION,
+    DIVISION,
     INTERVAL_ADDITION
   }
 
@@ -94,6 +97,19 @@ record MonotonicTime(Column column, boolean isDecreasing, long marginDays) {
     Type source = operand.type();
     if (isRounding(node)) {
       return Step.TRUNCATION;
+    }
+    if (isCall(node, "/")
+        && isNumber(node.type())
+        && Expressions.getChildren(node).getLast() instanceof Literal(Number divisor, _)
+        && divisor.doubleValue() > 0) {
+      return Step.DIVISION;
+    }
+    if (source.kind() == TypeKind.INTERVAL
+        && isCall(operand, "-")
+        && Expressions.getChildren(operand).stream().allMatch(each -> isTime(each.type()))) {
+      // The difference of two times has no months, and less than 24 hours beside its days.
+      DateTimeUnit field = findField(node);
+      return field == DateTimeUnit.EPOCH || field == DateTimeUnit.DAY ? Step.TRUNCATION : null;
     }
     if (node instanceof Cast && isTime(source) && isTime(node.type())) {
       return node.type().kind() == TypeKind.DATE || node.type().precision() != Type.UNCONSTRAINED

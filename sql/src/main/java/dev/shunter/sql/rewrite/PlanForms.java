@@ -29,6 +29,12 @@ public record PlanForms(SortedMap<Integer, PlanNode> plans) {
   /** Each input of a UNION ALL is partially aggregated. */
   public static final int AGGREGATED_BRANCHES = 8;
 
+  /** NOT IN over nullable columns is an anti join and tests for NULLs. */
+  public static final int SPLIT_NULL_TESTS = 16;
+
+  /** A domain join takes its values from the outer rows, instead of reading their tables again. */
+  public static final int SHARED_DOMAINS = 32;
+
   public static PlanForms createFrom(PlanNode plan) {
     return new PlanForms(new TreeMap<>(Map.of(DEFAULT, plan)));
   }

@@ -59,6 +59,7 @@ public final class PlanNormalizer {
     plan =
         ConstantHoister.hoistConstants(
             NestedConstants.exposeConstants(plan, factory.getParameters()), factory);
+    plan = EqualityLists.combineEqualities(plan, factory.getParameters());
     if (factory.getLaziness() != Laziness.NONE
         && Laziness.JOIN_KEYS.includes(factory.getLaziness())) {
       plan = TotalJoinKeys.holdOtherKeys(plan, factory.getLaziness());
@@ -83,7 +84,9 @@ public final class PlanNormalizer {
             canRunAgain,
             hasQueryBarrier,
             view ->
-                guarding.finishPlan(guarding.pushFilters(liftExpressions(view, factory)), false));
+                guarding.finishPlan(
+                    guarding.pushFilters(liftExpressions(view, factory)),
+                    new Decorrelator(factory, PlanForms.DEFAULT)));
     plan = closer.closeBarriers(plan);
     if (!factory.getLaziness().mayFollowHiddenError()) {
       ClosedViewSettings.checkPlan(plan, factory.getParameters(), isUtc);
@@ -102,14 +105,23 @@ public final class PlanNormalizer {
         verdicts.hazards().isEmpty()
             ? UnaryOperator.identity()
             : form -> ClosedViewReads.materializeViews(form, factory.getParameters());
-    PlanForms forms = PlanForms.createFrom(finishPlan(plan, false));
+    Decorrelator decorrelator = new Decorrelator(factory, PlanForms.DEFAULT);
+    PlanForms forms = PlanForms.createFrom(finishPlan(plan, decorrelator));
     if (Decorrelator.hasIndexSearch(plan)) {
-      forms = forms.withPlan(PlanForms.PER_ROW, finishPlan(plan, true));
+      forms =
+          forms.withPlan(
+              PlanForms.PER_ROW, finishPlan(plan, new Decorrelator(factory, PlanForms.PER_ROW)));
     }
     // A lazy plan fixes its order of evaluation, and a barrier's proof covers its view as it is.
     if (factory.getLaziness() == Laziness.NONE
         && !hasBarrier
         && !PlanProperties.hasSideEffects(plan)) {
+      if (decorrelator.hasCopiedScan()) {
+        forms =
+            forms.withPlan(
+                PlanForms.SHARED_DOMAINS,
+                finishPlan(plan, new Decorrelator(factory, PlanForms.SHARED_DOMAINS)));
+      }
       forms = addRewrittenForms(forms);
     }
     return new NormalForms(forms.mapPlans(form -> materializer.apply(markScans(form))), verdicts);
@@ -118,6 +130,13 @@ public final class PlanNormalizer {
   private PlanForms addRewrittenForms(PlanForms forms) {
     CopyBudget budget = new CopyBudget(forms.getDefaultPlan());
     return forms
+        .mapPlans(
+            withNormalization(
+                plan -> IndicatorFilters.unwrapConditions(plan, factory.getParameters())))
+        .mapPlans(withNormalization(plan -> ExtremumJoins.reduceSubqueries(plan, factory)))
+        .withRewrite(
+            PlanForms.SPLIT_NULL_TESTS,
+            withNormalization(new NullAwareAntiJoins(factory, budget)::splitJoins))
         .withRewrite(
             PlanForms.INLINED_TABLES,
             withNormalization(plan -> CommonTableInliner.inlineTables(plan, factory, budget)))
@@ -162,9 +181,9 @@ public final class PlanNormalizer {
     return LimitPushdown.pushLimits(plan, factory);
   }
 
-  private PlanNode finishPlan(PlanNode filtered, boolean keepsIndexSearches) {
-    PlanNode plan =
-        liftExpressions(Decorrelator.decorrelate(filtered, factory, keepsIndexSearches), factory);
+  private PlanNode finishPlan(PlanNode filtered, Decorrelator decorrelator) {
+    PlanNode plan = decorrelator.decorrelate(filtered);
+    plan = liftExpressions(hasBarrier ? plan : SampleInliner.inlineSamples(plan, factory), factory);
     plan =
         CastUnwrapper.unwrapCasts(
             JoinSimplifier.simplifyJoins(plan), factory, hasFixedOffset, hasBarrier);

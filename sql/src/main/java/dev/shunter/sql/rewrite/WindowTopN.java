@@ -11,6 +11,7 @@ import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
+import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanFactory;
 import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.parameter.Constants;
@@ -20,19 +21,27 @@ import java.util.Set;
 
 /**
  * Adds a top-N below a {@code row_number() <= n} filter whose window has a single partition, as
- * LATERAL top-N for one key has. A backend can then stop after n rows instead of numbering all.
+ * LATERAL top-N for one key has. A backend can then stop after n rows instead of numbering all. For
+ * {@code rank()}, the top-N includes ties.
  */
 final class WindowTopN {
   private static final Set<ComparisonOperator> UPPER_BOUNDS =
       Set.of(ComparisonOperator.EQUAL, ComparisonOperator.LESS, ComparisonOperator.LESS_OR_EQUAL);
+
+  private static final Set<String> NUMBERINGS = Set.of("row_number", "rank");
 
   private WindowTopN() {}
 
   static PlanNode limitWindows(PlanNode plan, ParameterTable parameters) {
     PlanNode node = Plans.mapChildren(plan, child -> limitWindows(child, parameters));
     if (!(node instanceof Filter(Window window, var predicate))
-        || !window.calls().stream().allMatch(call -> call.name().equals("row_number"))
+        || !window.calls().stream().allMatch(call -> NUMBERINGS.contains(call.name()))
         || !hasSinglePartition(window)) {
+      return node;
+    }
+    boolean needsTies = window.calls().stream().anyMatch(call -> call.name().equals("rank"));
+    // Backends evaluate a rank, but no limit with ties.
+    if (needsTies && (window.ordering().isEmpty() || countBackends(window) < 2)) {
       return node;
     }
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
@@ -47,13 +56,31 @@ final class WindowTopN {
                 new Comparison(ComparisonOperator.GREATER, bound, zero),
                 PlanFactory.convertType(bound, Type.BIGINT),
                 zero);
+        Expression rowCount = parameters.deriveValue(count);
         PlanNode limited =
-            LimitPushdown.limitInOrder(
-                window.input(), window.ordering(), parameters.deriveValue(count));
+            needsTies
+                ? new PlanNode.Limit(
+                    new PlanNode.Sort(window.input(), window.ordering()),
+                    rowCount,
+                    new Expression.Literal(null, Type.BIGINT),
+                    Nodes.getKeyColumns(window.ordering()))
+                : LimitPushdown.limitInOrder(window.input(), window.ordering(), rowCount);
         return new Filter(Plans.mapChildren(window, _ -> limited), predicate);
       }
     }
     return node;
+  }
+
+  private static int countBackends(PlanNode plan) {
+    Set<String> backends = new HashSet<>();
+    Plans.visitAll(
+        plan,
+        node -> {
+          if (node instanceof PlanNode.Scan scan) {
+            backends.add(scan.table().backend());
+          }
+        });
+    return backends.size();
   }
 
   private static boolean hasSinglePartition(Window window) {

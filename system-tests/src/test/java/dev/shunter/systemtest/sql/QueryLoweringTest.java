@@ -716,8 +716,8 @@ class QueryLoweringTest {
         """);
   }
 
+  /** QRY26. */
   @Test
-  @KnownBug(id = "QRY26", symptom = "the statement that reads the sample")
   void filtersASampleOfACorrelatedSubqueryInItsBackend() throws SQLException {
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       Sql.executeStatement(connection, "SET shunter.policy = 'bind'");

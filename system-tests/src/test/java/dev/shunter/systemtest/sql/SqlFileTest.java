@@ -93,6 +93,8 @@ class SqlFileTest {
             "date '2026-01-01' - #::date",
             "floor(extract(epoch from #))::bigint",
             "extract(isoyear from #)",
+            "floor(extract(epoch from timestamp '2025-10-27' - #) / 3600)",
+            "extract(day from # - timestamptz '2025-10-29 05:00Z')",
             "to_char(#, 'YYYY-MM-DD HH24')",
             "to_char(#, 'YYYY-MM-DD HH24:MI')",
             "date_bin('50 minutes', #, '2001-01-01')");

@@ -19,7 +19,12 @@ final class ClickHouseConformanceTest extends ConnectorConformance {
 
   @Override
   protected Set<String> getPushedSections() {
-    return SqlSections.COMMON;
+    return SqlSections.addToCommon(
+        "numeric-division",
+        "interval-multiple",
+        "exact-average",
+        "percentile",
+        "navigation-window");
   }
 
   @Override
@@ -58,6 +63,18 @@ final class ClickHouseConformanceTest extends ConnectorConformance {
                     "SELECT id FROM samples WHERE " + condition, ZoneId.of("America/New_York"))
                 .shortfall())
         .isNull();
+  }
+
+  /** Between 0 and 0.00, PostgreSQL's choice depends on the order of its input. */
+  @Test
+  void rejectsEqualExtremaOfDifferentScales() {
+    assertThat(
+            harness
+                .runPushed(
+                    "SELECT min(coalesce(amount, 0)) FROM samples WHERE id IN (5, 10)",
+                    ZoneId.of("UTC"))
+                .shortfall())
+        .contains("rejected");
   }
 
   /** HIST14. */

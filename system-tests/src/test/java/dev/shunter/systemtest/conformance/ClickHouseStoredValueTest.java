@@ -249,6 +249,41 @@ final class ClickHouseStoredValueTest extends ClickHouseFixture {
   }
 
   /** Compares each line of {@code expressions} on table t with its evaluation in Shunter. */
+  /** A value with more digits than its column declares, or at either end of its width. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 9, 12, 18, 30, 38})
+  void dividesAndRanksDecimalsThatExceedTheirPrecision(int precision) throws Exception {
+    int bitCount = precision <= 9 ? 32 : precision <= 18 ? 64 : 128;
+    BigInteger limit = BigInteger.TWO.pow(bitCount - 1);
+    for (BigInteger units :
+        List.of(BigInteger.TEN.pow(precision), limit.subtract(BigInteger.ONE), limit.negate())) {
+      createDatabase(
+          "CREATE TABLE @.t (id Int32, amount Decimal(%d, 2)) ORDER BY id".formatted(precision),
+          "INSERT INTO @.t SELECT 1, reinterpret(toInt%1$d('%2$s'), 'Decimal%1$d(2)')"
+              .formatted(bitCount, units),
+          "INSERT INTO @.t VALUES (2, -7.5), (3, 0.01)");
+      try (ConnectorHarness harness = createHarness(Map.of())) {
+        assertSameValues(
+            harness,
+            false,
+            """
+            amount / 7
+            amount / -0.01
+            0.5 / amount
+            round(amount / 3, 1)
+            (amount + 1) / nullif(amount, 0)
+            amount % 0.7
+            amount % -0.01
+            5 % amount
+            lag(amount, 1, 0.001) OVER (ORDER BY id)
+            avg(amount) OVER (ORDER BY id ROWS CURRENT ROW)
+            (SELECT percentile_disc(0) WITHIN GROUP (ORDER BY amount) FROM t)
+            (SELECT percentile_disc(1) WITHIN GROUP (ORDER BY amount) FROM t)
+            """);
+      }
+    }
+  }
+
   private static void assertSameValues(
       ConnectorHarness harness, boolean requiresPushdown, String expressions) {
     SoftAssertions softly = new SoftAssertions();

@@ -484,6 +484,39 @@ final class MongoDocumentsTest {
     }
   }
 
+  /** PUB41. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "max(at) FROM beats",
+        "min(at) FROM beats",
+        "min(at), max(at), max(_id) FROM beats",
+        "min(at), max(at) FROM beats WHERE at > 500",
+        "max(at) FROM beats WHERE at > 5000",
+        "max(level) FROM beats WHERE device = 3"
+      })
+  void readsExtremaFromTheEndsOfAnIndex(String selection) {
+    List.of("beats", "system.profile").forEach(name -> database.getCollection(name).drop());
+    insertDocuments(
+        "beats",
+        IntStream.range(0, 1000)
+            .mapToObj(
+                id ->
+                    "{_id: %1$d, device: %2$d, level: %1$d, at: %3$s}"
+                        .formatted(id, id % 5, id % 7 == 0 ? null : id))
+            .toArray(String[]::new));
+    database.getCollection("beats").createIndex(Indexes.ascending("at"));
+    database.getCollection("beats").createIndex(Indexes.ascending("device", "level"));
+    try (ConnectorHarness harness = connect(Map.of())) {
+      String query = "SELECT " + selection;
+      List<String> expected = harness.runUnpushed(query, ZoneOffset.UTC).rows();
+      assertThat(
+              countExaminedDocuments(
+                  "beats", () -> assertThat(harness.readRows(query)).isEqualTo(expected)))
+          .isLessThan(10);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -498,6 +531,10 @@ final class MongoDocumentsTest {
           items @> '[]'                                    | 105 | 106
           tags @> '{7}'                                    | 1 | 1
           7 = ANY (tags)                                   | 1 | 1
+          '{7}' <@ tags                                    | 1 | 1
+          tags && '{7,8,NULL}'                             | 2 | 2
+          '{}' && tags                                     | 0 | 0
+          7 = ANY (tags) OR items @> '[{"sku": "S8"}]'     | 2 | 2
           """)
   void searchesAnIndexForContainment(String condition, int rowCount, int maximumExaminedCount) {
     List.of("carts", "system.profile").forEach(name -> database.getCollection(name).drop());
@@ -603,7 +640,16 @@ final class MongoDocumentsTest {
       runCommand(database, "{profile: 0}");
     }
     var entries =
-        database.getCollection("system.profile").find(Filters.eq("command.find", collection));
+        database
+            .getCollection("system.profile")
+            .find(
+                Filters.and(
+                    Filters.exists("command.hint", false),
+                    Filters.or(
+                        Filters.eq("command.find", collection),
+                        Filters.and(
+                            Filters.eq("command.aggregate", collection),
+                            Filters.exists("command.pipeline.0.$match")))));
     assertThat(entries).hasSize(1);
     return entries.first().getInteger("docsExamined");
   }

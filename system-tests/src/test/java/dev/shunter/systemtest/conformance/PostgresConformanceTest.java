@@ -77,7 +77,8 @@ class PostgresConformanceTest extends ConnectorConformance {
   @Override
   protected Set<String> getPushedSections() {
     Set<String> sections =
-        SqlSections.addToCommon("other-function", "other-aggregate", "error", "guarded-error");
+        SqlSections.addToCommon(
+            "folded-comparison", "other-function", "other-aggregate", "error", "guarded-error");
     VersionedEngine engine = VersionedEngine.POSTGRESQL;
     if (!engine.getSelectedVersion().equals(engine.getNewestVersion())) {
       // Shunter keeps their uses of Unicode's case and of power.

@@ -18,6 +18,8 @@ import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.SentTable;
 import dev.shunter.core.type.Type;
@@ -172,6 +174,34 @@ final class PostgresDialect extends SqlDialect {
     }
     return new PostgresCalls(values, requirements)
         .translateCall(name, versionRules.adaptCall(name, arguments, type), type);
+  }
+
+  /** Without Unicode's case mappings, a folded text is still compared exactly with ASCII text. */
+  @Override
+  protected @Nullable SqlExpression translateNestedCall(
+      Expression expression, Function<Expression, SqlExpression> translator) {
+    String operator =
+        switch (expression) {
+          case Expression.Comparison comparison -> comparison.operator().getSymbol();
+          case Expression.Call call -> call.function().getName();
+          default -> "";
+        };
+    if (profile.hasBuiltinCollation()
+        || !profile.isUtf8()
+        || !Set.of("=", "<>", "~~").contains(operator)) {
+      return null;
+    }
+    List<Expression> operands = Expressions.getChildren(expression);
+    return operands.getFirst() instanceof Expression.Call(var function, var arguments, _)
+            && Set.of("lower", "upper").contains(function.getName())
+            && Types.isString(arguments.getFirst().type())
+        ? new PostgresCalls(values, requirements)
+            .compareFoldedText(
+                function.getName(),
+                translator.apply(arguments.getFirst()),
+                operator,
+                translator.apply(operands.getLast()))
+        : null;
   }
 
   @Override

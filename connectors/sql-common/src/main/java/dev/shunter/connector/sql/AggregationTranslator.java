@@ -42,6 +42,7 @@ final class AggregationTranslator {
               call.isDistinct(),
               call.filter() == null ? null : input.getColumn(call.filter()),
               SelectBlock.formatOrdering(dialect, translateOrdering(block, call.ordering())),
+              !call.ordering().isEmpty() && call.ordering().getFirst().isDescending(),
               "",
               call.output().type());
       columns.put(call.output(), dialect.translateAggregation(aggregation));
@@ -80,6 +81,7 @@ final class AggregationTranslator {
               false,
               call.filter() == null ? null : input.getColumn(call.filter()),
               "",
+              false,
               " OVER (" + (specification + frame).strip() + ")",
               call.output().type());
       block.columns.put(call.output(), dialect.translateAggregation(aggregation));

@@ -53,14 +53,10 @@ record ExpressionTranslator(SqlDialect dialect, Map<Column, SqlExpression> colum
               requireNonNullElseGet(
                   dialect.correlatedValues.get(index),
                   () -> dialect.translateParameter(index, type));
-          case Call(var function, var arguments, var type)
-              when function.getName().equals("floor")
-                  && type.kind() == TypeKind.NUMERIC
-                  && arguments.getFirst() instanceof Call quotient
-                  && quotient.function().getName().equals("/") ->
-              dialect.translateFloorQuotient(
-                  translateExpression(quotient.arguments().getFirst()),
-                  translateExpression(quotient.arguments().getLast()));
+          case Call _, Comparison _
+              when dialect.translateNestedCall(expression, this::translateExpression)
+                  instanceof SqlExpression nested ->
+              nested;
           case Call(var function, var arguments, var type) -> {
             requireSupport(function.getVolatility() != Volatility.VOLATILE, "a volatile function");
             yield dialect.translateCall(function.getName(), translateAll(arguments), type);

@@ -6,6 +6,7 @@ import dev.shunter.connector.sql.SqlExpression.Constant;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expression;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.PlanNode.SentTable;
 import dev.shunter.core.plan.WindowCall.Frame;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,14 +65,12 @@ public abstract class SqlDialect {
   protected abstract String formatRowCount(SqlExpression rowCount);
 
   /**
-   * Translates {@code floor(dividend / divisor)} of numerics, which can be exact where the quotient
-   * is not.
+   * Translates an expression together with a call among its operands, or returns null if each is to
+   * be translated by itself.
    */
-  protected SqlExpression translateFloorQuotient(SqlExpression dividend, SqlExpression divisor) {
-    return translateCall(
-        "floor",
-        List.of(translateCall("/", List.of(dividend, divisor), Type.NUMERIC)),
-        Type.NUMERIC);
+  protected @Nullable SqlExpression translateNestedCall(
+      Expression expression, Function<Expression, SqlExpression> translator) {
+    return null;
   }
 
   protected SqlExpression translateParameter(int index, Type type) {

@@ -45,7 +45,7 @@ final class DuckDbCalendar implements CalendarSyntax {
   }
 
   @Override
-  public SqlExpression addMonths(SqlExpression date, int monthCount) {
+  public SqlExpression addMonths(SqlExpression date, String monthCount) {
     return new SqlExpression(
         "CAST(" + date.text() + " + to_months(" + monthCount + ") AS DATE)", Type.DATE);
   }

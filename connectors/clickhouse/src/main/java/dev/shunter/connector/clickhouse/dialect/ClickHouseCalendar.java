@@ -196,8 +196,8 @@ public final class ClickHouseCalendar implements CalendarSyntax {
   }
 
   @Override
-  public SqlExpression addMonths(SqlExpression date, int monthCount) {
-    String start = formatGuardedDate32(date, 31L * Math.abs(monthCount));
+  public SqlExpression addMonths(SqlExpression date, String monthCount) {
+    String start = formatGuardedDate32(date, "31 * abs(" + monthCount + ")");
     return readColumn("addMonths(" + start + ", " + monthCount + ")", DATE32, Type.DATE);
   }
 
@@ -208,7 +208,7 @@ public final class ClickHouseCalendar implements CalendarSyntax {
 
   private static String formatDate32(SqlExpression date) {
     return date.stored() == null || getStoredType(date).name().equals(DATE32)
-        ? formatGuardedDate32(date, 0)
+        ? formatGuardedDate32(date, "0")
         : "toDate32(" + date.stored().text() + ")";
   }
 
@@ -216,11 +216,15 @@ public final class ClickHouseCalendar implements CalendarSyntax {
    * Converts to Date32, and fails unless the date is at least {@code marginDays} inside the range
    * from {@link #FIRST_DATE32_DAY} to {@link #LAST_DATE32_DAY}.
    */
-  private static String formatGuardedDate32(SqlExpression date, long marginDays) {
+  private static String formatGuardedDate32(SqlExpression date, String marginDays) {
     String isOutside =
-        "%s NOT BETWEEN %d AND %d"
-            .formatted(date.text(), FIRST_DATE32_DAY + marginDays, LAST_DATE32_DAY - marginDays);
-    return "addDays(toDate32('1970-01-01'), " + date.text() + " - throwIf(" + isOutside + "))";
+        "%1$s NOT BETWEEN %2$d + %4$s AND %3$d - %4$s"
+            .formatted(date.text(), FIRST_DATE32_DAY, LAST_DATE32_DAY, marginDays);
+    return "addDays(toDate32('1970-01-01'), "
+        + date.text()
+        + " - "
+        + ClickHouseValues.formatFailure(isOutside)
+        + ")";
   }
 
   private static @Nullable String formatStoredLiteral(NativeType nativeType, long microseconds) {

@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -144,7 +145,7 @@ public final class ClickHouseDialect extends CompensatingDialect {
   /** Subtraction, unlike addition, keeps the sign of a zero. */
   @Override
   protected String formatGuard(String failureCondition, String value) {
-    return "(" + value + " - throwIf(" + failureCondition + "))";
+    return "(" + value + " - " + ClickHouseValues.formatFailure(failureCondition) + ")";
   }
 
   /** ClickHouse's integers wrap around, so results are computed in a wider type. */
@@ -266,9 +267,17 @@ public final class ClickHouseDialect extends CompensatingDialect {
     return new Relation(addExternalTable(types, columnValues) + " AS " + alias, columns);
   }
 
-  /** ClickHouse hashes a float's bits, which tells 0 from -0 and one NaN from another. */
+  /**
+   * ClickHouse hashes a float's bits, which tells 0 from -0 and one NaN from another, so those fail
+   * the statement.
+   */
   @Override
   protected SqlExpression prepareGroupKey(SqlExpression key) {
+    if (key.getKind() == TypeKind.DOUBLE && key.constant() == null) {
+      return new SqlExpression(
+          formatGuard("isNaN(%1$s) OR 1 / %1$s = -inf".formatted(key.text()), key.text()),
+          key.type());
+    }
     checkJoinKey(key);
     super.prepareGroupKey(key);
     return key.stored() != null
@@ -333,22 +342,33 @@ public final class ClickHouseDialect extends CompensatingDialect {
     return super.isScalar(type) || ClickHouseValues.isOrderedByStoredForm(type);
   }
 
-  private SqlExpression translateFloatVariance(Aggregation call) {
-    requireSupport(
-        !call.isDistinct() && call.ordering().isEmpty() && call.overClause().isEmpty(),
-        "this variance");
-    String value = "toFloat64(" + call.arguments().getFirst().text() + ")";
-    String operand =
-        call.filter() == null ? value : "if(" + call.filter().text() + ", " + value + ", NULL)";
-    boolean isPopulation = call.name().endsWith("_pop");
-    String result =
-        "if(count(%1$s) > %2$d, %3$s%4$sStable(%1$s), NULL)"
-            .formatted(
-                operand,
-                isPopulation ? 0 : 1,
-                call.name().startsWith("var") ? "var" : "stddev",
-                isPopulation ? "Pop" : "Samp");
-    return new SqlExpression(formatGuard("NOT isFinite(" + result + ")", result), Type.DOUBLE);
+  @Override
+  protected SqlExpression divideNumerics(
+      SqlExpression dividend, SqlExpression divisor, @Nullable Integer truncatedScale) {
+    ClickHouseDivision division = new ClickHouseDivision(assumeDeclaredType(dividend), assumeDeclaredType(divisor));
+    return truncatedScale == null
+        ? division.translateQuotient()
+        : division.translateTruncatedQuotient(truncatedScale);
+  }
+
+  /** A division fails the statement for an operand that exceeds its type. */
+  private SqlExpression assumeDeclaredType(SqlExpression value) {
+    return declaredDecimalTypes.get(value.text()) instanceof Type type
+        ? new SqlExpression(value.text(), type).withDisplayScale(value.displayScale())
+        : value;
+  }
+
+  /** Fails if equal extrema have different scales, among which PostgreSQL's input order decides. */
+  @Override
+  protected String formatExtremumScale(
+      String name, String value, String scale, BinaryOperator<String> aggregator) {
+    UnaryOperator<String> selector =
+        sign ->
+            aggregator.apply(
+                name.equals("min") ? "argMinIf" : "argMaxIf",
+                "%1$s, (assumeNotNull(%2$s), %3$sassumeNotNull(%1$s)), %2$s IS NOT NULL"
+                    .formatted(scale, value, sign));
+    return formatGuard(selector.apply("") + " <> " + selector.apply("-"), selector.apply(""));
   }
 
   private static void requireOrder(SqlExpression value) {
@@ -359,8 +379,12 @@ public final class ClickHouseDialect extends CompensatingDialect {
 
   @Override
   protected SqlExpression translateAggregation(Aggregation call) {
-    if (call.name().matches("(var|stddev).*") && call.type().kind() == TypeKind.DOUBLE) {
-      return translateFloatVariance(call);
+    if (ClickHouseAggregates.findAggregate(call) instanceof SqlExpression aggregate) {
+      return aggregate;
+    }
+    if (new ClickHouseWindows(call, values -> unifyValues(values, call.type())).findFunction()
+        instanceof SqlExpression function) {
+      return function;
     }
     if (!scans.getSettings().rewritesConditionalAggregates()) {
       return super.translateAggregation(call);
@@ -374,15 +398,7 @@ public final class ClickHouseDialect extends CompensatingDialect {
                             .withDisplayScale(argument.displayScale())
                         : argument)
             .toList();
-    return super.translateAggregation(
-        new Aggregation(
-            call.name(),
-            arguments,
-            call.isDistinct(),
-            call.filter(),
-            call.ordering(),
-            call.overClause(),
-            call.type()));
+    return super.translateAggregation(call.withArguments(arguments));
   }
 
   @Override

@@ -16,7 +16,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The functions of text, arrays and maps that ClickHouse evaluates exactly. */
+/** The functions of text, floats, arrays and maps that ClickHouse evaluates exactly. */
 final class ClickHouseFunctions {
   /** The types whose text and equality are the same in both engines. */
   private static final Pattern PLAIN_TYPE = Pattern.compile("String|Int(8|16|32|64)|UInt(8|16|32)");
@@ -44,6 +44,7 @@ final class ClickHouseFunctions {
               "substring(upperUTF8(#0), 1 + throwIf(lengthUTF8(upperUTF8(#0)) <> lengthUTF8(#0) OR "
                   + HAS_NEWER_CASE_PAIR
                   + "))"),
+          entry("round(float8)", "round(#0)"),
           entry("reverse(text)", "reverseUTF8(#0)"),
           entry("md5(text)", "lower(hex(MD5(#0)))"),
           entry("btrim(text)", "trimBoth(#0)"),

@@ -79,6 +79,14 @@ public final class ClickHouseValues {
     return "tupleElement(tuple(%1$s, %1$s), 1)".formatted(value);
   }
 
+  /**
+   * Formats a 0 that fails the statement if {@code condition} is true. For a NULL, {@code throwIf}
+   * would test the value that is stored beside the null flag.
+   */
+  static String formatFailure(String condition) {
+    return "throwIf(ifNull(" + condition + ", 0))";
+  }
+
   /** Tests whether the canonical form of {@code type} is its text, which only equality can use. */
   static boolean isOrderedByStoredForm(Type type) {
     return type.kind() == TypeKind.ENUM || type.kind() == TypeKind.INET;

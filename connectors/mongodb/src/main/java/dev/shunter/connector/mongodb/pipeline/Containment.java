@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
@@ -45,11 +46,28 @@ final class Containment {
 
   private Containment() {}
 
-  /** Returns null unless {@code conjunct} tests whether a stored column contains a constant. */
+  /**
+   * Returns null unless {@code conjunct} tests whether a stored column contains or overlaps a
+   * constant, or is a disjunction of such tests.
+   */
   static @Nullable Template translateSuperset(Expression conjunct, Map<Column, Operand> columns) {
+    if (conjunct instanceof Expression.Or(var arms)) {
+      List<Template> queries =
+          arms.stream()
+              .map(arm -> translateSuperset(arm, columns))
+              .filter(Objects::nonNull)
+              .toList();
+      return queries.size() == arms.size() ? Template.combine("$or", queries) : null;
+    }
+    String name = conjunct instanceof Call call ? call.function().getName() : "";
     List<Expression> operands =
         switch (conjunct) {
-          case Call call when call.function().getName().equals("@>") -> call.arguments();
+          case Call call when name.equals("@>") -> call.arguments();
+          case Call call when name.equals("<@") -> call.arguments().reversed();
+          case Call call when name.equals("&&") ->
+              Constant.isConstant(call.arguments().getFirst())
+                  ? call.arguments().reversed()
+                  : call.arguments();
           case ArrayComparison(var operator, boolean isAll, var value, var array)
               when operator == ComparisonOperator.EQUAL && !isAll ->
               List.of(array, value);
@@ -65,8 +83,32 @@ final class Containment {
     Field field = container.field();
     return new Constant(operands.getLast())
         .createTemplate(
-            (value, _) -> renderQuery(field, value),
-            placeholder -> new BsonDocument(field.path(), new BsonDocument("$all", placeholder)));
+            (value, _) ->
+                name.equals("&&") ? renderOverlap(field, value) : renderQuery(field, value),
+            placeholder ->
+                new BsonDocument(
+                    field.path(),
+                    new BsonDocument(name.equals("&&") ? "$in" : "$all", placeholder)));
+  }
+
+  private static BsonDocument renderOverlap(Field field, @Nullable Object elements) {
+    BsonArray values = new BsonArray();
+    for (Object element : elements instanceof List<?> list ? list : List.of()) {
+      if (encodeElement(field, element) instanceof BsonValue encoded) {
+        values.add(encoded);
+      } else if (element != null) {
+        return new BsonDocument();
+      }
+    }
+    return new BsonDocument(field.path(), new BsonDocument("$in", values));
+  }
+
+  /** Returns null if no query finds exactly the elements that equal {@code value}. */
+  private static @Nullable BsonValue encodeElement(Field array, @Nullable Object value) {
+    Field element = array.withType(array.type().getElementType());
+    return value != null && element.isComparable()
+        ? ValueEncoder.encodeValue(value, element)
+        : null;
   }
 
   private static BsonDocument renderQuery(Field field, @Nullable Object contained) {
@@ -77,11 +119,8 @@ final class Containment {
     if (field.type().kind() == TypeKind.JSONB) {
       addJsonConditions(field.path(), JsonParser.parse((String) contained), conditions);
     } else {
-      Field element = field.withType(field.type().getElementType());
       for (Object value : contained instanceof List<?> values ? values : List.of(contained)) {
-        if (value != null
-            && element.isComparable()
-            && ValueEncoder.encodeValue(value, element) instanceof BsonValue encoded) {
+        if (encodeElement(field, value) instanceof BsonValue encoded) {
           conditions.add(new BsonDocument(field.path(), new BsonDocument("$eq", encoded)));
         }
       }

@@ -3,6 +3,7 @@ package dev.shunter.connector.mongodb.pipeline;
 import static dev.shunter.connector.mongodb.pipeline.Template.createDocument;
 import static dev.shunter.connector.mongodb.pipeline.UnsupportedException.require;
 
+import dev.shunter.connector.mongodb.pipeline.Pipeline.Form;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
 import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.core.connector.InferredSchema;
@@ -114,7 +115,12 @@ public final class PlanTranslator {
         yield pipeline;
       }
       case Aggregate aggregate -> {
-        Pipeline pipeline = translate(aggregate.input());
+        PlanNode extremeRows = IndexedExtrema.findRows(aggregate, PlanTranslator::isIndexed);
+        Pipeline pipeline =
+            translate(
+                extremeRows != null && tryTranslate(extremeRows) != null
+                    ? extremeRows
+                    : aggregate.input());
         GroupTranslator.addAggregation(pipeline, aggregate);
         yield pipeline;
       }
@@ -130,6 +136,21 @@ public final class PlanTranslator {
       }
       default -> throw new UnsupportedException();
     };
+  }
+
+  private static boolean isIndexed(Sort sort) {
+    Pipeline pipeline = tryTranslate(sort);
+    return pipeline != null
+        && pipeline.getForm() == Form.SORTED
+        && pipeline.isFirstSortKeyIndexed();
+  }
+
+  private static @Nullable Pipeline tryTranslate(PlanNode node) {
+    try {
+      return new PlanTranslator().translate(node);
+    } catch (UnsupportedException _) {
+      return null;
+    }
   }
 
   private static Pipeline translateSentTable(SentTable table) {

@@ -9,13 +9,13 @@ import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.number.Floats;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import java.util.function.BinaryOperator;
 
-/**
- * The aggregates and window functions that a compensating dialect evaluates exactly. The average of
- * integers or numerics is not among them: its scale depends on its value, so the planner pushes its
- * sum and count.
- */
+/** The aggregates and window functions that a compensating dialect evaluates exactly. */
 record AggregateTranslator(CompensatingDialect dialect) {
+  /** Holds any number of rows whose sum has room in its type. */
+  private static final Type ROW_COUNT_TYPE = Type.createNumeric(12, 0);
+
   SqlExpression translateAggregation(Aggregation call) {
     requireSupport(call.ordering().isEmpty(), "an ordered aggregate");
     String name = call.name();
@@ -35,26 +35,38 @@ record AggregateTranslator(CompensatingDialect dialect) {
     SqlExpression argument = call.arguments().getFirst();
     dialect.requireScalar(argument.type());
     if (call.isDistinct()) {
-      dialect.prepareGroupKey(name.equals("count") ? argument.withDisplayScale(null) : argument);
+      argument =
+          dialect.prepareGroupKey(
+              name.equals("count") ? argument.withDisplayScale(null) : argument);
     }
     return switch (name) {
-      case "count" ->
-          createCount(
-              "count("
-                  + (call.isDistinct() ? "DISTINCT " : "")
-                  + applyFilter(argument.getStoredText(), call)
-                  + ")",
-              call);
+      case "count" -> countValues(argument, call);
       case "sum" -> translateSum(argument, call);
-      case "avg" -> {
-        requireSupport(argument.getKind() == TypeKind.DOUBLE, "this average");
-        yield translateDoubleAggregate(argument, call);
-      }
+      case "avg" ->
+          argument.getKind() == TypeKind.DOUBLE
+              ? translateDoubleAggregate(argument, call)
+              : translateExactAverage(argument, call);
       case "min", "max" -> translateExtremum(name, argument, call);
       case "bool_and", "every" -> translateExtremum("min", argument, call);
       case "bool_or" -> translateExtremum("max", argument, call);
       default -> throw new UnsupportedPushdownException(name);
     };
+  }
+
+  private SqlExpression countValues(SqlExpression argument, Aggregation call) {
+    String operand = applyFilter(argument.getStoredText(), call);
+    return createCount("count(" + (call.isDistinct() ? "DISTINCT " : "") + operand + ")", call);
+  }
+
+  private SqlExpression translateExactAverage(SqlExpression argument, Aggregation call) {
+    SqlExpression sum = translateSum(argument, call);
+    String count = "nullif(" + countValues(argument, call).text() + ", 0)";
+    return dialect.divideNumerics(
+        sum.getKind() == TypeKind.NUMERIC
+            ? sum
+            : dialect.getDecimals().convertInteger(sum.text(), Type.BIGINT),
+        new SqlExpression(dialect.formatCast(count, ROW_COUNT_TYPE), ROW_COUNT_TYPE),
+        null);
   }
 
   private SqlExpression createCount(String function, Aggregation call) {
@@ -105,9 +117,18 @@ record AggregateTranslator(CompensatingDialect dialect) {
   }
 
   private SqlExpression translateExtremum(String name, SqlExpression argument, Aggregation call) {
-    requireSupport(argument.displayScale() == null, "an extremum of several scales");
-    return dialect.translateExtremum(
-        name, argument, (function, operand) -> formatAggregate(function, operand, call));
+    BinaryOperator<String> aggregator =
+        (function, operand) -> formatAggregate(function, operand, call);
+    SqlExpression extremum = dialect.translateExtremum(name, argument, aggregator);
+    String scale = argument.displayScale();
+    return scale == null
+        ? extremum
+        : extremum.withDisplayScale(
+            dialect.formatExtremumScale(
+                name,
+                applyFilter(argument.text(), call),
+                scale,
+                (function, operands) -> function + "(" + operands + ")" + call.overClause()));
   }
 
   private String formatAggregate(String name, String argument, Aggregation call) {

@@ -27,7 +27,8 @@ public interface CalendarSyntax {
   /** Truncates a date to a year, quarter, month or week. */
   SqlExpression truncateDate(String unit, SqlExpression date);
 
-  SqlExpression addMonths(SqlExpression date, int monthCount);
+  /** Adds the value of the integer expression {@code monthCount}. */
+  SqlExpression addMonths(SqlExpression date, String monthCount);
 
   /** Formats a date by a pattern with {@code %Y}, {@code %m} and {@code %d}. */
   String formatDate(SqlExpression date, String quotedPattern);

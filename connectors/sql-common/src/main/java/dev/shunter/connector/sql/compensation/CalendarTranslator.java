@@ -144,17 +144,69 @@ final class CalendarTranslator {
       }
       if (value.months() != 0) {
         int monthCount = symbol.equals("+") ? value.months() : -value.months();
-        SqlExpression date = calendar.addMonths(convertToDate(timestamp), monthCount);
-        start =
-            "(%s + %s)"
-                .formatted(
-                    formatMicroseconds(calendar.convertValue(date, Type.TIMESTAMP)),
-                    formatRemainder(start, MICROSECONDS_PER_DAY));
+        start = addMonths(timestamp, Integer.toString(monthCount));
         length = Long.toString(value.days() * MICROSECONDS_PER_DAY + value.microseconds());
       }
     }
     return calendar.createTimestamp(
         "(" + start + " " + symbol + " " + length + ")", timestamp.type());
+  }
+
+  /**
+   * Translates {@code time + factor * interval}, or the subtraction. Fails for a fraction of days
+   * or months, which PostgreSQL spreads over the smaller units.
+   */
+  SqlExpression addMultiple(
+      String symbol, SqlExpression time, SqlExpression factor, SqlExpression interval) {
+    dialect.requireScalar(time.type());
+    SqlExpression timestamp =
+        time.getKind() == TypeKind.DATE ? calendar.convertValue(time, Type.TIMESTAMP) : time;
+    String start = formatMicroseconds(timestamp);
+    Interval value = isUnknown(interval) ? new Interval(0, 0, 0) : readInterval(interval);
+    String count =
+        dialect.formatGuard(
+            "NOT (abs(%s) <= %d)".formatted(factor.text(), Calendars.getMaximumFactor(value)),
+            factor.text());
+    SqlExpression microseconds =
+        new SqlExpression(
+            "(%s * %s)".formatted(count, dialect.formatValue(value.microseconds(), Type.BIGINT)),
+            Type.DOUBLE);
+    String length = dialect.translateCast(microseconds, Type.BIGINT).text();
+    if (value.months() != 0 || value.days() != 0) {
+      dialect.requireUtc(timestamp.type());
+      String wholeCount =
+          dialect.formatCast(
+              dialect.formatGuard("%1$s <> floor(%1$s)".formatted(factor.text()), count),
+              Type.BIGINT);
+      if (value.months() != 0) {
+        start =
+            addMonths(timestamp, "(0 %s %s * (%d))".formatted(symbol, wholeCount, value.months()));
+      }
+      length =
+          "(%s + %s * %s)"
+              .formatted(
+                  length,
+                  wholeCount,
+                  dialect.formatValue(value.days() * MICROSECONDS_PER_DAY, Type.BIGINT));
+    }
+    return calendar.createTimestamp(
+        "(" + start + " " + symbol + " " + length + ")", timestamp.type());
+  }
+
+  /** Formats the result in microseconds. */
+  private String addMonths(SqlExpression timestamp, String monthCount) {
+    SqlExpression date = calendar.addMonths(convertToDate(timestamp), monthCount);
+    return "(%s + %s)"
+        .formatted(
+            formatMicroseconds(calendar.convertValue(date, Type.TIMESTAMP)),
+            formatRemainder(formatMicroseconds(timestamp), MICROSECONDS_PER_DAY));
+  }
+
+  private static Interval readInterval(SqlExpression operand) {
+    if (requireConstant(operand).value() instanceof Interval interval) {
+      return interval;
+    }
+    throw new UnsupportedPushdownException("a NULL interval");
   }
 
   private SqlExpression truncate(String unit, SqlExpression timestamp) {

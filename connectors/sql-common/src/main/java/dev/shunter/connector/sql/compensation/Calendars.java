@@ -44,13 +44,17 @@ public final class Calendars {
 
   /** Returns the length in microseconds by which PostgreSQL compares an interval. */
   static long getLength(Interval interval) {
-    long monthDays = interval.months() * DAYS_PER_MONTH;
-    requireSupport(
-        Math.abs(monthDays)
-                + Math.abs((long) interval.days())
-                + Math.abs(interval.microseconds() / MICROSECONDS_PER_DAY)
-            <= MAXIMUM_INTERVAL_DAYS,
-        "an interval above 1,000 years");
-    return (monthDays + interval.days()) * MICROSECONDS_PER_DAY + interval.microseconds();
+    requireSupport(getMaximumFactor(interval) >= 1, "an interval above 1,000 years");
+    return (interval.months() * DAYS_PER_MONTH + interval.days()) * MICROSECONDS_PER_DAY
+        + interval.microseconds();
+  }
+
+  /** Returns the largest integer whose product with {@code interval} is supported. */
+  static long getMaximumFactor(Interval interval) {
+    double dayCount =
+        Math.abs((double) interval.months()) * DAYS_PER_MONTH
+            + Math.abs((double) interval.days())
+            + Math.abs((double) interval.microseconds()) / MICROSECONDS_PER_DAY;
+    return (long) (MAXIMUM_INTERVAL_DAYS / dayCount);
   }
 }

@@ -13,6 +13,7 @@ import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The functions and operators that a compensating dialect evaluates exactly. */
 record CallTranslator(CompensatingDialect dialect) {
@@ -36,14 +37,14 @@ record CallTranslator(CompensatingDialect dialect) {
       case "-(int)" -> applyIntegerOperator("-", "0", first.text(), type);
       case "+(numeric,numeric)", "-(numeric,numeric)", "*(numeric,numeric)" ->
           dialect.getDecimals().applyOperator(name, first, last);
+      case "/(numeric,numeric)" -> divideNumerics(first, last, null);
+      case "%(numeric,numeric)", "mod(numeric,numeric)" ->
+          dialect.getDecimals().computeRemainder(first, last);
       case "-(numeric)", "abs(numeric)" -> dialect.getDecimals().changeSign(name, first);
       case "floor(numeric)", "ceil(numeric)", "ceiling(numeric)", "trunc(numeric)" ->
           dialect.getDecimals().roundValue(name, first, 0);
       case "round(numeric)" -> dialect.getDecimals().roundValue(first, 0);
-      case "round(numeric,int)" ->
-          dialect
-              .getDecimals()
-              .roundValue(first, (int) readInteger(last, 0, MAXIMUM_ROUNDING_SCALE));
+      case "round(numeric,int)" -> dialect.getDecimals().roundValue(first, readScale(last));
       case "+(float8,float8)", "-(float8,float8)", "*(float8,float8)", "/(float8,float8)" ->
           applyDoubleOperator(name, first.text(), last.text());
       // DuckDB rewrites "-x > c" to "x < -c", which is wrong for NaN.
@@ -62,6 +63,26 @@ record CallTranslator(CompensatingDialect dialect) {
               ? translateExtremum(name, arguments, type)
               : new CalendarTranslator(dialect).translateCall(signature, name, arguments, type);
     };
+  }
+
+  /** The digit after the last one that remains decides the rounding. */
+  SqlExpression roundQuotient(
+      SqlExpression dividend, SqlExpression divisor, @Nullable SqlExpression scale) {
+    int digitCount = scale == null ? 0 : readScale(scale);
+    return dialect
+        .getDecimals()
+        .roundValue(divideNumerics(dividend, divisor, digitCount + 1), digitCount);
+  }
+
+  private SqlExpression divideNumerics(
+      SqlExpression dividend, SqlExpression divisor, @Nullable Integer truncatedScale) {
+    dialect.requireScalar(dividend.type());
+    dialect.requireScalar(divisor.type());
+    return dialect.divideNumerics(dividend, divisor, truncatedScale);
+  }
+
+  private static int readScale(SqlExpression scale) {
+    return (int) readInteger(scale, 0, MAXIMUM_ROUNDING_SCALE);
   }
 
   private SqlExpression applyIntegerOperator(String symbol, String left, String right, Type type) {

@@ -9,6 +9,7 @@ import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
+import java.util.List;
 
 /** The casts that a compensating dialect evaluates exactly. None parses text. */
 record CastTranslator(CompensatingDialect dialect) {
@@ -35,6 +36,8 @@ record CastTranslator(CompensatingDialect dialect) {
               : castValue(operand, type);
       case "bool>int", "int>float8", "float4>float8", "int>text", "uuid>text" ->
           castValue(operand, type);
+      case "float8>int" ->
+          castValue(dialect.translateCall("round", List.of(operand), Type.DOUBLE), type);
       case "int>numeric" -> applyModifiers(dialect.convertToNumeric(operand), type);
       case "numeric>numeric" -> applyModifiers(operand, type);
       case "numeric>int" -> castValue(decimals.roundValue(operand, 0), type);

@@ -12,6 +12,7 @@ import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expression;
 import dev.shunter.core.type.Interval;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,9 +113,31 @@ public abstract class CompensatingDialect extends SqlDialect {
   }
 
   @Override
-  protected final SqlExpression translateFloorQuotient(
-      SqlExpression dividend, SqlExpression divisor) {
-    return getDecimals().divideAndFloor(dividend, divisor);
+  protected final @Nullable SqlExpression translateNestedCall(
+      Expression expression, Function<Expression, SqlExpression> translator) {
+    return expression instanceof Expression.Call call
+        ? new NestedCalls(this, translator).findTranslation(call)
+        : null;
+  }
+
+  /**
+   * Translates the division of numerics.
+   *
+   * @param truncatedScale if not null, the result is PostgreSQL's truncated to this scale
+   */
+  protected SqlExpression divideNumerics(
+      SqlExpression dividend, SqlExpression divisor, @Nullable Integer truncatedScale) {
+    throw new UnsupportedPushdownException("a division of numerics");
+  }
+
+  /**
+   * Formats the display scale of the rows that have the minimum or maximum of {@code value}.
+   *
+   * @param aggregator formats the call of a named aggregate on its arguments
+   */
+  protected String formatExtremumScale(
+      String name, String value, String scale, BinaryOperator<String> aggregator) {
+    throw new UnsupportedPushdownException("an extremum of several scales");
   }
 
   protected SqlExpression widenInteger(SqlExpression value, Type type) {

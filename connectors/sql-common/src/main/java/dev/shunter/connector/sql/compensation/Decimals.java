@@ -138,6 +138,22 @@ record Decimals(CompensatingDialect dialect) {
         .withDisplayScale(value.displayScale());
   }
 
+  /** Translates {@code %}, which fails for a zero divisor. */
+  SqlExpression computeRemainder(SqlExpression dividend, SqlExpression divisor) {
+    List<SqlExpression> operands = unifyValues(List.of(dividend, divisor));
+    SqlExpression left = operands.getFirst();
+    SqlExpression right = operands.getLast();
+    return new SqlExpression(
+            dialect.formatGuard(
+                right.text() + " = 0 AND " + left.text() + " IS NOT NULL",
+                "(" + left.text() + " % " + right.text() + ")"),
+            left.type())
+        .withDisplayScale(
+            dividend.displayScale() == null && divisor.displayScale() == null
+                ? null
+                : "greatest(%s, %s)".formatted(dividend.getScaleText(), divisor.getScaleText()));
+  }
+
   /** Rounds half away from zero to {@code scale} digits, which is also the display scale. */
   SqlExpression roundValue(SqlExpression value, int scale) {
     return roundValue("round", value, scale);

@@ -97,6 +97,44 @@ class CostLearningTest {
     assertThat(getSummaryNanos(idleScanShape)).isEqualTo(scanBefore);
   }
 
+  /** WEB21. */
+  @Test
+  void driftOfOneScanKeepsTheCostOfAJoinThatHasNotRunSince() {
+    fixture.trainWork(
+        List.of(createSample(1, JOIN, 6e4f, 9_000_000), createSample(1, JOIN, 6e4f, 9_000_000)));
+    for (int round = 0; round < 10; round++) {
+      fixture.trainWork(listScanSamples(1));
+    }
+    SiteCosts before = trainRounds(0, 0, 1);
+    for (int round = 0; round < 10; round++) {
+      fixture.trainWork(listScanSamples(5));
+    }
+    SiteCosts after = trainRounds(0, 0, 1);
+
+    assertThat(after.driftTime()).isPositive();
+    assertThat(after.unitNanos()[JOIN] / before.unitNanos()[JOIN]).isBetween(0.85f, 1.15f);
+    assertThat(after.logDeviations()[JOIN]).isLessThan(0.7f * SiteCosts.UNMEASURED_LOG_DEVIATION);
+  }
+
+  private static List<WorkSample> listScanSamples(int lastSlowdown) {
+    return LongStream.rangeClosed(2, 9)
+        .mapToObj(
+            shape ->
+                createSample(
+                    shape,
+                    SCAN,
+                    1L << (2 * shape + 4),
+                    (3_000_000 + (4L << (2 * shape + 4))) * (shape == 9 ? lastSlowdown : 1)))
+        .toList();
+  }
+
+  private static WorkSample createSample(long shape, int feature, float rowCount, long nanos) {
+    float[] features = new float[WorkFeature.COUNT];
+    features[WorkFeature.STATEMENT.ordinal()] = 1;
+    features[feature] = rowCount;
+    return new WorkSample("warehouse", shape, -1, features, nanos, false);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1e18, 1",

@@ -2,6 +2,7 @@ package dev.shunter.core.plan;
 
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.function.AggregateFunction;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,4 +17,13 @@ public record AggregateCall(
     List<Column> arguments,
     boolean isDistinct,
     @Nullable Column filter,
-    List<SortKey> ordering) {}
+    List<SortKey> ordering) {
+  public List<Column> listReadColumns() {
+    List<Column> columns = new ArrayList<>(arguments);
+    ordering.forEach(key -> columns.add(key.column()));
+    if (filter != null) {
+      columns.add(filter);
+    }
+    return columns;
+  }
+}

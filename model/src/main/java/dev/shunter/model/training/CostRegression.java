@@ -31,6 +31,10 @@ final class CostRegression {
   private static final double MAXIMUM_LOG_STEP = 1;
   private static final double SHARED_VARIANCE = 4;
   private static final double STALE_WEIGHT = 0.15;
+
+  /** A summary measures a unit cost that has at least this share of its time. */
+  private static final double MEASURING_SHARE = 0.1;
+
   private static final RealMatrix PRIOR_PRECISION = createPriorPrecision();
 
   private CostRegression() {}
@@ -101,10 +105,11 @@ final class CostRegression {
   private static double computeLoss(SiteCosts site, List<WorkSummary> summaries) {
     double[] logRatios = computeLogRatios(site, SiteCosts.createPrior(site.name()));
     double loss = MathArrays.linearCombination(logRatios, PRIOR_PRECISION.operate(logRatios)) / 2;
+    double[] coverage = computeFreshCoverage(site, summaries);
     for (WorkSummary summary : summaries) {
       double error = Math.min(IMPLAUSIBLE_LOG_ERROR, Math.abs(site.computeResidual(summary)));
       double slope = Math.min(error, OUTLIER_LOG_ERROR);
-      loss += getWeight(site, summary, 0) * slope * (error - slope / 2);
+      loss += getWeight(site, summary, coverage, 0) * slope * (error - slope / 2);
     }
     return loss;
   }
@@ -141,13 +146,12 @@ final class CostRegression {
     double[][] precision = PRIOR_PRECISION.getData();
     double[] gradient =
         PRIOR_PRECISION.operate(computeLogRatios(SiteCosts.createPrior(site.name()), site));
-    double[] shares = new double[size];
+    double[] coverage = computeFreshCoverage(site, summaries);
     for (WorkSummary summary : summaries) {
-      double predictedNanos = site.predictNanos(summary.features());
+      double[] shares = computeShares(site, summary);
       double error = site.computeResidual(summary);
-      double weight = getWeight(site, summary, error);
+      double weight = getWeight(site, summary, coverage, error);
       for (int row = 0; row < size; row++) {
-        shares[row] = (double) site.unitNanos()[row] * summary.features()[row] / predictedNanos;
         gradient[row] += weight * shares[row] * error;
         for (int column = 0; column <= row; column++) {
           precision[row][column] += weight * shares[row] * shares[column];
@@ -196,9 +200,45 @@ final class CostRegression {
         .getInverse();
   }
 
-  private static double getWeight(SiteCosts site, WorkSummary summary, double error) {
+  /** Returns each feature's share of the additive cost of {@code summary}. */
+  private static double[] computeShares(SiteCosts site, WorkSummary summary) {
+    double predictedNanos = site.predictNanos(summary.features());
+    double[] shares = new double[WorkFeature.COUNT];
+    Arrays.setAll(
+        shares,
+        index -> (double) site.unitNanos()[index] * summary.features()[index] / predictedNanos);
+    return shares;
+  }
+
+  /** Returns, from 0 to 1, how well each unit cost has been measured since the last drift. */
+  private static double[] computeFreshCoverage(SiteCosts site, List<WorkSummary> summaries) {
+    double[] coverage = new double[WorkFeature.COUNT];
+    for (WorkSummary summary : summaries) {
+      if (summary.updateTime() >= site.driftTime()) {
+        double[] shares = computeShares(site, summary);
+        Arrays.setAll(
+            coverage, index -> Math.clamp(shares[index] / MEASURING_SHARE, coverage[index], 1));
+      }
+    }
+    return coverage;
+  }
+
+  /**
+   * A summary from before the last drift yields to newer ones, but not to the prior, so it loses
+   * weight only for the share of its cost that has been measured again.
+   */
+  private static double computeFreshness(SiteCosts site, WorkSummary summary, double[] coverage) {
+    return summary.updateTime() >= site.driftTime()
+        ? 1
+        : 1
+            - (1 - STALE_WEIGHT)
+                * MathArrays.linearCombination(computeShares(site, summary), coverage);
+  }
+
+  private static double getWeight(
+      SiteCosts site, WorkSummary summary, double[] coverage, double error) {
     double evidence = summary.roundCount() / (summary.roundCount() + 1.0);
-    double freshness = summary.updateTime() < site.driftTime() ? STALE_WEIGHT : 1;
+    double freshness = computeFreshness(site, summary, coverage);
     // An outlier's influence is bounded, and vanishes once no real unit cost can explain it.
     double plausibility = 1 / (1 + Math.pow(error / IMPLAUSIBLE_LOG_ERROR, 16));
     double robustness = plausibility * Math.min(1, OUTLIER_LOG_ERROR / Math.abs(error));

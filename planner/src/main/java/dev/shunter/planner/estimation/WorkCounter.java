@@ -6,6 +6,7 @@ import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
 import dev.shunter.core.expression.Expressions;
+import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Aggregate;
@@ -18,7 +19,6 @@ import dev.shunter.core.plan.PlanNode.SentTable;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.PlanNode.Window;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.core.type.TypeKind;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.WorkFeature;
 import dev.shunter.planner.estimation.SelectivityEstimator.Restriction;
@@ -48,8 +48,8 @@ public final class WorkCounter {
    */
   private static final double SCATTERED_ROW_WEIGHT = 2.5;
 
-  /** A function of text, such as LIKE, costs as much as reading this many rows. */
-  private static final double TEXT_FUNCTION_WEIGHT = 2;
+  /** An engine without PostgreSQL's numerics has to analyze a long formula for each division. */
+  private static final double DIVISION_OPERATOR_WEIGHT = 8;
 
   /** An engine prefers a scan to an index that selects more of a table than this. */
   private static final double LARGEST_INDEXED_SHARE = 0.15;
@@ -64,6 +64,7 @@ public final class WorkCounter {
   private final List<ScanAccess> scans = new ArrayList<>();
   private long accessShape;
   private int operatorCount;
+  private int divisionCount;
   private int indexJoinCount;
   private boolean hasKeys;
   private boolean searchesIndex;
@@ -91,7 +92,10 @@ public final class WorkCounter {
     if (searchesIndex) {
       keyCounts.forEach(this::addSearchedKeys);
     }
-    add(WorkFeature.OPERATOR, Quantity.ONE, operatorCount);
+    add(
+        WorkFeature.OPERATOR,
+        Quantity.ONE,
+        operatorCount + DIVISION_OPERATOR_WEIGHT * divisionCount);
     long shape = Hashes.combine(estimator.estimateRows(fragment).shape(), accessShape, columnCount);
     return new Work(backend, amounts, scans, shape, accessShape, 1);
   }
@@ -102,8 +106,10 @@ public final class WorkCounter {
     if (node instanceof Join join && (join.mark() != null || isSearchable(join.condition()))) {
       Quantity left = getRows(join.left());
       Quantity right = getRows(join.right());
-      add(WorkFeature.JOINED_ROW, Quantity.getMinimum(left, right), 1);
-      add(WorkFeature.JOIN_SCANNED_ROW, Quantity.getMaximum(left, right), CENTRAL_LOOKUP_WEIGHT);
+      Quantity built = Quantity.getMinimum(left, right);
+      Quantity probed = Quantity.getMaximum(left, right);
+      add(WorkFeature.JOINED_ROW, built, 1);
+      add(WorkFeature.JOIN_SCANNED_ROW, probed, CENTRAL_LOOKUP_WEIGHT);
       add(WorkFeature.JOIN_SCANNED_ROW, getRows(join), CENTRAL_LOOKUP_WEIGHT);
     } else {
       countOperator(node);
@@ -140,14 +146,14 @@ public final class WorkCounter {
         add(WorkFeature.SORTED_ROW, getRows(node), 1);
         add(WorkFeature.SORTED_ROW, getRows(sort), TOP_ROWS_WEIGHT);
       }
-      case Aggregate aggregate -> {
-        double width = 0.5 + 0.25 * (aggregate.keys().size() + aggregate.calls().size());
-        add(WorkFeature.AGGREGATED_ROW, getRows(aggregate.input()), width);
-        add(WorkFeature.GROUP, getRows(aggregate), width);
-      }
+      case Aggregate aggregate -> countAggregate(aggregate);
+      case Project project -> countProjection(project, getRows(project));
       case Sort sort -> add(WorkFeature.SORTED_ROW, getRows(sort.input()), 1);
       case Window window -> add(WorkFeature.SORTED_ROW, getRows(window.input()), 2);
-      case Filter filter -> add(WorkFeature.SCANNED_ROW, getRows(filter.input()), 0.5);
+      case Filter filter -> {
+        add(WorkFeature.SCANNED_ROW, getRows(filter.input()), 0.5);
+        countExpression(filter.predicate(), getRows(filter.input()));
+      }
       case SentTable table -> {
         add(WorkFeature.SENT_VALUE, getRows(table), table.columns().size() + 1);
         add(WorkFeature.INPUT, Quantity.ONE, 1);
@@ -170,13 +176,16 @@ public final class WorkCounter {
     switch (node) {
       case Scan scan -> countScan(scan, Expression.Literal.TRUE, lookupCounts, readShare);
       case Filter(Scan scan, Expression predicate) -> {
-        Quantity rows = countScan(scan, predicate, lookupCounts, readShare);
-        if (Expressions.containsMatch(predicate, WorkCounter::isTextFunction)) {
-          add(WorkFeature.SCANNED_ROW, rows, TEXT_FUNCTION_WEIGHT);
-        }
+        countExpression(predicate, countScan(scan, predicate, lookupCounts, readShare));
       }
-      case Filter filter -> countSubtree(filter.input(), lookupCounts, readShare);
-      case Project project -> countSubtree(project.input(), lookupCounts, readShare);
+      case Filter filter -> {
+        countExpression(filter.predicate(), getRows(filter.input()).multiply(readShare));
+        countSubtree(filter.input(), lookupCounts, readShare);
+      }
+      case Project project -> {
+        countProjection(project, getRows(project).multiply(readShare));
+        countSubtree(project.input(), lookupCounts, readShare);
+      }
       case Limit(Sort sort, _, _, _)
           when isIndexOrder(sort.input(), sort.keys().getFirst().column()) ->
           countOrderedRead(node, sort.input());
@@ -380,9 +389,33 @@ public final class WorkCounter {
     return rows;
   }
 
-  private static boolean isTextFunction(Expression expression) {
-    return expression instanceof Expression.Call call
-        && call.arguments().stream().anyMatch(each -> each.type().kind() == TypeKind.TEXT);
+  private void countProjection(Project project, Quantity rows) {
+    project.assignments().forEach(each -> countExpression(each.expression(), rows));
+  }
+
+  /** Counts the functions of an expression that is evaluated on {@code rows}. */
+  public void countExpression(Expression expression, Quantity rows) {
+    double weight = ExpressionCosts.computeWeight(expression);
+    if (weight > 0) {
+      add(WorkFeature.SCANNED_ROW, rows, weight);
+      divisionCount += ExpressionCosts.countDivisions(expression);
+    }
+  }
+
+  private void countAggregate(Aggregate aggregate) {
+    Quantity rows = getRows(aggregate.input());
+    Quantity groups = getRows(aggregate);
+    double width = 0.5 + 0.25 * (aggregate.keys().size() + aggregate.calls().size());
+    add(WorkFeature.AGGREGATED_ROW, rows, width);
+    add(WorkFeature.GROUP, groups, width);
+    for (AggregateCall call : aggregate.calls()) {
+      if (!call.ordering().isEmpty()) {
+        add(WorkFeature.SORTED_ROW, rows, 1);
+      } else if (ExpressionCosts.isExactAverage(call)) {
+        add(WorkFeature.SCANNED_ROW, groups, ExpressionCosts.DIVISION_WEIGHT);
+        divisionCount++;
+      }
+    }
   }
 
   private void addSearchedKeys(Quantity keyCount) {

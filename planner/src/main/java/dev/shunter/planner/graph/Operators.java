@@ -4,7 +4,6 @@ import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
-import dev.shunter.core.plan.AggregateCall;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.JoinKind;
 import dev.shunter.core.plan.PlanNode;
@@ -32,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Properties of single operators that decide where they may be placed. */
 public final class Operators {
+  /** Every error of these functions has an SQLSTATE of class 22. */
+  private static final Set<String> ARITHMETIC_FUNCTIONS =
+      Set.of(
+          "+", "-", "*", "/", "%", "abs", "round", "trunc", "floor", "ceil", "sqrt", "ln", "log");
+
   private Operators() {}
 
   static boolean isUnary(PlanNode node) {
@@ -111,15 +115,6 @@ public final class Operators {
     return columns;
   }
 
-  static List<Column> listReadColumns(AggregateCall call) {
-    List<Column> columns = new ArrayList<>(call.arguments());
-    call.ordering().forEach(key -> columns.add(key.column()));
-    if (call.filter() != null) {
-      columns.add(call.filter());
-    }
-    return columns;
-  }
-
   private static Collection<Column> listReadColumns(PlanNode operator) {
     List<Column> columns = new ArrayList<>();
     switch (operator) {
@@ -130,7 +125,7 @@ public final class Operators {
               .forEach(each -> columns.addAll(Expressions.collectColumns(each.expression())));
       case Aggregate aggregate -> {
         columns.addAll(aggregate.keys());
-        aggregate.calls().forEach(call -> columns.addAll(listReadColumns(call)));
+        aggregate.calls().forEach(call -> columns.addAll(call.listReadColumns()));
       }
       case Window window -> {
         columns.addAll(window.partitionKeys());
@@ -151,5 +146,19 @@ public final class Operators {
       default -> throw new IllegalArgumentException(operator.getClass() + " is not unary");
     }
     return columns;
+  }
+
+  /**
+   * Tests whether a partial aggregation or a batch loop may evaluate {@code expression} on rows
+   * that a later join removes. After a data error, such as a zero divisor, the query runs again
+   * without them.
+   */
+  public static boolean canEvaluateEarly(Expression expression) {
+    return ExpressionProperties.isSafe(expression)
+        || (expression instanceof Expression.Call call
+            && ARITHMETIC_FUNCTIONS.contains(call.function().getName())
+            && call.arguments().stream().allMatch(Operators::canEvaluateEarly))
+        || (expression instanceof Expression.Case
+            && Expressions.getChildren(expression).stream().allMatch(Operators::canEvaluateEarly));
   }
 }

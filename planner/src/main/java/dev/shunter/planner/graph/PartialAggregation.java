@@ -1,6 +1,7 @@
 package dev.shunter.planner.graph;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.datetime.DateTimes;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -79,8 +80,12 @@ public final class PartialAggregation {
    */
   public record Split(PlanNode partial, List<PlanNode> operators) {}
 
+  /** Create the numeric sum and count of an argument's values within one partial group. */
+  private record Weights(Supplier<Expression> sum, Supplier<Expression> count) {}
+
   private final Set<Column> inputColumns;
   private final boolean isNullPadded;
+  private final Predicate<Expression> isFailureTolerated;
   private final Predicate<Expression> isPushable;
   private final IntSupplier columnIds;
   private final Map<Column, Expression> definitions = new HashMap<>();
@@ -95,8 +100,10 @@ public final class PartialAggregation {
   private PartialAggregation(
       PlanNode input,
       boolean isNullPadded,
+      Predicate<Expression> isFailureTolerated,
       Predicate<Expression> isPushable,
       IntSupplier columnIds) {
+    this.isFailureTolerated = isFailureTolerated;
     this.isPushable = isPushable;
     inputColumns = new HashSet<>(input.columns());
     this.isNullPadded = isNullPadded;
@@ -114,7 +121,8 @@ public final class PartialAggregation {
    *
    * @param joinColumns the columns that the remaining joins and filters read
    * @param isNullPadded whether {@code input} is yet to be the right input of a left join
-   * @param isPreserved whether the remaining joins, if any, keep every row of {@code input}
+   * @param isPreserved whether the remaining joins and filters, if any, keep every row of {@code
+   *     input}
    * @param isPushable a group key that fails this test is computed from its parts by the merge
    */
   public static @Nullable Split splitAggregate(
@@ -125,15 +133,43 @@ public final class PartialAggregation {
       boolean isPreserved,
       Predicate<Expression> isPushable,
       IntSupplier columnIds) {
+    return splitAggregate(
+        input,
+        operators,
+        joinColumns,
+        isNullPadded,
+        isPreserved,
+        _ -> false,
+        isPushable,
+        columnIds);
+  }
+
+  /**
+   * As above, but the partial aggregation may also evaluate an argument that can fail, if that
+   * passes {@code isFailureTolerated}.
+   */
+  public static @Nullable Split splitAggregate(
+      PlanNode input,
+      List<PlanNode> operators,
+      Set<Column> joinColumns,
+      boolean isNullPadded,
+      boolean isPreserved,
+      Predicate<Expression> isFailureTolerated,
+      Predicate<Expression> isPushable,
+      IntSupplier columnIds) {
     int aggregateIndex = findAggregate(operators);
-    if (aggregateIndex < 0 || !Operators.isPushable(operators.getFirst())) {
+    if (aggregateIndex < 0) {
       return null;
     }
-    PartialAggregation rewrite = new PartialAggregation(input, isNullPadded, isPushable, columnIds);
+    PartialAggregation rewrite =
+        new PartialAggregation(input, isNullPadded, isFailureTolerated, isPushable, columnIds);
     if (operators.getFirst() instanceof Project project) {
       project
           .assignments()
           .forEach(each -> rewrite.definitions.put(each.column(), each.expression()));
+    }
+    if (rewrite.definitions.values().stream().anyMatch(ExpressionProperties::isVolatile)) {
+      return null;
     }
     input.columns().stream().filter(joinColumns::contains).forEach(rewrite::addInputKey);
     Aggregate aggregate = (Aggregate) operators.get(aggregateIndex);
@@ -187,9 +223,18 @@ public final class PartialAggregation {
   private @Nullable Expression splitCall(AggregateCall call) {
     String name = call.function().getName();
     boolean isIdempotent = IDEMPOTENT_FUNCTIONS.contains(name);
-    boolean isInside = call.arguments().stream().allMatch(this::isComputableInside);
+    boolean isInside =
+        call.arguments().stream()
+            .map(this::getDefinition)
+            .allMatch(
+                value ->
+                    isComputableInside(value)
+                        || (isFailureTolerated.test(value) && isPushableInside(value)));
+    if (!isInside && splitTimeDifference(call) instanceof Expression merged) {
+      return merged;
+    }
     if (call.isDistinct() || (isIdempotent && !isInside)) {
-      Operators.listReadColumns(call).forEach(this::passColumn);
+      call.listReadColumns().forEach(this::passColumn);
       mergeCalls.add(call);
       return new ColumnReference(call.output());
     }
@@ -225,6 +270,56 @@ public final class PartialAggregation {
           : createScalar("/", sum, count);
     }
     return name.matches("(var|stddev).*") ? splitVariance(call) : null;
+  }
+
+  /**
+   * Aggregates the difference of two timestamps as numbers of seconds and days, for a backend that
+   * has no intervals. Returns null for any other call.
+   */
+  private @Nullable Expression splitTimeDifference(AggregateCall call) {
+    String name = call.function().getName();
+    if (!Set.of("sum", "avg", "min", "max").contains(name)
+        || call.isDistinct()
+        || !(getDefinition(call.arguments().getFirst()) instanceof Call difference)
+        || difference.type().kind() != TypeKind.INTERVAL
+        || !difference.arguments().stream()
+            .map(operand -> operand.type().kind())
+            .allMatch(kind -> kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ)
+        || !difference.function().getName().equals("-")) {
+      return null;
+    }
+    Expression seconds = createScalar("extract", new Literal("epoch", Type.TEXT), difference);
+    Expression days = createScalar("extract", new Literal("day", Type.TEXT), difference);
+    if (!isComputableInside(seconds) || !isComputableInside(days)) {
+      return null;
+    }
+    if (IDEMPOTENT_FUNCTIONS.contains(name)) {
+      return createScalar(
+          "justify_hours", createInterval(addMerged(name, seconds, call), "seconds"));
+    }
+    // A sum of intervals does not carry hours over to days.
+    Expression dayCount = addMerged("sum", days, call);
+    Expression daySeconds =
+        createScalar(
+            "*",
+            dayCount,
+            new Literal(BigDecimal.valueOf(DateTimes.SECONDS_PER_DAY), Type.NUMERIC));
+    Expression sum =
+        createScalar(
+            "+",
+            createInterval(dayCount, "days"),
+            createInterval(
+                createScalar("-", addMerged("sum", seconds, call), daySeconds), "seconds"));
+    return name.equals("sum")
+        ? sum
+        : createScalar("/", sum, convert(addMerged("count", days, call), Type.DOUBLE));
+  }
+
+  /** Goes through text, since the product of an interval and a float would be rounded. */
+  private static Expression createInterval(Expression count, String unit) {
+    return new Cast(
+        createScalar("||", new Cast(count, Type.TEXT), new Literal(" " + unit, Type.TEXT)),
+        Type.INTERVAL);
   }
 
   /** Unlike {@code sum / count}, an average is 0 for a sum of -0, and underflows without error. */
@@ -273,15 +368,9 @@ public final class PartialAggregation {
     }
     Expression square =
         createScalar("*", convert(argument, Type.NUMERIC), convert(argument, Type.NUMERIC));
-    Column squareColumn = new Column(columnIds.getAsInt(), "square", Type.NUMERIC);
-    definitions.put(squareColumn, square);
     Expression count = convert(addMerged("count", "sum", call), Type.NUMERIC);
     Expression sum = convert(addMerged("sum", "sum", call), Type.NUMERIC);
-    Expression squares =
-        addMerged(
-            "sum",
-            "sum",
-            createCall("sum", List.of(squareColumn), call.filter(), columnIds.getAsInt()));
+    Expression squares = addMerged("sum", square, call);
     String name = call.function().getName();
     Expression zero = new Literal(BigDecimal.ZERO, Type.NUMERIC);
     Expression degrees =
@@ -322,7 +411,7 @@ public final class PartialAggregation {
 
   /**
    * Merges a call whose argument the backend cannot compute: it groups by the argument's parts, and
-   * counts. Of a product with a factor that it can compute, it sums that factor.
+   * counts. It sums a factor of a product, or an arm of a CASE, that it can compute.
    */
   private @Nullable Expression weighByCount(AggregateCall call) {
     String name = call.function().getName();
@@ -339,45 +428,97 @@ public final class PartialAggregation {
     if (call.filter() != null) {
       passColumn(call.filter());
     }
-    NumericProduct product =
-        isExactSum ? NumericProduct.trySplit(argument, this::isComputableInside) : null;
-    Expression value = extractKeys(product == null ? argument : product.outerFactor());
-    List<Column> factors = new ArrayList<>();
-    if (product != null) {
-      factors.add(new Column(columnIds.getAsInt(), "factor", product.innerFactor().type()));
-      partialInputs.put(factors.getFirst(), product.innerFactor());
-    }
-    Function<String, Expression> weigher =
-        function ->
-            convert(
-                new ColumnReference(addCall(partialCalls, function, factors, null)), Type.NUMERIC);
+    Weights weights = createWeights(argument, isExactSum);
     UnaryOperator<Expression> summer =
         term -> {
           Column column = new Column(columnIds.getAsInt(), "term", Type.NUMERIC);
           mergeInputs.put(column, term);
           return new ColumnReference(addCall(mergeCalls, "sum", List.of(column), call.filter()));
         };
-    Supplier<Expression> counter =
-        () ->
-            summer.apply(
-                Predicates.createGuarded(
-                    Predicates.createIsNotNull(value), weigher.apply("count")));
+    Supplier<Expression> counter = () -> summer.apply(weights.count.get());
     if (!isExactSum) {
       return new Coalesce(
           List.of(convert(counter.get(), Type.BIGINT), Constants.createBigint(0)), Type.BIGINT);
     }
-    Expression weight = weigher.apply(product == null ? "count" : "sum");
-    if (product == null) {
-      // A partial aggregate without keys counts 0 for an empty input, whose sum is NULL.
-      Expression zero = new Literal(BigDecimal.ZERO, Type.NUMERIC);
-      weight =
-          Predicates.createGuarded(
-              new Comparison(ComparisonOperator.GREATER, weight, zero), weight);
-    }
-    Expression sum = summer.apply(createScalar("*", convert(value, Type.NUMERIC), weight));
+    Expression sum = summer.apply(weights.sum.get());
     return name.equals("avg")
         ? createScalar("/", sum, counter.get())
         : convert(sum, call.output().type());
+  }
+
+  private Weights createWeights(Expression argument, boolean splitsProduct) {
+    if (argument instanceof Expression.Case(var conditions, var results, var otherwise, _)
+        && (results.stream().anyMatch(this::isAggregableArm) || isAggregableArm(otherwise))) {
+      List<Expression> keyConditions = conditions.stream().map(this::extractKeys).toList();
+      List<Weights> arms = results.stream().map(this::createArmWeights).toList();
+      Weights lastArm = createArmWeights(otherwise);
+      Function<Function<Weights, Supplier<Expression>>, Expression> chooser =
+          part ->
+              new Expression.Case(
+                  keyConditions,
+                  arms.stream().map(part).map(Supplier::get).toList(),
+                  part.apply(lastArm).get(),
+                  Type.NUMERIC);
+      return new Weights(() -> chooser.apply(Weights::sum), () -> chooser.apply(Weights::count));
+    }
+    NumericProduct product =
+        splitsProduct ? NumericProduct.trySplit(argument, this::isComputableInside) : null;
+    Expression value = extractKeys(product == null ? argument : product.outerFactor());
+    List<Column> factors = product == null ? List.of() : addFactor(product.innerFactor());
+    return new Weights(
+        () ->
+            createScalar(
+                "*",
+                convert(value, Type.NUMERIC),
+                product == null ? addPositiveCount() : addWeight("sum", factors)),
+        () ->
+            Predicates.createGuarded(
+                Predicates.createIsNotNull(value), addWeight("count", factors)));
+  }
+
+  /** All rows of a group take the same arm of a CASE, whose conditions are among the keys. */
+  private Weights createArmWeights(Expression arm) {
+    if (!isAggregableArm(arm)) {
+      // The inner factor of a product could overflow in a row that takes another arm.
+      return createWeights(arm, false);
+    }
+    List<Column> factors = addFactor(arm);
+    return new Weights(() -> addWeight("sum", factors), () -> addWeight("count", factors));
+  }
+
+  /** The partial aggregation computes the arm for all rows, so it must not even overflow. */
+  private boolean isAggregableArm(Expression arm) {
+    return Constants.hasColumns(arm)
+        && ExpressionProperties.getFailureMode(arm) == FailureMode.NEVER
+        && isComputableInside(arm);
+  }
+
+  private List<Column> addFactor(Expression factor) {
+    Column column = new Column(columnIds.getAsInt(), "factor", factor.type());
+    partialInputs.put(column, factor);
+    return List.of(column);
+  }
+
+  /** A partial aggregate without keys counts 0 for an empty input, whose sum is NULL. */
+  private Expression addPositiveCount() {
+    Expression count = addWeight("count", List.of());
+    Expression zero = new Literal(BigDecimal.ZERO, Type.NUMERIC);
+    return Predicates.createGuarded(new Comparison(ComparisonOperator.GREATER, count, zero), count);
+  }
+
+  private Expression addWeight(String function, List<Column> factors) {
+    return convert(
+        new ColumnReference(addCall(partialCalls, function, factors, null)), Type.NUMERIC);
+  }
+
+  /** Returns the merged aggregate {@code name} of {@code argument}, with the filter of a call. */
+  private Expression addMerged(String name, Expression argument, AggregateCall original) {
+    Column column = new Column(columnIds.getAsInt(), "argument", argument.type());
+    definitions.put(column, argument);
+    return addMerged(
+        name,
+        name.equals("count") ? "sum" : name,
+        createCall(name, List.of(column), original.filter(), columnIds.getAsInt()));
   }
 
   /** Adds a partial call and the call that merges it, and returns the merged value. */
@@ -476,8 +617,11 @@ public final class PartialAggregation {
   }
 
   private boolean isComputableInside(Expression definition) {
+    return ExpressionProperties.isSafe(definition) && isPushableInside(definition);
+  }
+
+  private boolean isPushableInside(Expression definition) {
     return inputColumns.containsAll(Expressions.collectColumns(definition))
-        && ExpressionProperties.isSafe(definition)
         && isPushable.test(definition)
         && (!isNullPadded || propagatesNull(definition));
   }

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class TimeBuckets {
   private static final Pattern DATE_FORMAT =
       Pattern.compile("(?i)(FM|[YI]YYY|YY|MM|MON(TH)?|DD|DAY|DY|IW|WW|Q|[-/., ])*+");
+  private static final Pattern TIME_FIELD = Pattern.compile("(?i)HH(12|24)?|MI|[AP]M|:");
 
   private static final Set<String> ZONE_IDS = ZoneId.getAvailableZoneIds();
 
@@ -141,6 +142,7 @@ final class TimeBuckets {
         resolved.function(), List.of(new Literal(text, Type.TEXT), value), resolved.resultType());
   }
 
+  /** Returns the day, hour or minute within which a function of a local time is constant. */
   private static @Nullable DateTimeUnit findTruncationUnit(Expression expression) {
     if (!(expression instanceof Call(var function, var arguments, _))) {
       return expression instanceof Cast && expression.type().kind() == TypeKind.DATE
@@ -149,10 +151,7 @@ final class TimeBuckets {
     }
     return switch (function.getName()) {
       case "to_char" ->
-          arguments.getLast() instanceof Literal(String format, _)
-                  && DATE_FORMAT.matcher(format).matches()
-              ? DateTimeUnit.DAY
-              : null;
+          arguments.getLast() instanceof Literal(String format, _) ? findFormatUnit(format) : null;
       case "date_trunc", "extract", "date_part" -> {
         DateTimeUnit unit =
             arguments.getFirst() instanceof Literal(String name, _)
@@ -175,5 +174,17 @@ final class TimeBuckets {
       }
       default -> null;
     };
+  }
+
+  /** Returns the smallest unit that {@code format} shows, or null if that may be below a minute. */
+  private static @Nullable DateTimeUnit findFormatUnit(String format) {
+    String dateFormat = TIME_FIELD.matcher(format).replaceAll(" ");
+    if (!DATE_FORMAT.matcher(dateFormat).matches()) {
+      return null;
+    }
+    if (dateFormat.equals(format)) {
+      return DateTimeUnit.DAY;
+    }
+    return format.toUpperCase(Locale.ROOT).contains("MI") ? DateTimeUnit.MINUTE : DateTimeUnit.HOUR;
   }
 }

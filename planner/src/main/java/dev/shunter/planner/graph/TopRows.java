@@ -3,7 +3,6 @@ package dev.shunter.planner.graph;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
-import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
@@ -75,7 +74,7 @@ public record TopRows(
     return (int)
         keyValues.stream()
             .takeWhile(
-                value -> Predicates.usesOnly(value, columns) && ExpressionProperties.isSafe(value))
+                value -> Predicates.usesOnly(value, columns) && Operators.canEvaluateEarly(value))
             .count();
   }
 

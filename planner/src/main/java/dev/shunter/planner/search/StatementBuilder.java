@@ -117,7 +117,15 @@ final class StatementBuilder {
     }
     PlanNode filtered = Operators.addFilter(part.node(), residualConjuncts);
     context.trackRows(filtered, draft.annotations);
-    return new Part(relationSet, filtered, part.readyNanos());
+    WorkCounter counter = new WorkCounter(context.estimator);
+    residualConjuncts.forEach(each -> counter.countExpression(each, context.getRows(part.node())));
+    List<Work.Amount> amounts = counter.getAmounts();
+    draft.annotations.add(new PlanAnnotation.CentralWork(amounts));
+    draft.workNanos += context.predictor.predictCentralWorkNanos(amounts);
+    return new Part(
+        relationSet,
+        filtered,
+        part.readyNanos() + context.predictor.predictCentralDelayNanos(amounts));
   }
 
   /**
@@ -239,6 +247,7 @@ final class StatementBuilder {
             keyColumns,
             detached != null,
             graph.preservesRows(relationSet),
+            Operators::canEvaluateEarly,
             value -> context.pushdowns.supportsValue(backend, joins, value),
             context::allocateColumnId);
     if (split == null) {

@@ -1,6 +1,5 @@
 package dev.shunter.sql.analyzer;
 
-import dev.shunter.sql.binder.MissingRowMarkerException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.core.catalog.RecordingCatalog;
@@ -19,6 +18,7 @@ import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.binder.BindingContext;
 import dev.shunter.sql.binder.BoundQuery;
 import dev.shunter.sql.binder.CollationResolver;
+import dev.shunter.sql.binder.MissingRowMarkerException;
 import dev.shunter.sql.binder.QueryBinder;
 import dev.shunter.sql.binder.SettingChanges;
 import dev.shunter.sql.lexer.Fingerprint;

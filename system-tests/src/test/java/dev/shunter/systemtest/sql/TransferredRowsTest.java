@@ -4,17 +4,21 @@ import static dev.shunter.systemtest.support.Queries.readRows;
 import static dev.shunter.systemtest.support.Queries.readValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.support.Policies;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Each query moves thousands of rows without ranges beside its keys, or without a batch loop. The
- * policy {@code prior} reads no copies and learns nothing, so its counts repeat.
+ * Each query moves thousands of rows without ranges beside its keys, a batch loop, or the pushdown
+ * of one expression. The policy {@code prior} reads no copies and learns nothing, so its counts
+ * repeat.
  */
 class TransferredRowsTest {
   private static final int RANDOM_PLAN_COUNT = 25;
@@ -39,6 +43,21 @@ class TransferredRowsTest {
           sort keys of two tables; 3000; SELECT o.ordered_at, s.shipment_id FROM sales.orders o JOIN warehouse.shipments s ON s.order_id = o.order_id WHERE s.is_late ORDER BY o.ordered_at, s.shipment_id DESC LIMIT 20
           a computed sort key; 8000; SELECT s.shipment_id, o.status FROM warehouse.shipments s JOIN sales.orders o ON o.order_id = s.order_id WHERE NOT EXISTS (SELECT FROM events.carrier_events e WHERE e.shipment_id = s.shipment_id) ORDER BY s.revenue - s.cost DESC, s.shipment_id LIMIT 10
           ties; 3000; WITH latest AS MATERIALIZED (SELECT o.order_id, s.shipment_id FROM sales.orders o JOIN warehouse.shipments s ON s.order_id = o.order_id WHERE s.is_late ORDER BY o.order_id DESC FETCH FIRST 15 ROWS WITH TIES) SELECT * FROM latest ORDER BY 1, 2
+          a quotient in a filter; 10; SELECT count(*) FROM warehouse.shipments WHERE (revenue - cost) / nullif(revenue, 0) < 0.1
+          a quotient as a sort key; 20; SELECT shipment_id, round(cost / weight_kg, 2) FROM warehouse.shipments ORDER BY 2 DESC, 1 LIMIT 10
+          a quotient in an average; 500; SELECT carrier_id, avg(revenue / weight_kg) FROM warehouse.shipments GROUP BY 1 ORDER BY 1
+          an average in HAVING; 500; SELECT order_id FROM warehouse.shipments GROUP BY 1 HAVING avg(revenue) > 3000 ORDER BY 1
+          percentiles; 500; SELECT carrier_id, percentile_disc(0.9) WITHIN GROUP (ORDER BY revenue), (percentile_cont(0.5) WITHIN GROUP (ORDER BY cost))::text, avg(cost) FROM warehouse.shipments GROUP BY 1 ORDER BY 1
+          lag; 10; SELECT count(*), max(gap) FROM (SELECT ship_date - lag(ship_date) OVER (PARTITION BY lane_id ORDER BY ship_date, shipment_id) AS gap FROM warehouse.shipments) gaps WHERE gap > 30
+          a multiple of an interval; 10; SELECT count(*) FROM warehouse.shipments WHERE delivered_at > ship_date + (distance_km / 500)::int * interval '1 day'
+          differences of timestamps; 500; SELECT carrier_id, avg(delivered_at - ship_date::timestamp), sum(ship_date::timestamp - delivered_at) FILTER (WHERE is_late), min(delivered_at - timestamp '2025-06-01 10:00:00.25'), max(delivered_at - ship_date::timestamp) FROM warehouse.shipments GROUP BY 1 ORDER BY 1
+          buckets of a float; 500; SELECT count(*) FROM warehouse.shipments GROUP BY floor(distance_km / 100) ORDER BY 1
+          NOT IN over a nullable column; 200; SELECT count(*) FROM warehouse.shipments WHERE shipment_id IN (5, 7001, 14000) AND order_id NOT IN (SELECT nullif(event_id, -1) FROM events.carrier_events)
+          an inequality with all rows; 200; SELECT order_id FROM sales.orders WHERE order_id < 100 AND promised_date <= ALL (SELECT delivered_at::date FROM warehouse.shipments WHERE is_late) ORDER BY 1
+          the array of a subquery; 200; SELECT sum(revenue) FROM warehouse.shipments WHERE order_id = ANY (ARRAY(SELECT order_id FROM sales.orders WHERE order_id < 30))
+          the first ranks of a join; 3000; SELECT * FROM (SELECT s.shipment_id, o.status, rank() OVER (ORDER BY o.order_id DESC) AS position FROM warehouse.shipments s JOIN sales.orders o USING (order_id)) ranked WHERE position <= 10 ORDER BY 1
+          a quotient below a join; 5000; SELECT k.mode, avg(s.revenue / s.weight_kg) FROM warehouse.shipments s JOIN sales.carriers k USING (carrier_id) GROUP BY 1 ORDER BY 1
+          a condition as an indicator; 100; SELECT s.shipment_id FROM sales.orders o JOIN warehouse.shipments s USING (order_id) WHERE CASE WHEN o.order_id < 20 AND s.cost > 0 THEN 1 ELSE 0 END = 1 ORDER BY 1
           """)
   void movesFewRowsForTheReferenceAnswer(String name, long maximumRowCount, String query)
       throws SQLException {
@@ -61,5 +80,33 @@ class TransferredRowsTest {
           .as("%s by %s", name, record.getLast())
           .isBetween(1L, maximumRowCount);
     }
+  }
+
+  /** Under {@code prior}, the unknown size of the inner table favours a second, keyed read. */
+  @Test
+  void hasAPlanThatReadsTheOuterTableOfADomainJoinOnce() throws SQLException {
+    String query =
+        "SELECT e.event_id, (SELECT count(*) FROM sales.carriers k WHERE k.carrier_id * e.carrier_id < e.hub_id) FROM events.carrier_events e WHERE e.event_id <= 2000 ORDER BY 1";
+    List<Long> rowCounts = new ArrayList<>();
+    try (Connection connection =
+        SharedFixtures.openConnection(SharedFixtures.getRealSandbox(), 0)) {
+      for (int index = 0; index < 8; index++) {
+        Sql.executeStatement(connection, "SET shunter.policy = 'candidate:" + index + "'");
+        assertThat(readRows(connection, query)).hasSize(2000);
+        List<List<String>> records =
+            readRows(
+                connection,
+                "SELECT transferred_rows FROM shunter.local_queries WHERE observation_id = ?",
+                readObservationId(connection));
+        rowCounts.add(Long.parseLong(records.getFirst().getFirst()));
+      }
+    }
+    assertThat(rowCounts).anyMatch(rowCount -> rowCount >= 2000 && rowCount <= 2500);
+  }
+
+  /** Also resets the policy, since a query of a system view has fewer candidates. */
+  private static String readObservationId(Connection connection) throws SQLException {
+    Sql.executeStatement(connection, "RESET shunter.policy");
+    return readValue(connection, "SHOW shunter.last_observation_id");
   }
 }

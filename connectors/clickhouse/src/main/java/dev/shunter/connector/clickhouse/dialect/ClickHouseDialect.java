@@ -345,7 +345,8 @@ public final class ClickHouseDialect extends CompensatingDialect {
   @Override
   protected SqlExpression divideNumerics(
       SqlExpression dividend, SqlExpression divisor, @Nullable Integer truncatedScale) {
-    ClickHouseDivision division = new ClickHouseDivision(assumeDeclaredType(dividend), assumeDeclaredType(divisor));
+    ClickHouseDivision division =
+        new ClickHouseDivision(assumeDeclaredType(dividend), assumeDeclaredType(divisor));
     return truncatedScale == null
         ? division.translateQuotient()
         : division.translateTruncatedQuotient(truncatedScale);

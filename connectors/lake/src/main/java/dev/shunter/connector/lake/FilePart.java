@@ -1,6 +1,7 @@
 package dev.shunter.connector.lake;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.hash.Hashing;
 import dev.shunter.connector.lake.table.DataFile;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,7 @@ final class FilePart {
 
   @Override
   public int hashCode() {
-    return file.object().path().hashCode();
+    // Consecutive names have consecutive hash codes, which make linear probing quadratic.
+    return Hashing.murmur3_32_fixed().hashInt(file.object().path().hashCode()).asInt();
   }
 }

@@ -118,7 +118,16 @@ final class FileScan {
   }
 
   boolean canMatch(ZoneTest zoneTest) {
-    return zoneTest.canMatch(column -> getSource(column).getFileRange());
+    return zoneTest.canMatch(this::getFileRange);
+  }
+
+  ValueRange getFileRange(Column column) {
+    return getSource(column).getFileRange();
+  }
+
+  /** Tests whether this scan reads the listed version, as opposed to a copy of a changing file. */
+  boolean readsListedVersion() {
+    return file.getObject().equals(dataFile.object());
   }
 
   /** Returns the heap size of this scan with {@code selections}, before they are read. */

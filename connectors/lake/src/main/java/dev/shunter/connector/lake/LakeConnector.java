@@ -80,6 +80,7 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
         new LakeResources(
             backendName,
             footers,
+            new FileRanges(),
             new SharedListings(store),
             tableFiles,
             tableStates,

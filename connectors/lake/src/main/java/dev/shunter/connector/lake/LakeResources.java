@@ -9,6 +9,7 @@ import dev.shunter.connector.lake.table.TableFiles;
 record LakeResources(
     String backendName,
     FooterCache footers,
+    FileRanges fileRanges,
     SharedListings listings,
     TableFiles tableFiles,
     TableStates tableStates,

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake;
 
+import dev.shunter.core.expression.Column;
 import dev.shunter.connector.lake.parquet.FooterCache;
 import dev.shunter.connector.lake.parquet.MemoryCharge;
 import dev.shunter.connector.lake.parquet.ParquetFile;
@@ -46,6 +47,7 @@ final class TableScan {
   private final LakeResources resources;
   private final LakeFragment fragment;
   private final ZoneTest zoneTest;
+  private final List<Column> filterColumns;
   private final EvaluationContext context;
   private final int threadCount;
   private final SpareConnections spareConnections;
@@ -68,6 +70,11 @@ final class TableScan {
     this.resources = resources;
     this.fragment = fragment;
     zoneTest = fragment.getPredicate().createZoneTest(arguments.context());
+    filterColumns =
+        fragment.getPredicate().getConjuncts().stream()
+            .flatMap(conjunct -> conjunct.inputs().stream())
+            .distinct()
+            .toList();
     this.spareConnections = spareConnections;
     footers = resources.footers();
     this.scope = scope;
@@ -80,14 +87,15 @@ final class TableScan {
     return zoneTest;
   }
 
-  /** Omits the files whose footer is cached and excludes every row. */
+  /** Omits the files whose cached ranges or cached footer exclude every row. */
   List<DataFile> selectMatchingFiles(List<DataFile> candidates) {
     List<DataFile> files =
         candidates.stream()
+            .filter(this::canRangesMatch)
             .filter(
                 file ->
                     !footers.containsFile(file.object())
-                        || openFile(file, scope).canMatch(zoneTest))
+                        || canFooterMatch(file, openFile(file, scope)))
             .toList();
     if (files.isEmpty()) {
       requireRightToRandomFile(candidates);
@@ -95,7 +103,19 @@ final class TableScan {
     return files;
   }
 
-  /** Cached footers must not answer a whole statement after the right to the table is revoked. */
+  private boolean canRangesMatch(DataFile file) {
+    return resources.fileRanges().canMatch(fragment, file, filterColumns, zoneTest);
+  }
+
+  private boolean canFooterMatch(DataFile file, FileScan fileScan) {
+    boolean canMatch = fileScan.canMatch(zoneTest);
+    if (!canMatch) {
+      resources.fileRanges().addRanges(fragment, file, filterColumns, fileScan);
+    }
+    return canMatch;
+  }
+
+  /** Cached metadata must not answer a whole statement after the right to the table is revoked. */
   private void requireRightToRandomFile(List<DataFile> files) {
     if (!files.isEmpty()) {
       requireReadRight(files.get(ThreadLocalRandom.current().nextInt(files.size())), scope);
@@ -105,22 +125,27 @@ final class TableScan {
   private void requireReadRight(DataFile file, ReadScope readScope) {
     if (footers.canOutliveRight(file.object())
         && !resources.fileRights().canReadFile(new FilePart(file), startNanos, readScope)) {
-      footers.removeFile(file.object());
+      removeMetadata(file);
       // The new request for the footer reports the store's reason.
       ParquetFile _ = footers.getFile(file.object(), readScope);
     }
   }
 
-  /** Discards the footer of a file that is denied, so that it prunes no later statement. */
   private void runRead(DataFile file, Runnable read) {
     try {
       read.run();
     } catch (SqlException e) {
       if (e.getState() == SqlState.INSUFFICIENT_PRIVILEGE) {
-        footers.removeFile(file.object());
+        removeMetadata(file);
       }
       throw e;
     }
+  }
+
+  /** Discards the footer and ranges of a denied file, so that they prune no later statement. */
+  private void removeMetadata(DataFile file) {
+    footers.removeFile(file.object());
+    resources.fileRanges().removeFile(file.object());
   }
 
   /** Reads, of each of {@code files}, only the row groups of its part. */
@@ -130,13 +155,14 @@ final class TableScan {
   }
 
   void scanFiles(List<DataFile> candidates) {
+    List<DataFile> files = candidates.stream().filter(this::canRangesMatch).toList();
     if (fragment.getLimit() instanceof Limit limit) {
-      scanWithLimit(candidates, limit);
+      scanWithLimit(files, limit);
     } else {
       try (ReadScope statementScope = scope.createChild()) {
         AtomicInteger nextFileIndex = new AtomicInteger();
-        while (nextFileIndex.get() < candidates.size()) {
-          scanWindow(candidates, nextFileIndex, statementScope);
+        while (nextFileIndex.get() < files.size()) {
+          scanWindow(files, nextFileIndex, statementScope);
         }
       }
     }
@@ -261,6 +287,9 @@ final class TableScan {
   private List<ReadTask> planTasks(DataFile file, ReadScope readScope) {
     checkProgress(readScope);
     FileScan fileScan = openFile(file, readScope);
+    if (!canFooterMatch(file, fileScan)) {
+      return List.of();
+    }
     LakeSplit.Part part = parts.get(file.object());
     List<ReadTask> tasks = new ArrayList<>();
     long taskByteCount = 0;

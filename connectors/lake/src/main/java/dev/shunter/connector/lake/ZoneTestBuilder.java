@@ -10,6 +10,7 @@ import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.And;
 import dev.shunter.core.expression.Expression.ArrayComparison;
+import dev.shunter.core.expression.Expression.Call;
 import dev.shunter.core.expression.Expression.Cast;
 import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expression.Comparison;
@@ -22,11 +23,13 @@ import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
+import dev.shunter.core.type.Types;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,6 +40,8 @@ final class ZoneTestBuilder {
   private static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
   private static final List<TypeKind> INTEGER_KINDS =
       List.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
+
+  private static final Set<String> PREFIX_FUNCTIONS = Set.of("~~", "starts_with", "^@");
 
   /** A non-decreasing function of a column; {@code mapping} returns null where it is undefined. */
   private record MonotonicOperand(Column column, Function<Object, @Nullable Object> mapping) {
@@ -74,8 +79,33 @@ final class ZoneTestBuilder {
       case ArrayComparison(var operator, var isAll, var value, var array)
           when operator == ComparisonOperator.EQUAL && !isAll && isConstant(array) ->
           buildMembership(value, array);
+      case Call(var function, var arguments, _)
+          when PREFIX_FUNCTIONS.contains(function.getName()) && isConstant(arguments.getLast()) ->
+          buildPrefixTest(
+              arguments.getFirst(), arguments.getLast(), function.getName().equals("~~"));
       default -> ZoneTest.ALWAYS;
     };
+  }
+
+  /** The texts with a prefix are consecutive in bytewise order, and start at the prefix. */
+  private ZoneTest buildPrefixTest(Expression expression, Expression constant, boolean isPattern) {
+    MonotonicOperand operand = findMonotonicOperand(expression);
+    if (operand == null || !Types.isString(expression.type())) {
+      return ZoneTest.ALWAYS;
+    }
+    return bindConstant(
+        constant,
+        value -> {
+          String prefix = isPattern ? ((String) value).split("[%_\\\\]", 2)[0] : (String) value;
+          Comparator<Object> order = ValueOrdering.getComparator(expression.type());
+          return createBoundsTest(
+              operand,
+              (minimum, maximum) ->
+                  (maximum == null || order.compare(maximum, prefix) >= 0)
+                      && (minimum == null
+                          || order.compare(minimum, prefix) < 0
+                          || ((String) minimum).startsWith(prefix)));
+        });
   }
 
   /** Combines operands whose result is {@code decisiveResult} as soon as one of them has it. */

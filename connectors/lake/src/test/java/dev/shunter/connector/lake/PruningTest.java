@@ -16,6 +16,7 @@ import dev.shunter.core.expression.Expression.IsNull;
 import dev.shunter.core.expression.Expression.Literal;
 import dev.shunter.core.expression.Expression.Not;
 import dev.shunter.core.expression.Expression.Or;
+import dev.shunter.core.function.builtin.BuiltInFunctions;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
@@ -33,6 +34,7 @@ import java.util.stream.LongStream;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Pruning reads less, and never changes a result. */
@@ -65,6 +67,35 @@ final class PruningTest extends MockS3Suite {
     assertThat(server.takeReadLengths()).hasSize(1);
     assertThat(readRows(connector, new Project(scan, List.of()))).hasSize(ROW_COUNT);
     assertThat(server.takeReadLengths()).containsExactly(1L, 1L, 1L);
+  }
+
+  /** PUB40. */
+  @ParameterizedTest
+  @CsvSource({
+    "~~, k05_9%, 1000, 5",
+    "~~, k0\\59999, 1, 1",
+    "~~, %59999, 1, 1",
+    "starts_with, k0123, 100, 10",
+    "~~, k1%, 0, 10"
+  })
+  void skipsRowGroupsByAPrefix(String function, String pattern, int rowCount, int byteRatio)
+      throws Exception {
+    writeQuery(
+        directory.resolve("t.parquet"),
+        "SELECT printf('k%06d', range) AS s, md5(range::TEXT) AS padding FROM range(60000)",
+        "ROW_GROUP_SIZE 2048");
+    Scan scan = createScan(connector, "t");
+    Expression test =
+        new Expression.Call(
+            BuiltInFunctions.getRegistry()
+                .resolveScalar(function, List.of(Type.TEXT, Type.TEXT))
+                .function(),
+            List.of(referenceColumn(scan, "s"), new Literal(pattern, Type.TEXT)),
+            Type.BOOLEAN);
+    server.takeReadLengths();
+    assertThat(readRows(connector, new Filter(scan, test))).hasSize(rowCount);
+    assertThat(server.takeReadLengths().stream().mapToLong(Long::longValue).sum())
+        .isLessThanOrEqualTo(Files.size(directory.resolve("t.parquet")) / byteRatio);
   }
 
   @Test

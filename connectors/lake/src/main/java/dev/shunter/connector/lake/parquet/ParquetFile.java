@@ -234,7 +234,7 @@ public final class ParquetFile {
     return ranges;
   }
 
-  StoredObject getObject() {
+  public StoredObject getObject() {
     return object;
   }
 

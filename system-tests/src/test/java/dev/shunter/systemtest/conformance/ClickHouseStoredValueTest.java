@@ -272,6 +272,7 @@ final class ClickHouseStoredValueTest extends ClickHouseFixture {
             0.5 / amount
             round(amount / 3, 1)
             (amount + 1) / nullif(amount, 0)
+            (amount * 1000000) / (amount * 10000000)
             amount % 0.7
             amount % -0.01
             5 % amount

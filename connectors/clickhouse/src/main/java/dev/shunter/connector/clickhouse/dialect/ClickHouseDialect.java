@@ -346,7 +346,7 @@ public final class ClickHouseDialect extends CompensatingDialect {
   protected SqlExpression divideNumerics(
       SqlExpression dividend, SqlExpression divisor, @Nullable Integer truncatedScale) {
     ClickHouseDivision division =
-        new ClickHouseDivision(assumeDeclaredType(dividend), assumeDeclaredType(divisor));
+        ClickHouseDivision.create(assumeDeclaredType(dividend), assumeDeclaredType(divisor));
     return truncatedScale == null
         ? division.translateQuotient()
         : division.translateTruncatedQuotient(truncatedScale);

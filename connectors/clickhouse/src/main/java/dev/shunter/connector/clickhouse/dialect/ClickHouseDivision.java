@@ -39,7 +39,35 @@ final class ClickHouseDivision {
   /** Both operands are multiplied by 10 to this power, so that no exponent is negative. */
   private final int commonExponent;
 
-  ClickHouseDivision(SqlExpression dividend, SqlExpression divisor) {
+  /**
+   * Creates the division of two operands. If the quotient of their types would need too many
+   * digits, it assumes fewer for the larger operand, and fails for a value that has more.
+   */
+  static ClickHouseDivision create(SqlExpression dividend, SqlExpression divisor) {
+    ClickHouseDivision division = new ClickHouseDivision(dividend, divisor);
+    if (division.getResultPrecision(division.maximumScale) <= ClickHouseValues.MAXIMUM_PRECISION) {
+      return division;
+    }
+    if (canRemoveDigit(dividend)
+        && (!canRemoveDigit(divisor)
+            || getIntegerDigitCount(dividend) >= getIntegerDigitCount(divisor))) {
+      return create(removeDigit(dividend), divisor);
+    }
+    return canRemoveDigit(divisor) ? create(dividend, removeDigit(divisor)) : division;
+  }
+
+  /** An operand keeps its width, and room for any 64-bit integer. */
+  private static boolean canRemoveDigit(SqlExpression value) {
+    return value.constant() == null
+        && getIntegerDigitCount(value) > LONG_PRECISION + 1
+        && value.type().precision() != INT128_PRECISION + 1;
+  }
+
+  private static SqlExpression removeDigit(SqlExpression value) {
+    return value.withType(Type.createNumeric(value.type().precision() - 1, value.type().scale()));
+  }
+
+  private ClickHouseDivision(SqlExpression dividend, SqlExpression divisor) {
     this.dividend = dividend;
     this.divisor = divisor;
     int dividendScale = dividend.type().scale();
@@ -200,8 +228,12 @@ final class ClickHouseDivision {
             ClickHouseValues.formatDecimal("'1e-" + type.scale() + "'", type));
   }
 
+  private int getResultPrecision(int scale) {
+    return getIntegerDigitCount(dividend) + divisor.type().scale() + scale + 1;
+  }
+
   private Type createResultType(int scale) {
-    int precision = getIntegerDigitCount(dividend) + divisor.type().scale() + scale + 1;
+    int precision = getResultPrecision(scale);
     requireSupport(precision <= ClickHouseValues.MAXIMUM_PRECISION, "a quotient of over 76 digits");
     return Type.createNumeric(precision, scale);
   }

@@ -1,7 +1,5 @@
 package dev.shunter.connector.lake;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.lake.parquet.ValueRange;
@@ -10,7 +8,9 @@ import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.expression.Column;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.shunter.connector.lake;
 
-import dev.shunter.core.expression.Column;
 import dev.shunter.connector.lake.parquet.FooterCache;
 import dev.shunter.connector.lake.parquet.MemoryCharge;
 import dev.shunter.connector.lake.parquet.ParquetFile;
@@ -13,6 +12,7 @@ import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.evaluator.ExpressionCompiler;
 import dev.shunter.core.function.EvaluationContext;

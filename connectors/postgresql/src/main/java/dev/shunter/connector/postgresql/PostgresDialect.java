@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL is the reference, so only locales, settings and a database's own types need care. */
@@ -264,7 +265,10 @@ final class PostgresDialect extends SqlDialect {
           translateArray(List.of(left), type).text(),
           translateArray(List.of(right), type).text());
     }
-    boolean isStored = operator == ComparisonOperator.EQUAL && hasCommonCollation(left, right);
+    boolean isStored =
+        (operator == ComparisonOperator.EQUAL && hasCommonCollation(left, right))
+            || (PostgresValues.hasBytewiseCollation(left) && right.constant() != null)
+            || (PostgresValues.hasBytewiseCollation(right) && left.constant() != null);
     SqlExpression comparison =
         formatOperation(
             operator,
@@ -373,12 +377,26 @@ final class PostgresDialect extends SqlDialect {
       text =
           (call.isDistinct() ? "DISTINCT " : "")
               + (arguments.isEmpty() && name.equals("count") ? "*" : "")
-              + SqlText.joinTexts(", ", arguments)
+              + formatArguments(call)
               + (call.ordering().isEmpty() ? "" : " ORDER BY " + call.ordering());
     }
     String filter = call.filter() == null ? "" : " FILTER (WHERE " + call.filter().text() + ")";
-    return values.createValue(
-        schemaName + "." + name + "(" + text + ")" + filter + call.overClause(), call.type());
+    String result = schemaName + "." + name + "(" + text + ")" + filter + call.overClause();
+    return isCollatable(call.type())
+            && arguments.stream().anyMatch(PostgresValues::hasBytewiseCollation)
+        ? new SqlExpression(values.collateBytewise(result), call.type())
+        : values.createValue(result, call.type());
+  }
+
+  /** An index serves min and max, and the sort keys of a DISTINCT call must be its arguments. */
+  private static String formatArguments(Aggregation call) {
+    boolean isOrdered =
+        call.name().equals("min")
+            || call.name().equals("max")
+            || (call.isDistinct() && !call.ordering().isEmpty());
+    return call.arguments().stream()
+        .map(isOrdered ? PostgresValues::getOrderedText : SqlExpression::text)
+        .collect(Collectors.joining(", "));
   }
 
   @Override
@@ -436,7 +454,7 @@ final class PostgresDialect extends SqlDialect {
   @Override
   protected String formatSortKey(SqlExpression key, boolean isDescending, boolean isNullsFirst) {
     checkOrdering(key.type());
-    return super.formatSortKey(key, isDescending, isNullsFirst);
+    return formatOrdering(PostgresValues.getOrderedText(key), isDescending, isNullsFirst);
   }
 
   @Override

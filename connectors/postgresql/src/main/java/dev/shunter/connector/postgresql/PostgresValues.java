@@ -8,6 +8,7 @@ import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
+import java.util.Set;
 import java.util.StringJoiner;
 
 /**
@@ -27,6 +28,10 @@ record PostgresValues(DatabaseProfile profile) {
 
   private static final String COLLATION_C = "pg_catalog.\"C\"";
 
+  /** The storage types of pg_c_utf8, POSIX and ucs_basic, which order by bytes as "C" does. */
+  private static final Set<String> BYTEWISE_COLLATIONS =
+      Set.of("collation 811", "collation 951", "collation 962");
+
   SqlExpression readColumn(String text, String storageType, Type type) {
     if (storageType.equals(NATIVE)) {
       return new SqlExpression(text, type);
@@ -43,10 +48,11 @@ record PostgresValues(DatabaseProfile profile) {
       return new SqlExpression(collateBytewise(convertOpaqueParts(text, type)), type)
           .withStored(text, storageType);
     }
-    // COALESCE yields the base type of a domain without naming it, which needs a privilege.
+    // CASE yields the base type of a domain without naming it, which needs a privilege. Unlike
+    // COALESCE, it is folded before PostgreSQL matches indexes.
     String baseValue =
         isBackendType(type)
-            ? "coalesce(" + text + ", NULL)"
+            ? "(CASE WHEN true THEN " + text + " END)"
             : text + "::" + formatType(type.withoutModifiers());
     return readColumn(
         type.kind() == TypeKind.CITEXT ? text : baseValue,
@@ -90,6 +96,18 @@ record PostgresValues(DatabaseProfile profile) {
   /** Tests whether the stored form of {@code value} has the database's collation, or none. */
   static boolean hasDefaultCollation(SqlExpression value) {
     return value.stored() == null || value.stored().storageType().equals(DEFAULT_COLLATION);
+  }
+
+  /** Tests whether the stored form of {@code value} has the order of its canonical form. */
+  static boolean hasBytewiseCollation(SqlExpression value) {
+    return value.stored() != null && BYTEWISE_COLLATIONS.contains(value.stored().storageType());
+  }
+
+  /**
+   * Returns the form to sort by, which is the stored one if an index on that has the same order.
+   */
+  static String getOrderedText(SqlExpression value) {
+    return hasBytewiseCollation(value) ? value.getStoredText() : value.text();
   }
 
   static boolean isCollatable(Type type) {

@@ -214,14 +214,15 @@ public final class ClickHouseDialect extends CompensatingDialect {
   @Override
   protected String formatMembership(SqlExpression value, List<Object> keys) {
     if (value.stored() != null && value.getKind() == TypeKind.NUMERIC) {
+      String storageType = value.stored().storageType();
       return keys.stream()
-          .map(key -> ClickHouseValues.formatStoredKey(value, key))
+          .map(key -> ClickHouseValues.formatStoredInteger(storageType, (BigDecimal) key))
           .filter(Objects::nonNull)
           .collect(
               joining(
                   ",",
                   "(" + value.stored().text() + " IN CAST('[",
-                  "]', 'Array(" + value.stored().storageType() + ")'))"));
+                  "]', 'Array(" + storageType + ")'))"));
     }
     if (value.stored() != null && keys.size() <= MAXIMUM_STRING_KEY_COUNT) {
       List<@Nullable String> literals = new ArrayList<>(keys.size());

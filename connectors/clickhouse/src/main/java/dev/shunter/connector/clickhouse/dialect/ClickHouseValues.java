@@ -18,6 +18,7 @@ public final class ClickHouseValues {
   static final int MAXIMUM_PRECISION = 76;
   static final String SIGNED_LONG = "Int64";
   private static final String UNSIGNED_LONG = "UInt64";
+  private static final String SIGNED_128 = "Int128";
 
   private ClickHouseValues() {}
 
@@ -26,7 +27,8 @@ public final class ClickHouseValues {
       return ClickHouseCalendar.readColumn(text, storageType, type);
     }
     NativeType nativeType = NativeType.parse(storageType);
-    if (type.kind() == TypeKind.NUMERIC && nativeType.name().endsWith(SIGNED_LONG)) {
+    if (type.kind() == TypeKind.NUMERIC
+        && (nativeType.name().endsWith(SIGNED_LONG) || nativeType.name().endsWith(SIGNED_128))) {
       return new SqlExpression(formatDecimal(text, type), type).withStored(text, nativeType.name());
     }
     if (nativeType.name().equals("Decimal")) {
@@ -127,14 +129,25 @@ public final class ClickHouseValues {
       return isExact ? quoteText(text) : null;
     }
     if (constant instanceof BigDecimal decimal) {
-      boolean isUnsigned = requireNonNull(value.stored()).storageType().equals(UNSIGNED_LONG);
-      boolean isExact =
-          (decimal.signum() >= 0 || !isUnsigned)
-              && decimal.stripTrailingZeros().scale() <= 0
-              && decimal.toBigInteger().bitLength() < Long.SIZE + (isUnsigned ? 1 : 0);
-      return isExact ? decimal.toBigInteger().toString() : null;
+      String storageType = requireNonNull(value.stored()).storageType();
+      String digits = formatStoredInteger(storageType, decimal);
+      // A literal of more than 64 bits would be a float.
+      return digits != null && storageType.endsWith(SIGNED_128)
+          ? "to" + storageType + "('" + digits + "')"
+          : digits;
     }
     return ClickHouseCalendar.formatStoredKey(value, (Long) constant);
+  }
+
+  /** Returns the digits of {@code value}, or null unless an integer of that type equals it. */
+  static @Nullable String formatStoredInteger(String storageType, BigDecimal value) {
+    boolean isUnsigned = storageType.startsWith("U");
+    int bitCount = storageType.endsWith(SIGNED_128) ? 2 * Long.SIZE : Long.SIZE;
+    boolean isExact =
+        (value.signum() >= 0 || !isUnsigned)
+            && value.stripTrailingZeros().scale() <= 0
+            && value.toBigInteger().bitLength() < bitCount + (isUnsigned ? 1 : 0);
+    return isExact ? value.toBigInteger().toString() : null;
   }
 
   /** Returns the highest precision that has the same width as {@code precision}. */

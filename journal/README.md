@@ -17,6 +17,7 @@ A partly superseded entry says which claims no longer hold.
 - [numeric-nan](numeric-nan.md): Representing NaN and the infinities of `numeric`.
 - [backend-types](backend-types.md): Enums, `citext`, opaque types and Unicode case. *Partly superseded.*
 - [collations](collations.md): Columns with their own collation.
+- [range-types](range-types.md): Ranges as canonical text.
 - [date-input](date-input.md): Date and time input in two passes.
 - [emulated-catalogs](emulated-catalogs.md): Comparing every catalog row with PostgreSQL's, and what the added rows cost.
 - [view-barrier-proofs](view-barrier-proofs.md): Lists of what cannot fail, and what closed views cost.
@@ -26,6 +27,8 @@ A partly superseded entry says which claims no longer hold.
 - [plan-ir](plan-ir.md): One tree for logical plans, fragments and physical plans. *Partly superseded.*
 - [search](search.md): The state space, and best-first search against UCT. *Partly superseded.*
 - [plan-space](plan-space.md): Plans for disjunctions, ranges and nearest rows.
+- [formulations](formulations.md): Finding plans that the search lacks.
+- [expression-costs](expression-costs.md): The prices of expressions.
 - [rejected-fragments](rejected-fragments.md): Pushing less after a backend rejects a statement. *Partly superseded.*
 - [cardinality-model](cardinality-model.md): Row counts as products of learned factors. *Partly superseded.*
 - [cost-model](cost-model.md): Learning each backend's unit costs. *Partly superseded.*
@@ -110,6 +113,8 @@ A partly superseded entry says which claims no longer hold.
 - [postgresql-definitions](postgresql-definitions.md): Verifying table definitions in each statement, and poolers.
 - [clickhouse-statements](clickhouse-statements.md): The cheapest statements, and zone maps. *Partly superseded.*
 - [clickhouse-semantics](clickhouse-semantics.md): Settings, table engines, types and time zones.
+- [clickhouse-expressions](clickhouse-expressions.md): Division, percentiles and windows in ClickHouse.
+- [hidden-indexes](hidden-indexes.md): Conversions that keep a backend from using an index.
 - [clickhouse-snapshot-cuts](clickhouse-snapshot-cuts.md): Snapshots from lists of parts.
 - [clickhouse-copies](clickhouse-copies.md): Validated copies of the most read key ranges.
 - [clickhouse-snapshots](clickhouse-snapshots.md): Snapshots from change tokens. **Superseded** by [clickhouse-snapshot-cuts](clickhouse-snapshot-cuts.md).

@@ -1,5 +1,7 @@
 # Division, percentiles and window functions in ClickHouse
 
+The figures were measured on commit `37bdf6f0`.
+
 ## Problem
 
 One unsupported expression made Shunter pull a table. Of 38 analysts' queries on one ClickHouse table at scale 1, 25 moved 1.5 million rows or groups.
@@ -64,3 +66,8 @@ a float as a group key; a time plus a number times an interval. A NaN or -0 key,
 
 A quotient of a quotient, logarithms and powers, `width_bucket`, `mode`, `corr` and regressions, `array_agg`, `string_agg`, `age`, casts of floats to numerics, and most formats of `to_char`.
 Partial aggregation by the operand covers those whose operand has few values.
+
+## Decimals beyond their declared precision
+
+Since [PUB303](bugs/PUB303-decimal-beyond-its-precision.md), a column has the precision of its width. The quotient of two sums then needed 80 digits, and was no longer pushed.
+A division already fails for an operand that exceeds its type. So it uses a column's declared type, and assumes fewer digits for a wide operand until the quotient fits.

@@ -1,5 +1,7 @@
 # Prices of expressions
 
+The figures were measured on commit `37bdf6f0`.
+
 ## Problem
 
 `WorkCounter` charged nothing for a projection, and priced a percentile as a sum. The regression then attributed their time to the aggregate above:

@@ -1,5 +1,7 @@
 # Finding plans that the search lacks
 
+The figures were measured on commit `37bdf6f0`.
+
 ## Problem
 
 The oracle of `bench placement` picks among Shunter's own candidates, so a missing plan shape cannot show in it.

@@ -41,6 +41,6 @@ First run through a client, with execution, over two PostgreSQL databases on a b
 ## Long disjunctions
 
 Adjacent equalities of one column now become one array parameter before the rewrites. Analyzing 150,000 disjuncts went from 6.1 to 8.5 s to 2.7 to 6.5 s
-on an overloaded machine. Normalization is 5% of what remains, and binding 55%.
+on an overloaded machine, at commit `37bdf6f0`. Normalization is 5% of what remains, and binding 55%.
 
 Folding the tokens into an `IN` list would skip the binding, and share one template among all lengths. It was rejected on paper, because `IN` compares a `real` column in another type.

@@ -9,7 +9,7 @@
 | KA33 | `avg` succeeded where PostgreSQL overflows | It kept no sum of squares | It checks each squared deviation | `overflowsInTheAverageOfHugeFloats` |
 | KA35 | 0A000 under a nondeterministic collation depended on the plan | Only a filter is always pushed | A second run searches the value among those that pass such filters (`CollatedLookup`), also in a view, since a value that is found decides the result | `comparesUnderANondeterministicCollationInASelectList`, `comparesAColumnOfAViewUnderANondeterministicCollation` |
 | KA37 | `pg_typeof` gave `record` for a table's row | Record types had no name | A relation's row type has its name and OID | `namesTheRowTypeOfATable`, `namesTheTypeOfAnArrayOfRows` |
-| KA39 | Huge disjunctions plan for seconds; a spilled `NOT IN` with several keys and many NULLs is quadratic | See [planning-limits](../planning-limits.md) and [plan-space](../plan-space.md) | None | `plansAHugeDisjunctionWithinASecond`, an expected failure |
+| KA39 | Huge disjunctions plan for seconds; a `NOT IN` whose keys all have many NULLs is quadratic | See [planning-limits](../planning-limits.md) and [plan-space](../plan-space.md) | None | `plansAHugeDisjunctionWithinASecond`, an expected failure |
 
 PostgreSQL's own error on an unneeded row depends on its plan, so no rule can match it (KA33): on 18.6, `WHERE 100 / (id - 300) <= 0 ORDER BY id LIMIT 1`
 over 300 rows answers with an index scan, and gets 22012 without. Computing the unused outputs of a `MATERIALIZED` common table was tried and reverted,

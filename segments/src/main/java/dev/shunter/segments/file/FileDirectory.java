@@ -76,10 +76,13 @@ final class FileDirectory {
     return deletedByteCount.get();
   }
 
+  boolean canMapFile() {
+    return mappingCount.get() < MAXIMUM_MAPPING_COUNT;
+  }
+
   /** Reserves {@code byteCount} unless the files would then exceed {@code byteLimit}. */
   boolean reserveBytes(long byteCount, long byteLimit) {
-    if (occupiedByteCount.addAndGet(byteCount) > byteLimit
-        || mappingCount.get() >= MAXIMUM_MAPPING_COUNT) {
+    if (occupiedByteCount.addAndGet(byteCount) > byteLimit || !canMapFile()) {
       releaseBytes(byteCount);
       return false;
     }

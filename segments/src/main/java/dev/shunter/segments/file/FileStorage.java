@@ -82,7 +82,7 @@ public final class FileStorage implements AutoCloseable {
   }
 
   public long getFreeDiskByteCount() {
-    return directory == null || isPaused()
+    return directory == null || isPaused() || !directory.canMapFile()
         ? 0
         : Math.max(0, diskByteLimit - directory.getOccupiedByteCount());
   }

@@ -23,11 +23,15 @@ public final class Chunk {
   private final int rowCount;
   private final int byteCount;
 
+  /** The verified columns. Two threads may both set one, to equal immutable views. */
+  private final @Nullable PackedColumn[] columns;
+
   Chunk(DataFile file, int ordinal, int rowCount) {
     this.file = file;
     this.ordinal = ordinal;
     this.rowCount = rowCount;
     FileFooter footer = file.getFooter();
+    columns = new PackedColumn[footer.getColumns().length()];
     int length = 0;
     for (int entry = ordinal; entry < footer.getEntryCount(); entry += footer.getChunkCount()) {
       length += footer.getLength(entry);
@@ -55,8 +59,7 @@ public final class Chunk {
 
   /** Decodes a column for the first {@code count} of {@code rows}. */
   public Vector gatherColumn(int columnIndex, int[] rows, int count) {
-    return file.getBytes()
-        .readBytes(() -> file.getColumn(ordinal, columnIndex).gatherRows(rows, count));
+    return file.getBytes().readBytes(() -> getColumn(columnIndex).gatherRows(rows, count));
   }
 
   /** Decodes as many of {@code rows}, from the index {@code start}, as a batch should have. */
@@ -96,16 +99,24 @@ public final class Chunk {
         : file.getBytes().readBytes(() -> filterRows(constraints, rows));
   }
 
-  /** Requires {@link dev.shunter.segments.file.StoredFile#readBytes}. */
+  /** Any use of the result requires {@link dev.shunter.segments.file.StoredFile#readBytes}. */
+  PackedColumn getColumn(int columnIndex) {
+    PackedColumn column = columns[columnIndex];
+    if (column == null) {
+      column = file.openColumn(ordinal, columnIndex);
+      columns[columnIndex] = column;
+    }
+    return column;
+  }
+
   ColumnSearch createSearch(Constraint constraint) {
-    return new ColumnSearch(
-        file.getColumn(ordinal, constraint.columnIndex()).getKeys(), constraint.keys());
+    return new ColumnSearch(getColumn(constraint.columnIndex()).getKeys(), constraint.keys());
   }
 
   private Batch decodeBatch(List<Integer> columnIndexes, int[] rows, int count) {
     List<Vector> vectors = new ArrayList<>(columnIndexes.size());
     for (int columnIndex : columnIndexes) {
-      vectors.add(file.getColumn(ordinal, columnIndex).gatherRows(rows, count));
+      vectors.add(getColumn(columnIndex).gatherRows(rows, count));
     }
     return new Batch(vectors, count);
   }

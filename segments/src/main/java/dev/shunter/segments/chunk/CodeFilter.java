@@ -38,6 +38,19 @@ final class CodeFilter {
             : createBitmap(firstRange, lastRange);
   }
 
+  long getFirstCode() {
+    return firstCode;
+  }
+
+  long getLastCode() {
+    return lastCode;
+  }
+
+  /** Tests whether all codes from the first to the last match. */
+  boolean isSingleRange() {
+    return isSingleRange;
+  }
+
   /** Stores the positions of the matches among {@code count} codes, and returns their number. */
   int findMatches(long[] codes, int count, int[] positions) {
     int matchCount = 0;

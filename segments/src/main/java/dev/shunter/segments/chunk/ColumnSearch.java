@@ -37,23 +37,32 @@ record ColumnSearch(CodedKeys column, KeyRanges ranges) {
     return rows;
   }
 
-  /** Scans the blocks whose bounds permit a match. */
   private IntArrayList scanRows(int rowCount) {
-    PackedLongs codes = column.getCodes();
-    IntArrayList rows = new IntArrayList();
-    CodeFilter filter = new CodeFilter(this, rowCount);
-    long[] blockCodes = new long[PackedLongs.BLOCK_SIZE];
-    int[] blockRows = new int[PackedLongs.BLOCK_SIZE];
-    for (int start = 0; start < rowCount; start += PackedLongs.BLOCK_SIZE) {
-      if (codes.getBlockCount() == 1 || mayMatchBlock(start / PackedLongs.BLOCK_SIZE)) {
-        int count = Math.min(PackedLongs.BLOCK_SIZE, rowCount - start);
-        codes.copyValues(start, count, blockCodes);
-        int matchCount = filter.findMatches(blockCodes, count, blockRows);
-        for (int index = 0; index < matchCount; index++) {
-          blockRows[index] += start;
-        }
-        rows.addElements(rows.size(), blockRows, 0, matchCount);
+    CodeFilter filter = new CodeFilter(this, 0);
+    long[] matches = new long[Math.ceilDiv(rowCount, Long.SIZE)];
+    int matchCount = 0;
+    for (int word = 0; word < matches.length; word++) {
+      int start = word * Long.SIZE;
+      matches[word] =
+          column
+              .getCodes()
+              .matchValues(
+                  start,
+                  Math.min(Long.SIZE, rowCount - start),
+                  filter.getFirstCode(),
+                  filter.getLastCode());
+      matchCount += Long.bitCount(matches[word]);
+    }
+    int[] elements = new int[matchCount];
+    int count = 0;
+    for (int word = 0; word < matches.length; word++) {
+      for (long bits = matches[word]; bits != 0; bits &= bits - 1) {
+        elements[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
       }
+    }
+    IntArrayList rows = IntArrayList.wrap(elements);
+    if (!filter.isSingleRange()) {
+      retainRows(rows);
     }
     return rows;
   }
@@ -74,13 +83,6 @@ record ColumnSearch(CodedKeys column, KeyRanges ranges) {
       }
     }
     rows.size(retainedCount);
-  }
-
-  private boolean mayMatchBlock(int block) {
-    PackedLongs codes = column.getCodes();
-    long lastCode = Math.min(column.getNullCode() - 1, codes.getUpperBound(block));
-    return codes.getMinimum(block) <= lastCode
-        && ranges.overlapsRange(column.getKey(codes.getMinimum(block)), column.getKey(lastCode));
   }
 
   private boolean isRelevant(int rangeIndex) {

@@ -72,7 +72,8 @@ public final class CompactionPolicy {
       }
       count++;
     }
-    return count >= MERGED_FILE_COUNT && (rowCount >= Chunk.MAXIMUM_ROW_COUNT || count < files.size())
+    return count >= MERGED_FILE_COUNT
+            && (rowCount >= Chunk.MAXIMUM_ROW_COUNT || count < files.size())
         ? files.subList(0, count)
         : List.of();
   }

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, self-describing file of chunks that have the same columns. Any read may throw
@@ -27,9 +26,6 @@ public final class DataFile {
   private final int rowCount;
   private final long creationNanos = System.nanoTime();
 
-  /** By the footer's entry. Two threads may both set one, to equal immutable views. */
-  private final @Nullable PackedColumn[] verifiedColumns;
-
   private final FileIndexes indexes;
   private final AtomicInteger holderCount = new AtomicInteger();
 
@@ -37,7 +33,6 @@ public final class DataFile {
   public DataFile(StoredFile bytes, FileStorage storage) {
     this.bytes = bytes;
     footer = new FileFooter(bytes);
-    verifiedColumns = new PackedColumn[footer.getEntryCount()];
     chunks = new Chunk[footer.getChunkCount()];
     int count = 0;
     for (int ordinal = 0; ordinal < chunks.length; ordinal++) {
@@ -79,7 +74,7 @@ public final class DataFile {
   /** Returns what the file and its indexes take on the heap. */
   public long getHeapByteCount() {
     return FILE_HEAP_BYTE_COUNT
-        + (long) COLUMN_HEAP_BYTE_COUNT * verifiedColumns.length
+        + (long) COLUMN_HEAP_BYTE_COUNT * footer.getEntryCount()
         + (bytes.isMapped() ? 0 : bytes.getByteCount())
         + indexes.sumFiles(DataFile::getHeapByteCount);
   }
@@ -115,17 +110,12 @@ public final class DataFile {
     return indexes;
   }
 
-  /** Verifies the column's checksum on its first use. Requires {@link StoredFile#readBytes}. */
-  PackedColumn getColumn(int ordinal, int columnIndex) {
+  /** Verifies the checksum of a chunk's column, and returns its view. */
+  PackedColumn openColumn(int ordinal, int columnIndex) {
     int entry = footer.getEntry(ordinal, columnIndex);
-    PackedColumn column = verifiedColumns[entry];
-    if (column == null) {
-      int offset = footer.getOffset(entry);
-      bytes.verifyChecksum(offset, footer.getLength(entry), footer.getChecksum(entry));
-      column = bytes.readBytes(() -> new PackedColumn(bytes, offset));
-      verifiedColumns[entry] = column;
-    }
-    return column;
+    int offset = footer.getOffset(entry);
+    bytes.verifyChecksum(offset, footer.getLength(entry), footer.getChecksum(entry));
+    return bytes.readBytes(() -> new PackedColumn(bytes, offset));
   }
 
   /** Copies some columns of a chunk with their checksums, so that damage stays detectable. */

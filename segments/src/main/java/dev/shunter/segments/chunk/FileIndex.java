@@ -65,7 +65,8 @@ record FileIndex(DataFile file) {
 
   private void readRowIds(int start, int end, IntConsumer sink) {
     for (int position = start; position < end; position++) {
-      CodedKeys rowIds = file.getColumn(position >>> Chunk.ROW_BIT_COUNT, ROW_ID_COLUMN).getKeys();
+      CodedKeys rowIds =
+          file.getChunk(position >>> Chunk.ROW_BIT_COUNT).getColumn(ROW_ID_COLUMN).getKeys();
       sink.accept((int) rowIds.getKey(rowIds.getCodes().get(position % Chunk.MAXIMUM_ROW_COUNT)));
     }
   }
@@ -111,7 +112,7 @@ record FileIndex(DataFile file) {
       }
     }
     int chunkStart = low << Chunk.ROW_BIT_COUNT;
-    CodedKeys column = file.getColumn(low, KEY_COLUMN).getKeys();
+    CodedKeys column = file.getChunk(low).getColumn(KEY_COLUMN).getKeys();
     return chunkStart
         + column
             .getCodes()
@@ -133,7 +134,7 @@ record FileIndex(DataFile file) {
               .getBytes()
               .readBytes(
                   () -> {
-                    CodedKeys column = source.getColumn(chunk.getOrdinal(), columnIndex).getKeys();
+                    CodedKeys column = chunk.getColumn(columnIndex).getKeys();
                     return new LongVector(
                         values, column.gatherKeys(allRows, values), values.length, false);
                   });

@@ -47,7 +47,8 @@ public final class FileRewrite {
     oldFiles = files.stream().map(ListedFile::getFile).collect(Collectors.toSet());
     List<List<VisibleRows>> groups = groupChunks(chunks);
     try (DataFileWriter writer = new DataFileWriter(storage, table.toString(), columns)) {
-      ChunkBuilder builder = new ChunkBuilder(table, keyColumnIndexes, columns, writer::appendChunk);
+      ChunkBuilder builder =
+          new ChunkBuilder(table, keyColumnIndexes, columns, writer::appendChunk);
       for (List<VisibleRows> group : groups) {
         if (group.size() == 1 && group.getFirst().deletedRowCount() == 0) {
           writer.appendChunk(group.getFirst().chunk());
@@ -89,7 +90,8 @@ public final class FileRewrite {
       int count = deletedRows.cardinality();
       if (count < replacement.chunk.getRowCount()) {
         Object part = replacement.sources.getFirst().part();
-        chunks.add(new VisibleRows(replacement.chunk, part, count == 0 ? null : deletedRows, count));
+        chunks.add(
+            new VisibleRows(replacement.chunk, part, count == 0 ? null : deletedRows, count));
       }
     }
     chunks.addAll(keptRows);

@@ -21,6 +21,22 @@ final class PackedLongs {
   private static final int HEADER_BYTE_COUNT = 2 * Integer.BYTES;
   private static final int BLOCK_HEADER_BYTE_COUNT = Long.BYTES + Integer.BYTES;
 
+  /** By bit width: the mask of a value, how many values one read contains, and their first bits. */
+  private static final long[] MASKS = new long[1 << WIDTH_BIT_COUNT];
+
+  private static final int[] FIELD_COUNTS = new int[MASKS.length];
+  private static final long[] LOWEST_FIELD_BITS = new long[MASKS.length];
+
+  static {
+    for (int width = 1; width < MASKS.length; width++) {
+      MASKS[width] = -1L >>> Math.max(0, Long.SIZE - width);
+      FIELD_COUNTS[width] = Math.max(1, MAXIMUM_PACKED_WIDTH / width);
+      for (int field = 0; field < FIELD_COUNTS[width]; field++) {
+        LOWEST_FIELD_BITS[width] |= 1L << (field * width);
+      }
+    }
+  }
+
   private final ByteBuffer bytes;
   private final int blocksOffset;
   private final int bitsOffset;
@@ -79,60 +95,64 @@ final class PackedLongs {
     if (blockCount == 1) {
       int bit = index * firstWidth;
       long word = bytes.getLong(bitsOffset + (bit >>> 3));
-      return firstMinimum + ((word >>> (bit & 7)) & createMask(firstWidth));
+      return firstMinimum + ((word >>> (bit & 7)) & MASKS[firstWidth]);
     }
     int header = blocksOffset + (index >>> BLOCK_SHIFT) * BLOCK_HEADER_BYTE_COUNT;
     int layout = bytes.getInt(header + Long.BYTES);
     int bit = (index & (BLOCK_SIZE - 1)) * getWidth(layout);
     long word = bytes.getLong(bitsOffset + (layout >>> WIDTH_BIT_COUNT) + (bit >>> 3));
-    return bytes.getLong(header) + ((word >>> (bit & 7)) & createMask(getWidth(layout)));
+    return bytes.getLong(header) + ((word >>> (bit & 7)) & MASKS[getWidth(layout)]);
   }
 
   /**
    * Stores the values at {@code count} of {@code indexes}, from {@code start}, in {@code target}.
    */
   void gatherValues(int[] indexes, int start, int count, long[] target) {
-    ByteBuffer source = bytes;
-    int block = 0;
-    int width = firstWidth;
-    long mask = createMask(width);
-    long minimum = firstMinimum;
-    int offset = bitsOffset;
-    if (blockCount == 1) {
-      for (int position = 0; position < count; position++) {
-        int bit = indexes[start + position] * width;
-        target[position] = minimum + ((source.getLong(offset + (bit >>> 3)) >>> (bit & 7)) & mask);
+    if (count >= BLOCK_SIZE && areConsecutive(indexes, start, count)) {
+      for (int position = 0; position < count; ) {
+        int index = indexes[start] + position;
+        int length = Math.min(count - position, BLOCK_SIZE - index % BLOCK_SIZE);
+        copyValues(index, length, target, position);
+        position += length;
       }
-      return;
-    }
-    for (int position = 0; position < count; position++) {
-      int index = indexes[start + position];
-      if (index >>> BLOCK_SHIFT != block) {
-        block = index >>> BLOCK_SHIFT;
-        int layout = getLayout(block);
-        width = getWidth(layout);
-        mask = createMask(width);
-        minimum = getMinimum(block);
-        offset = bitsOffset + (layout >>> WIDTH_BIT_COUNT);
-      }
-      int bit = (index & (BLOCK_SIZE - 1)) * width;
-      target[position] = minimum + ((source.getLong(offset + (bit >>> 3)) >>> (bit & 7)) & mask);
+    } else if (blockCount == 1) {
+      gatherFromOneBlock(indexes, start, count, target);
+    } else {
+      gatherFromBlocks(indexes, start, count, target);
     }
   }
 
-  /** Decodes {@code count} values from {@code start}, within one {@link #BLOCK_SIZE} values. */
-  void copyValues(int start, int count, long[] target) {
-    ByteBuffer source = bytes;
+  /**
+   * Returns a bit for each of at most 64 values from {@code start}, which is a multiple of 64. It
+   * is set if the value lies in the closed range from {@code low} to {@code high}. Neither these
+   * nor any value may be negative.
+   */
+  long matchValues(int start, int count, long low, long high) {
     int block = blockCount == 1 ? 0 : start >>> BLOCK_SHIFT;
     int layout = getLayout(block);
     int width = getWidth(layout);
-    int offset = bitsOffset + (layout >>> WIDTH_BIT_COUNT);
-    long mask = createMask(width);
     long minimum = getMinimum(block);
-    int bit = (start - (block << BLOCK_SHIFT)) * width;
-    for (int position = 0; position < count; position++, bit += width) {
-      target[position] = minimum + ((source.getLong(offset + (bit >>> 3)) >>> (bit & 7)) & mask);
+    long lowOffset = Math.max(0, low - minimum);
+    long highOffset = Math.min(high - minimum, MASKS[width] & Long.MAX_VALUE);
+    if (lowOffset > highOffset || width == 0) {
+      return lowOffset > highOffset ? 0 : MASKS[count];
     }
+    // Compares all fields of a word at once. Their top bits stop the borrows of a subtraction.
+    int fieldCount = FIELD_COUNTS[width];
+    long topBits = LOWEST_FIELD_BITS[width] << (width - 1);
+    long lows = lowOffset * LOWEST_FIELD_BITS[width];
+    long highs = highOffset * LOWEST_FIELD_BITS[width];
+    ByteBuffer source = bytes;
+    int offset = bitsOffset + (layout >>> WIDTH_BIT_COUNT);
+    int bit = (start - (block << BLOCK_SHIFT)) * width;
+    long matches = 0;
+    for (int position = 0; position < count; position += fieldCount, bit += fieldCount * width) {
+      long word = source.getLong(offset + (bit >>> 3)) >>> (bit & 7);
+      long atLeast = (word & ~lows) | (~(word ^ lows) & ((word | topBits) - (lows & ~topBits)));
+      long atMost = (highs & ~word) | (~(word ^ highs) & ((highs | topBits) - (word & ~topBits)));
+      matches |= Long.compress(atLeast & atMost, topBits) << position;
+    }
+    return matches & MASKS[count];
   }
 
   /**
@@ -166,19 +186,59 @@ final class PackedLongs {
     return start;
   }
 
-  /** If there are several blocks, each has {@link #BLOCK_SIZE} values. */
-  int getBlockCount() {
-    return blockCount;
+  private static boolean areConsecutive(int[] indexes, int start, int count) {
+    int difference = indexes[start] - start;
+    if (indexes[start + count - 1] != start + count - 1 + difference) {
+      return false;
+    }
+    int deviations = 0;
+    for (int position = start; position < start + count; position++) {
+      deviations |= indexes[position] ^ (position + difference);
+    }
+    return deviations == 0;
   }
 
-  long getMinimum(int block) {
+  /** Decodes {@code count} values from {@code start}, within one {@link #BLOCK_SIZE} values. */
+  private void copyValues(int start, int count, long[] target, int targetStart) {
+    ByteBuffer source = bytes;
+    int block = blockCount == 1 ? 0 : start >>> BLOCK_SHIFT;
+    int layout = getLayout(block);
+    int width = getWidth(layout);
+    int offset = bitsOffset + (layout >>> WIDTH_BIT_COUNT);
+    long mask = MASKS[width];
+    long minimum = getMinimum(block);
+    int bit = (start - (block << BLOCK_SHIFT)) * width;
+    for (int position = targetStart; position < targetStart + count; position++, bit += width) {
+      target[position] = minimum + ((source.getLong(offset + (bit >>> 3)) >>> (bit & 7)) & mask);
+    }
+  }
+
+  private void gatherFromOneBlock(int[] indexes, int start, int count, long[] target) {
+    ByteBuffer source = bytes;
+    int width = firstWidth;
+    long mask = MASKS[width];
+    long minimum = firstMinimum;
+    int offset = bitsOffset;
+    for (int position = 0; position < count; position++) {
+      int bit = indexes[start + position] * width;
+      target[position] = minimum + ((source.getLong(offset + (bit >>> 3)) >>> (bit & 7)) & mask);
+    }
+  }
+
+  private void gatherFromBlocks(int[] indexes, int start, int count, long[] target) {
+    ByteBuffer source = bytes;
+    for (int position = 0; position < count; position++) {
+      int index = indexes[start + position];
+      int header = blocksOffset + (index >>> BLOCK_SHIFT) * BLOCK_HEADER_BYTE_COUNT;
+      int layout = source.getInt(header + Long.BYTES);
+      int bit = (index & (BLOCK_SIZE - 1)) * getWidth(layout);
+      long word = source.getLong(bitsOffset + (layout >>> WIDTH_BIT_COUNT) + (bit >>> 3));
+      target[position] = source.getLong(header) + ((word >>> (bit & 7)) & MASKS[getWidth(layout)]);
+    }
+  }
+
+  private long getMinimum(int block) {
     return bytes.getLong(blocksOffset + block * BLOCK_HEADER_BYTE_COUNT);
-  }
-
-  /** Returns an upper bound of a block's values, if they are all below 2^56 and not negative. */
-  long getUpperBound(int block) {
-    return getMinimum(block)
-        + createMask(Math.min(MAXIMUM_PACKED_WIDTH + 1, getWidth(getLayout(block))));
   }
 
   private int getLayout(int block) {
@@ -230,9 +290,5 @@ final class PackedLongs {
 
   private static int getWidth(int layout) {
     return layout & ((1 << WIDTH_BIT_COUNT) - 1);
-  }
-
-  private static long createMask(int width) {
-    return width == Long.SIZE ? -1 : (1L << width) - 1;
   }
 }

@@ -59,7 +59,8 @@ final class CompactionTest {
       rewriteCount++;
     }
     assertThat(rewriteCount).isGreaterThan(5);
-    assertThat(TestFiles.listFiles(directory).stream().mapToLong(path -> path.toFile().length()).sum())
+    assertThat(
+            TestFiles.listFiles(directory).stream().mapToLong(path -> path.toFile().length()).sum())
         .isEqualTo(chunks.getDiskByteCount());
   }
 

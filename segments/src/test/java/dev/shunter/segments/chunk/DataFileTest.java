@@ -240,7 +240,8 @@ final class DataFileTest {
     TestFiles.requestIndex(chunks, CUSTOMER);
 
     assertThat(chunks.getDiskByteCount()).isBetween(400_000L, 900_000L);
-    assertThat(TestFiles.listFiles(directory).stream().mapToLong(path -> path.toFile().length()).sum())
+    assertThat(
+            TestFiles.listFiles(directory).stream().mapToLong(path -> path.toFile().length()).sum())
         .isEqualTo(chunks.getDiskByteCount());
     assertThat(TestFiles.findIds(chunks)).isEqualTo(LongStream.range(0, 3 * ROW_COUNT).toArray());
   }

@@ -131,7 +131,9 @@ final class FileSearchTest {
         switch (random.nextInt(8)) {
           case 0 -> KeyRanges.createRange(keys[0], keys[0] + (1L << random.nextInt(58)));
           case 1 -> KeyRanges.createRange(Long.MIN_VALUE, Long.MIN_VALUE + random.nextInt(2));
-          case 2 -> KeyRanges.createRange(random.nextBoolean() ? keys[0] : Long.MAX_VALUE, Long.MAX_VALUE);
+          case 2 ->
+              KeyRanges.createRange(
+                  random.nextBoolean() ? keys[0] : Long.MAX_VALUE, Long.MAX_VALUE);
           default -> KeyRanges.createFromKeys(keys, keys.length);
         });
   }

@@ -20,7 +20,8 @@ final class CopyLimitsTest {
     "100, 1, 30, 0"
   })
   void leavesRoomForTheLogs(Long configured, long available, long total, long expected) {
-    CopyLimits limits = new CopyLimits(1, Path.of(""), configured == null ? null : configured << 30);
+    CopyLimits limits =
+        new CopyLimits(1, Path.of(""), configured == null ? null : configured << 30);
 
     assertThat(limits.computeDiskLimit(available << 30, total << 30)).isEqualTo(expected << 30);
   }

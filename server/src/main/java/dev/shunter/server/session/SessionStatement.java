@@ -34,7 +34,10 @@ final class SessionStatement implements PreparedStatement {
       ClientSession session, Statement statement, String text, List<Type> declaredTypes) {
     this.session = session;
     this.statement = statement;
-    this.text = statement instanceof Statement.ChangeAccounts ? Passwords.redactText(text) : text;
+    this.text =
+        statement instanceof Statement.ChangeAccounts(var command)
+            ? Passwords.redactStatement(command, text)
+            : text;
     this.declaredTypes = declaredTypes;
     registry = session.connection.getRegistry();
     PreparedQuery ownQuery = findOwnQuery(statement);

@@ -146,7 +146,7 @@ class AccountStatementTest extends AuditedNodeFixture {
 
   @Test
   void recordsNoPassword() throws Exception {
-    runSql(admin, "CREATE USER bob PASSWORD 'hunter2'");
+    runSql(admin, "CREATE USER bob PASSWORD 'hunter2' SUPERUSER");
     for (String text :
         List.of(
             "CREATE USER bob PASSWORD 'hunter2'",
@@ -157,7 +157,10 @@ class AccountStatementTest extends AuditedNodeFixture {
     assertThat(runSql(admin, "SELECT h::text FROM shunter.query_history h"))
         .anyMatch(row -> row.contains("<redacted>"))
         .noneMatch(row -> row.contains("hunter2"));
-    assertThat(directory.resolve("audit.log")).content().contains("bob").doesNotContain("hunter2");
+    assertThat(directory.resolve("audit.log"))
+        .content()
+        .contains("CREATE USER bob PASSWORD <redacted> SUPERUSER")
+        .doesNotContain("hunter2");
   }
 
   @Test

@@ -40,6 +40,7 @@
     <module>access</module>
     <module>engine</module>
     <module>pg-catalog</module>
+    <module>tables</module>
     <module>server</module>
     <module>sandbox</module>
     <module>bench</module>
@@ -51,6 +52,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Error Prone's default errors, and the warnings that this project treats as errors. -->
     <errorprone.checks>-XepDisableAllWarnings -Xep:UnusedVariable:ERROR -Xep:UnusedMethod:ERROR -Xep:UnusedNestedClass:ERROR -Xep:MissingOverride:ERROR -Xep:DefaultCharset:ERROR -Xep:StringCaseLocaleUsage:ERROR -Xep:ReferenceEquality:ERROR -Xep:IntLongMath:ERROR -Xep:NarrowingCompoundAssignment:ERROR -Xep:OperatorPrecedence:ERROR -Xep:EqualsGetClass:ERROR -Xep:NonAtomicVolatileUpdate:ERROR -Xep:WaitNotInLoop:ERROR -Xep:StreamResourceLeak:ERROR -Xep:JavaTimeDefaultTimeZone:ERROR -Xep:FallThrough:ERROR</errorprone.checks>
+    <aws.version>2.59.7</aws.version>
   </properties>
 
   <dependencyManagement>

@@ -78,6 +78,8 @@ A partly superseded entry says which claims no longer hold.
 - [access-in-sql](access-in-sql.md): Users, roles and grants in SQL, `SET ROLE`, and team limits.
 - [access-control](access-control.md): Users, grants and the configuration files. *Partly superseded.*
 - [created-views](created-views.md): Storing `CREATE VIEW` in the Raft log, and what a view fixes.
+- [created-tables](created-tables.md): Temporary and saved tables.
+- [saved-table-races](saved-table-races.md): Races around saved tables, and copies of a cluster.
 - [view-barriers](view-barriers.md): Keeping a view's hidden rows out of errors.
 - [configuration-reload](configuration-reload.md): Rejecting a reload that would break a backend.
 - [query-history](query-history.md): One view of all planners' queries.

@@ -11,7 +11,6 @@
   <description>Connector for Parquet files in a directory or on S3</description>
 
   <properties>
-    <aws.version>2.59.7</aws.version>
     <delta.version>4.4.1</delta.version>
   </properties>
 

@@ -4,6 +4,7 @@ import sys
 import unittest
 
 import adbc_driver_postgresql.dbapi
+import pyarrow
 
 URLS: list[str] = [sys.argv.pop(1), sys.argv.pop(1)]
 
@@ -45,6 +46,22 @@ class Adbc(unittest.TestCase):
             connection.adbc_get_table_schema("modifiers", db_schema_filter="sales") for connection in self.connections
         )
         self.assertCountEqual(list(actual), list(expected))
+
+    def test_ingests_a_temporary_table(self) -> None:
+        table = pyarrow.table(
+            {
+                "id": [1, 2, None],
+                "name": ["ü", None, ""],
+                "share": [0.5, None, -0.0],
+                "day": pyarrow.array([0, None, 20000], pyarrow.date32()),
+                "at": pyarrow.array([1, 2, None], pyarrow.timestamp("us", "UTC")),
+            }
+        )
+        for connection in self.connections:
+            with connection.cursor() as cursor:
+                for mode in ["create", "replace", "append", "create_append"]:
+                    self.assertEqual(cursor.adbc_ingest("uploaded", table, mode, temporary=True), 3)
+        self.assert_same_table("SELECT * FROM uploaded ORDER BY id")
 
 
 unittest.main()

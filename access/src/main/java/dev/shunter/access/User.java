@@ -39,6 +39,7 @@ public record User(
           "pg_catalog",
           View.TEMPORARY_SCHEMA,
           "information_schema",
+          "shunter.saved_tables",
           "shunter.queries",
           "shunter.local_queries",
           "shunter.running_queries",

@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The schemas that have had views, or have been a backend's name. Grants outlive those, so no
- * backend derives such a name later.
+ * The schemas that have had views or saved tables, or have been a backend's name. Grants outlive
+ * those, so no backend derives such a name later.
  */
 public record DeclaredSchemas(CatalogStore store) {
   /** Each value repeats its key, because the limit counts only values. */
@@ -37,16 +37,20 @@ public record DeclaredSchemas(CatalogStore store) {
   }
 
   /**
-   * Returns {@code catalog} without the tables in a schema of {@code createdViews}, or in a derived
-   * schema with a declared name.
+   * Returns {@code catalog} without the tables in a schema of {@code createdViews} or among {@code
+   * tableSchemas}, or in a derived schema with a declared name.
    */
-  public CatalogSnapshot restrictCatalog(CatalogSnapshot catalog, Collection<View> createdViews) {
+  public CatalogSnapshot restrictCatalog(
+      CatalogSnapshot catalog, Collection<View> createdViews, Set<String> tableSchemas) {
     Set<String> viewSchemas = createdViews.stream().map(View::schema).collect(Collectors.toSet());
     Map<String, String> declared = getEntries();
     return catalog.withoutSchemas(
         (backend, schema) -> {
           if (viewSchemas.contains(schema)) {
             return "created views";
+          }
+          if (tableSchemas.contains(schema)) {
+            return "saved tables";
           }
           return !schema.equals(backend) && declared.containsKey(schema)
               ? "former views or a former backend"

@@ -26,6 +26,7 @@ public record ServerConfiguration(
     @Default("{}") Limits limits,
     @Default("{}") Exploration exploration,
     @Default("{}") Log log,
+    @Nullable WorkspaceConfiguration workspace,
     Map<String, BackendConfiguration> backends,
     Map<String, ViewDefinition> views) {
 
@@ -109,6 +110,7 @@ public record ServerConfiguration(
       @Default("0s") Duration queueTimeout,
       @Default("10GB") ByteSize resultSize,
       @Default("100GB") ByteSize spillSize,
+      @Default("10GB") ByteSize temporaryTableSize,
       @Nullable ByteSize queryMemory,
       @Nullable ByteSize copyMemory) {
     public Limits {

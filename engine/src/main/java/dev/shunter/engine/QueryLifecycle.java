@@ -118,7 +118,7 @@ final class QueryLifecycle {
       QueryRequest request, Decision decision, RunOutcome outcome) {
     BatchSource rows = outcome.getRowsOrThrow();
     Observation observation =
-        outcome.trace().createObservation(decision.reason() == Reason.FORCED, outcome.samples());
+        outcome.trace().createObservation(request.isDiagnostic(), outcome.samples());
     byte[] record =
         ObservationCodec.encodeObservation(observation, services.cluster().getWriteFormat());
     CommitResult<Model> commit = confirmRun(rows, () -> ticket.commit(record));

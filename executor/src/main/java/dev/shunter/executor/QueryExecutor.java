@@ -92,7 +92,12 @@ public final class QueryExecutor {
     return resources.getSpillByteCount();
   }
 
-  private QueryResources createResources(String user) {
+  /** Creates the accounts of long-lived rows, which get {@code 1 / divisor} of a query's memory. */
+  public QueryResources createSharedResources(String name, int divisor) {
+    return new QueryResources(resources, name, queryMemoryLimit / divisor);
+  }
+
+  public QueryResources createResources(String user) {
     return new QueryResources(resources, user, queryMemoryLimit);
   }
 }

@@ -81,15 +81,14 @@ final class InformationSchemaTables {
   }
 
   private static Stream<Row> listTables(SessionContext session, Relation relation) {
-    return Stream.of(
-        describeRelation(session, relation)
-            .set(
-                "table_type",
-                relation.view() == null
-                    ? "BASE TABLE"
-                    : relation.schema().equals(View.TEMPORARY_SCHEMA)
-                        ? "LOCAL TEMPORARY"
-                        : "VIEW"));
+    String type = relation.view() == null ? "BASE TABLE" : "VIEW";
+    return relation.isMaterializedView()
+        ? Stream.empty()
+        : Stream.of(
+            describeRelation(session, relation)
+                .set(
+                    "table_type",
+                    relation.schema().equals(View.TEMPORARY_SCHEMA) ? "LOCAL TEMPORARY" : type));
   }
 
   private static Stream<Row> listViews(SessionContext session, Relation relation) {

@@ -35,7 +35,17 @@ final class RelationTables {
         "pg_catalog.pg_views",
         new RelationRows(RelationTables::listViews)
             .withPlaceholders()
-            .withIndex(RelationRows.BY_NAME, "viewname"));
+            .withIndex(RelationRows.BY_NAME, "viewname"),
+        "pg_catalog.pg_matviews",
+        new RelationRows(RelationTables::listMaterializedViews).withPlaceholders(),
+        "pg_catalog.pg_rewrite",
+        new RelationRows(ViewRules::listRules)
+            .withPlaceholders()
+            .withIndex(RelationRows.BY_OID, "oid", "ev_class"),
+        "pg_catalog.pg_depend",
+        new RelationRows(ViewRules::listDependencies)
+            .withPlaceholders()
+            .withIndex(RelationRows.BY_OID, "objid"));
   }
 
   /** Includes {@linkplain Relation#isPlaceholder placeholders}. */
@@ -113,7 +123,10 @@ final class RelationTables {
               case "relname" -> relation.name();
               case "relnamespace" -> relation.schemaOid();
               case "reltype" -> relation.isSystemTable() ? 0 : relation.oid();
-              case "relkind" -> relation.view() == null ? "r" : "v";
+              case "relkind" ->
+                  relation.view() != null ? "v" : relation.isMaterializedView() ? "m" : "r";
+              case "relispopulated" -> relation.isPopulated();
+              case "relhasrules" -> relation.findQuery() != null;
               case "relreplident" -> relation.view() == null ? "d" : "n";
               case "relowner" -> getOwnerOid(relation);
               case "relpersistence" -> relation.schema().equals(View.TEMPORARY_SCHEMA) ? "t" : "p";
@@ -146,12 +159,17 @@ final class RelationTables {
   }
 
   private static Stream<Row> listTables(SessionContext session, Relation relation) {
-    return relation.table() == null
+    return relation.table() == null || relation.isMaterializedView()
         ? Stream.empty()
         : Stream.of(
-            describeByName(relation, "tablename")
-                .set("hasindexes", relation.streamKeys().findAny().isPresent())
-                .set("hastriggers", hasTriggers(session, relation)));
+            Row.createLazy(
+                    (column, defaultValue) ->
+                        column.equals("hastriggers")
+                            ? hasTriggers(session, relation)
+                            : defaultValue)
+                .setAll(describeByName(relation, "tablename"))
+                .set("tableowner", getOwnerName(relation))
+                .set("hasindexes", relation.streamKeys().findAny().isPresent()));
   }
 
   private static Stream<Row> listTableStatistics(SessionContext session, Relation relation) {
@@ -165,10 +183,23 @@ final class RelationTables {
         ? Stream.empty()
         : Stream.of(
             describeByName(relation, "viewname")
-                .set(
-                    "viewowner",
-                    Objects.requireNonNullElse(relation.findOwner(), ServerTables.OWNER_NAME))
+                .set("viewowner", getOwnerName(relation))
                 .set("definition", relation.findDefinition()));
+  }
+
+  private static Stream<Row> listMaterializedViews(SessionContext session, Relation relation) {
+    return !relation.isMaterializedView()
+        ? Stream.empty()
+        : Stream.of(
+            describeByName(relation, "matviewname")
+                .set("matviewowner", getOwnerName(relation))
+                .set("hasindexes", relation.streamKeys().findAny().isPresent())
+                .set("ispopulated", relation.isPopulated())
+                .set("definition", relation.findDefinition()));
+  }
+
+  private static String getOwnerName(Relation relation) {
+    return Objects.requireNonNullElse(relation.findOwner(), ServerTables.OWNER_NAME);
   }
 
   static Row describeByName(Relation relation, String nameColumn) {

@@ -77,6 +77,8 @@ final class ShunterTables {
                     .toList()),
         SystemTable.createFromRecords("shunter.views", 14_040, ViewRow.class, ViewRow::listRows),
         SystemTable.createFromRecords(
+            "shunter.saved_tables", 14_060, SavedTableRow.class, SavedTableRow::listReadableRows),
+        SystemTable.createFromRecords(
             "shunter.usage",
             14_061,
             UsageRow.class,

@@ -27,7 +27,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A scan of a system table, or a look-up by equalities on its indexed columns. */
+/** A scan of a system table or a created one, or a look-up by equalities on its indexed columns. */
 record SystemScan(Table table, List<Integer> columnIndexes, List<KeyCondition> conditions)
     implements PreparedFragment {
   /** A cast within one of these sets keeps the value of an OID or a name. */
@@ -91,6 +91,10 @@ record SystemScan(Table table, List<Integer> columnIndexes, List<KeyCondition> c
   }
 
   void writeRows(EvaluationContext context, BatchSink sink) {
+    if (table.handle() instanceof Table.Created created) {
+      created.scanRows(columnIndexes, context, sink);
+      return;
+    }
     SessionContext session = SessionContext.getFrom(context);
     CatalogCompleteness.checkScan(session, table, context.parameters());
     Map<String, Set<Object>> keysByColumn = new LinkedHashMap<>();

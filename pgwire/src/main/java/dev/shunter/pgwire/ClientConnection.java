@@ -3,6 +3,7 @@ package dev.shunter.pgwire;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.vector.BatchSink;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -32,6 +33,12 @@ public interface ClientConnection {
    * that of the first byte of its first message, or the end of the statement before it.
    */
   long getArrivalNanos();
+
+  /**
+   * Asks the client for the data of COPY, and passes its rows to {@code sink}. Only the running
+   * statement may call it, on the connection's thread.
+   */
+  void receiveCopy(CopyReader copy, BatchSink sink);
 
   /** Cancels the running statement, if there is one. May be called from any thread. */
   void cancelStatement();

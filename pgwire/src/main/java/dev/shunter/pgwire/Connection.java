@@ -1,14 +1,18 @@
 package dev.shunter.pgwire;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.vector.BatchSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -56,6 +60,7 @@ final class Connection implements ClientConnection {
   private boolean isProcessing;
   private boolean isCancelPending;
   private boolean isBetweenTransactions;
+  private boolean isReceivingCopy;
 
   private volatile @Nullable SqlException terminationReason;
 
@@ -171,6 +176,47 @@ final class Connection implements ClientConnection {
 
   void markArrival() {
     arrivalNanos = System.nanoTime();
+  }
+
+  @Override
+  public void receiveCopy(CopyReader copy, BatchSink sink) {
+    int byteLimit = server.getOptions().messageByteLimit();
+    setReceivingCopy(true);
+    try {
+      copy.writeResponse(writer);
+      copy.readRows(new CopyInput(() -> readCopyMessage(byteLimit), byteLimit), sink);
+    } finally {
+      setReceivingCopy(false);
+    }
+  }
+
+  private synchronized void setReceivingCopy(boolean isReceiving) {
+    isReceivingCopy = isReceiving;
+  }
+
+  /** Waits for the client outside the CPU's queue. A failure of the socket ends the connection. */
+  private Message readCopyMessage(int byteLimit) {
+    WorkMeter meter = WorkMeter.getCurrent();
+    List<Message> received = new ArrayList<>(1);
+    Runnable read =
+        () -> {
+          try {
+            writer.flush();
+            received.add(reader.readMessage(byteLimit));
+          } catch (IOException _) {
+            terminate(createDisconnectError());
+          } catch (SqlException invalidLength) {
+            terminate(invalidLength);
+          }
+        };
+    if (reader.hasBufferedMessage()) {
+      read.run();
+    } else {
+      meter.runBlocking(read);
+      meter.throwIfCancelled();
+    }
+    throwIfTerminated();
+    return received.getFirst();
   }
 
   @Override
@@ -293,9 +339,9 @@ final class Connection implements ClientConnection {
     if (nowNanos > closeDeadlineNanos) {
       closeSocket();
     } else if (runningStatement != null
+        && !isReceivingCopy
         && nowNanos - statementStartNanos > DISCONNECT_CHECK_DELAY_NANOS) {
-      reader.readAhead(
-          () -> terminate(new SqlException(SqlState.QUERY_CANCELED, "connection to client lost")));
+      reader.readAhead(() -> terminate(createDisconnectError()));
     }
   }
 
@@ -316,7 +362,11 @@ final class Connection implements ClientConnection {
     }
   }
 
-  private static SqlException createCancelError() {
+  private static SqlException createDisconnectError() {
+    return new SqlException(SqlState.QUERY_CANCELED, "connection to client lost");
+  }
+
+  static SqlException createCancelError() {
     return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
   }
 }

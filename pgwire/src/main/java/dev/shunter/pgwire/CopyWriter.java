@@ -18,6 +18,8 @@ final class CopyWriter {
   private static final String CONTROL_ESCAPES = "bfnrtv";
 
   private final MessageWriter writer;
+  private final StatementResult.CopyOut copy;
+  private final EvaluationContext context;
   private final List<ResultColumn> columns;
   private final CopyFormat format;
   private final boolean isBinary;
@@ -28,6 +30,8 @@ final class CopyWriter {
 
   CopyWriter(MessageWriter writer, StatementResult.CopyOut copy, EvaluationContext context) {
     this.writer = writer;
+    this.copy = copy;
+    this.context = context;
     columns = copy.columns();
     format = copy.format();
     isBinary = format.kind() == CopyFormat.Kind.BINARY;
@@ -36,6 +40,13 @@ final class CopyWriter {
     encoder =
         new ValueEncoder(
             columns, isBinary ? FormatCodes.BINARY : FormatCodes.TEXT, context, encoding);
+  }
+
+  /** Creates a writer for rows that follow the first. */
+  CopyWriter createContinuation(MessageWriter target) {
+    CopyWriter continuation = new CopyWriter(target, copy, context);
+    continuation.isSignatureWritten = true;
+    return continuation;
   }
 
   void writeStart() {
@@ -47,7 +58,7 @@ final class CopyWriter {
       writer.begin('d');
       for (int column = 0; column < columns.size(); column++) {
         beginField(column);
-        field.writeBytes(encoder.encoding().encodeText(columns.get(column).name()));
+        field.writeBytes(encoder.getEncoding().encodeText(columns.get(column).name()));
         endField(false);
       }
       writer.writeByte('\n').end();
@@ -109,14 +120,20 @@ final class CopyWriter {
   }
 
   private void writeEscapedField() {
+    byte[] bytes = field.getArray();
+    int start = 0;
     for (int index = 0; index < field.size(); index++) {
-      int unit = field.getArray()[index] & 0xff;
+      int unit = bytes[index] & 0xff;
       int controlIndex = unit < ' ' ? CONTROL_CHARACTERS.indexOf(unit) : -1;
       if (controlIndex >= 0 || unit == '\\' || unit == format.delimiter()) {
-        writer.writeByte('\\');
+        writer.getBuffer().writeBytes(bytes, start, index - start);
+        writer
+            .writeByte('\\')
+            .writeByte(controlIndex >= 0 ? CONTROL_ESCAPES.charAt(controlIndex) : unit);
+        start = index + 1;
       }
-      writer.writeByte(controlIndex >= 0 ? CONTROL_ESCAPES.charAt(controlIndex) : unit);
     }
+    writer.getBuffer().writeBytes(bytes, start, field.size() - start);
   }
 
   private boolean isQuoteNeeded() {

@@ -38,6 +38,12 @@ final class ErrorMessages {
     writeField(writer, 'V', severity.name());
     writeField(writer, 'C', error.getState().getCode());
     writeField(writer, 'M', String.valueOf(error.getMessage()));
+    if (error.getDetail() instanceof String detail) {
+      writeField(writer, 'D', detail);
+    }
+    if (error.getContext() instanceof String context && !context.isEmpty()) {
+      writeField(writer, 'W', context);
+    }
     String hint = error.getHint();
     if (hint != null) {
       writeField(writer, 'H', hint);

@@ -88,6 +88,11 @@ final class Message {
     return Arrays.copyOfRange(bytes, start, start + byteCount);
   }
 
+  void copyRemainingBytes(byte[] target, int offset) {
+    System.arraycopy(bytes, position, target, offset, end - position);
+    position = end;
+  }
+
   void requireEnd() {
     if (position != end) {
       throw createViolation("invalid message format");

@@ -62,6 +62,12 @@ final class MessageReader {
     requireBytes(1);
   }
 
+  /** Tests whether {@link #readMessage} would return without reading the socket. */
+  boolean hasBufferedMessage() {
+    return limit - position > Integer.BYTES
+        && ByteBuffer.wrap(buffer).getInt(position + 1) < limit - position;
+  }
+
   /** Reads a message that has no type byte. */
   Message readStartupMessage(int byteLimit) throws IOException {
     return readBody(0, byteLimit);

@@ -74,6 +74,19 @@ final class MessageWriter {
     return writeBytes(text.getBytes(encoding.getCharset())).writeByte(0);
   }
 
+  /** Creates a writer with the same encoding and no output, for {@link #sendMessagesOf}. */
+  MessageWriter createDetached() {
+    MessageWriter detached = new MessageWriter();
+    detached.encoding = encoding;
+    return detached;
+  }
+
+  /** Sends the buffer, and then that of {@code detached}. Called between messages. */
+  void sendMessagesOf(MessageWriter detached) throws IOException {
+    sendBuffer();
+    output.write(detached.buffer.getArray(), 0, detached.buffer.size());
+  }
+
   /** Sends the buffer if it is large. Called between messages, it bounds a connection's memory. */
   void flushIfFull() throws IOException {
     if (buffer.size() >= FLUSH_THRESHOLD) {

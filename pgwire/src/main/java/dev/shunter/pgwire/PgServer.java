@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class PgServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PgServer.class);
   private static final int ACCEPT_BACKLOG = 4096;
-  private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(20);
+  private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(100);
 
   /** Sockets beyond the connection limit: for cancel requests, and to report the limit. */
   private static final int EXTRA_SOCKET_COUNT = 1024;

@@ -11,17 +11,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the messages that carry a statement's result. */
 final class ResultWriter {
-  @FunctionalInterface
-  private interface RowWriter {
-    void writeRow(Batch batch, int row);
-  }
-
   /** Lets a read that waits for a disk notice the statement's cancellation or timeout. */
   private final class ReadMeter extends WorkMeter {
     private final CancellationToken cancellation;
@@ -68,7 +64,14 @@ final class ResultWriter {
         try (BatchSource rows = copy.rows()) {
           CopyWriter copyWriter = new CopyWriter(writer, copy, session.getEvaluationContext());
           copyWriter.writeStart();
-          long rowCount = writeEachRow(rows.readBatches(), copyWriter::writeRow, cancellation);
+          long rowCount =
+              writeEachRow(
+                  rows.readBatches(),
+                  new BatchSender(
+                      writer,
+                      copyWriter::writeRow,
+                      target -> copyWriter.createContinuation(target)::writeRow),
+                  cancellation);
           copyWriter.writeEnd();
           writeCompletion("COPY", rowCount);
         }
@@ -108,13 +111,14 @@ final class ResultWriter {
     formats.requireValueCount(columns.size(), "result column");
     ValueEncoder encoder =
         new ValueEncoder(columns, formats, session.getEvaluationContext(), writer.getEncoding());
+    Function<MessageWriter, BatchSender.RowWriter> writerFactory =
+        target ->
+            (batch, row) -> {
+              encoder.writeTuple(batch, row, target.begin('D').getBuffer());
+              target.end();
+            };
     return writeEachRow(
-        batches,
-        (batch, row) -> {
-          encoder.writeTuple(batch, row, writer.begin('D').getBuffer());
-          writer.end();
-        },
-        cancellation);
+        batches, new BatchSender(writer, writerFactory.apply(writer), writerFactory), cancellation);
   }
 
   void writeCompletion(String tag, long rowCount) {
@@ -123,26 +127,23 @@ final class ResultWriter {
   }
 
   private long writeEachRow(
-      Iterator<Batch> batches, RowWriter rowWriter, CancellationToken cancellation)
+      Iterator<Batch> batches, BatchSender sender, CancellationToken cancellation)
       throws IOException {
-    long rowCount = 0;
-    while (new ReadMeter(cancellation).runRead(batches::hasNext)) {
-      cancellation.throwIfCancelled();
-      if (rowCount > 0) {
-        checkTimeout();
+    try (sender) {
+      while (new ReadMeter(cancellation).runRead(batches::hasNext)) {
+        cancellation.throwIfCancelled();
+        if (sender.getRowCount() > 0) {
+          checkTimeout();
+        }
+        sender.addBatch(new ReadMeter(cancellation).runRead(batches::next));
+        if (sender.getRowCount() >= Batch.TARGET_ROW_COUNT) {
+          // Virtual threads are not preempted: a large result must not occupy a carrier thread.
+          Thread.yield();
+        }
       }
-      Batch batch = new ReadMeter(cancellation).runRead(batches::next);
-      for (int row = 0; row < batch.rowCount(); row++) {
-        rowWriter.writeRow(batch, row);
-        writer.flushIfFull();
-      }
-      rowCount += batch.rowCount();
-      if (rowCount >= Batch.TARGET_ROW_COUNT) {
-        // Virtual threads are not preempted: a large result must not occupy a carrier thread.
-        Thread.yield();
-      }
+      sender.sendAllPending();
+      return sender.getRowCount();
     }
-    return rowCount;
   }
 
   private void checkTimeout() {

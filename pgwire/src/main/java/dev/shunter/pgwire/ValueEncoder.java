@@ -12,11 +12,38 @@ import dev.shunter.core.vector.Vector;
 import java.util.List;
 
 /** Encodes the rows of one result. */
-record ValueEncoder(
-    List<ResultColumn> columns,
-    FormatCodes formats,
-    EvaluationContext context,
-    ClientEncoding encoding) {
+final class ValueEncoder {
+  private final List<ResultColumn> columns;
+  private final FormatCodes formats;
+  private final EvaluationContext context;
+  private final ClientEncoding encoding;
+
+  /** Whether the text of each column needs the catalog. */
+  private final boolean[] needsCast;
+
+  ValueEncoder(
+      List<ResultColumn> columns,
+      FormatCodes formats,
+      EvaluationContext context,
+      ClientEncoding encoding) {
+    this.columns = columns;
+    this.formats = formats;
+    this.context = context;
+    this.encoding = encoding;
+    needsCast = new boolean[columns.size()];
+    for (int column = 0; column < needsCast.length; column++) {
+      Type type = columns.get(column).type();
+      needsCast[column] =
+          Casts.containsObjectAlias(type)
+              || Types.isObjectIdentifier(type)
+              || CatalogVectors.isVector(type);
+    }
+  }
+
+  ClientEncoding getEncoding() {
+    return encoding;
+  }
+
   /**
    * Writes a column count and length-prefixed values: the body of DataRow, or a binary COPY row.
    */
@@ -39,19 +66,19 @@ record ValueEncoder(
     boolean isBinary = formats.isBinary(column);
     if (isBinary ? encoding.isConvertedInBinary(type) : !encoding.isUtf8()) {
       ByteOutput utf8Text = new ByteOutput();
-      writeInUtf8(type, isBinary, vector, row, utf8Text);
+      writeInUtf8(column, isBinary, vector, row, utf8Text);
       encoding.transcodeText(utf8Text, output);
     } else {
-      writeInUtf8(type, isBinary, vector, row, output);
+      writeInUtf8(column, isBinary, vector, row, output);
     }
   }
 
-  private void writeInUtf8(Type type, boolean isBinary, Vector vector, int row, ByteOutput output) {
+  private void writeInUtf8(
+      int column, boolean isBinary, Vector vector, int row, ByteOutput output) {
+    Type type = columns.get(column).type();
     if (isBinary) {
       BinaryCodec.write(type, vector, row, output);
-    } else if (Casts.containsObjectAlias(type)
-        || Types.isObjectIdentifier(type)
-        || CatalogVectors.isVector(type)) {
+    } else if (needsCast[column]) {
       output.writeUtf8(String.valueOf(Casts.cast(vector.getValue(row), type, Type.TEXT, context)));
     } else {
       TextCodec.write(type, vector, row, context.timeZone(), output);

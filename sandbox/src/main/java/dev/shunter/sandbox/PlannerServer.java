@@ -107,6 +107,13 @@ final class PlannerServer extends ManagedServer {
         .put("key_file", secrets.getMemberKeyFile(address.name()).toString())
         .put("authority_file", secrets.getAuthorityFile().toString());
     root.putObject("security").put("users_file", usersFile.toString());
+    // Planners on several machines share no directory.
+    if (members.stream().allMatch(member -> member.address.host().equals(address.host()))) {
+      Path workspace =
+          LocalFiles.createDirectories(address.directory().resolveSibling("workspace"));
+      LocalFiles.writeText(workspace.resolve(".shunter-workspace"), "");
+      root.putObject("workspace").put("location", workspace.toString());
+    }
     if (copyMemory != null) {
       root.putObject("limits").put("copy_memory", copyMemory);
     }

@@ -41,7 +41,8 @@ public final class QueryTemplate {
       Map<Table, Set<Integer>> dividedColumnIndexes,
       int relationHash,
       BarrierVerdicts barrierVerdicts,
-      CatalogDependencies catalogDependencies) {}
+      CatalogDependencies catalogDependencies,
+      @Nullable TableWrite write) {}
 
   private final Description description;
   private final PlanForms forms;
@@ -128,6 +129,21 @@ public final class QueryTemplate {
     return description.tables();
   }
 
+  /** Returns null unless the statement is INSERT, UPDATE or DELETE. */
+  public @Nullable TableWrite findWrite() {
+    return description.write();
+  }
+
+  /** Tests whether the query reads a table that was created in Shunter. */
+  public boolean readsCreatedTable() {
+    for (Table table : description.tables()) {
+      if (table.handle() instanceof Table.Created) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public List<RelationUse> getRelationUses() {
     return description.relationUses();
   }
@@ -180,7 +196,8 @@ public final class QueryTemplate {
             description.dividedColumnIndexes(),
             getRelationHash(),
             getBarrierVerdicts(),
-            getCatalogDependencies());
+            getCatalogDependencies(),
+            findWrite());
     return new QueryTemplate(
         extended,
         PlanForms.createFrom(shared),

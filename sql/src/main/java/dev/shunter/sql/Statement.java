@@ -9,6 +9,13 @@ public sealed interface Statement {
   /** Separates the names in the value of an option; no name can contain it. */
   String OPTION_LIST_SEPARATOR = "\0";
 
+  /** Returns the statement that runs {@code query}, which may be that of a write. */
+  static Statement createFromQuery(PreparedQuery query) {
+    return query.getTemplate().findWrite() == null
+        ? new Query(query)
+        : new ChangeTable(new TableCommand.WriteRows(), query);
+  }
+
   /** A text that holds only white space and comments. */
   record Empty() implements Statement {}
 
@@ -115,6 +122,13 @@ public sealed interface Statement {
 
   /** A command on users, roles or grants. */
   record ChangeAccounts(AccountStatement command) implements Statement {}
+
+  /**
+   * A command that creates or changes a table.
+   *
+   * @param query computes the rows, for the commands that have one
+   */
+  record ChangeTable(TableCommand command, @Nullable PreparedQuery query) implements Statement {}
 
   /** A name as it is written. */
   record ViewName(@Nullable String schema, String name) {

@@ -111,13 +111,18 @@ class StatementTest {
       quoteCharacter = '`',
       textBlock =
           """
-          insert into orders values (1)                      | 25006 | 0  | cannot execute INSERT
-          with d as (delete from orders returning *) table d | 25006 | 0  | cannot execute DELETE
-          explain analyze update orders set id = 1           | 25006 | 0  | cannot execute UPDATE
-          create temporary table t (a int)                   | 25006 | 0  | cannot execute CREATE
-          select * into t from orders                        | 25006 | 0  | SELECT INTO
+          insert into orders values (1)                      | 25006 | 13 | cannot execute INSERT
+          with d as (delete from orders returning *) table d | 0A000 | 12 | DELETE within
+          explain analyze update orders set id = 1           | 25006 | 24 | cannot execute UPDATE
+          create or replace function f()                     | 0A000 | 1  | CREATE FUNCTION is not
+          create policy p on orders                          | 0A000 | 1  | CREATE POLICY is not
+          alter index i rename to j                          | 0A000 | 1  | this form of ALTER INDEX
+          merge into orders using orders o on true           | 0A000 | 1  | MERGE is not
+          with w as (select) merge into orders using w on true | 0A000 | 20 | MERGE is not
+          vacuum orders                                      | 0A000 | 1  | VACUUM is not
+          select (select 1 into t)                           | 42601 | 18 | INTO is not allowed
           select * from orders for update                    | 25006 | 0  | locking clause
-          copy orders from stdin                             | 25006 | 0  | COPY FROM
+          copy orders from 'orders.csv'                      | 0A000 | 18 | COPY from a file
           copy orders to 'orders.csv'                        | 0A000 | 16 | COPY to a file
           select * from orders tablesample system (1) repeatable (2) | 0A000 | 45 | REPEATABLE
           select note collate "de_DE" from orders            | 0A000 | 13 | collation "de_DE"

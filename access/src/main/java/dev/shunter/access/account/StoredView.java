@@ -1,5 +1,6 @@
 package dev.shunter.access.account;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.store.CatalogFeature;
@@ -9,8 +10,11 @@ import dev.shunter.cluster.Protocol;
 import dev.shunter.core.catalog.View;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of a created {@link View}. A planner ignores a property that it does not know.
@@ -28,11 +32,12 @@ public record StoredView(
     View.Creation creation,
     boolean isOwnerExact,
     boolean isBarrierDisabled,
-    int formatVersion)
+    int formatVersion,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, String> comments)
     implements ExtendedEntry {
 
   public static final CatalogSection<StoredView> SECTION =
-      new CatalogSection<>(CatalogSection.VIEWS_NAME, StoredView.class, 8 << 20, Protocol.VIEWS);
+      new CatalogSection<>(CatalogSection.VIEWS_NAME, StoredView.class, 64 << 20, Protocol.VIEWS);
 
   private static final int FORMAT_VERSION = 1;
 
@@ -53,20 +58,31 @@ public record StoredView(
         : create(view, owner, users.isPasswordRequired());
   }
 
-  @Override
-  public List<CatalogFeature> listFeatures() {
-    return AccountId.isRoleId(creation.owner())
-        ? List.of(new CatalogFeature("the views of roles", Protocol.SAVED_TABLES))
-        : List.of();
-  }
-
   /** Returns the view, with the id that its owner has in {@code users}. */
   public View resolveView(UserDirectory users) {
     return new View(
-        schema, name, definition, creation.withOwner(resolveOwner(users)), !isBarrierDisabled);
+        schema,
+        name,
+        definition,
+        creation.withOwner(resolveOwner(users)),
+        !isBarrierDisabled,
+        Objects.requireNonNullElse(comments, Map.of()));
   }
 
-  String resolveOwner(UserDirectory users) {
+  /** A dependency on a saved table needs no entry, since that table has required the protocol. */
+  @Override
+  public List<CatalogFeature> listFeatures() {
+    List<CatalogFeature> features = new ArrayList<>(0);
+    if (AccountId.isRoleId(creation.owner())) {
+      features.add(new CatalogFeature("the views of roles", Protocol.SAVED_TABLES));
+    }
+    if (comments != null && !comments.isEmpty()) {
+      features.add(new CatalogFeature("comments on views", Protocol.SAVED_TABLES));
+    }
+    return features;
+  }
+
+  public String resolveOwner(UserDirectory users) {
     return users.resolveOwner(
         creation.owner(),
         isOwnerExact,
@@ -81,6 +97,7 @@ public record StoredView(
         Objects.requireNonNull(view.creation()).withOwner(owner),
         isOwnerExact,
         !view.isSecurityBarrier(),
-        FORMAT_VERSION);
+        FORMAT_VERSION,
+        view.comments());
   }
 }

@@ -195,6 +195,7 @@ public final class LiveConfiguration {
         .put("security.users_file", Optional.ofNullable(root.security().usersFile()))
         .put("security.ldap", root.security().ldap() == null)
         .put("log", root.log())
+        .put("workspace", Optional.ofNullable(root.workspace()))
         .put("limits.result_size", root.limits().resultSize())
         .put("limits.spill_size", root.limits().spillSize())
         .put("limits.query_memory", Optional.ofNullable(root.limits().queryMemory()))

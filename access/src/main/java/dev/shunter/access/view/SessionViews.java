@@ -9,12 +9,12 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.sql.RelationName;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,17 +50,27 @@ public final class SessionViews {
 
   private final ViewStore store;
   private final Runnable accountCheck;
+  private final UnaryOperator<CatalogSnapshot> tables;
   private volatile State state = new State(Map.of(), Map.of(), Set.of(), 0, 0);
   private volatile @Nullable CachedCatalog cache;
 
-  /** {@code accountCheck} throws if the session's account was removed. */
-  public SessionViews(ViewStore store, Runnable accountCheck) {
+  /**
+   * {@code accountCheck} throws if the session's account was removed. {@code tables} adds the
+   * session's tables to a catalog.
+   */
+  public SessionViews(
+      ViewStore store, Runnable accountCheck, UnaryOperator<CatalogSnapshot> tables) {
+    this.tables = tables;
     this.accountCheck = accountCheck;
     this.store = store;
   }
 
-  @SuppressWarnings("ReferenceEquality")
   public CatalogSnapshot getCatalog() {
+    return tables.apply(getViewCatalog());
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private CatalogSnapshot getViewCatalog() {
     ViewStore.Snapshot shared = store.getSnapshot();
     State current = state;
     if (current.changes().isEmpty()) {
@@ -92,20 +102,32 @@ public final class SessionViews {
     return !state.expectedViews().isEmpty();
   }
 
-  /**
-   * Throws 40001 if one of {@code inputs}, the views that a query reads through other views, is
-   * this transaction's own, while another session has committed a different view of that name. The
-   * reader would otherwise choose the input of a view that was created on the committed one.
-   */
-  public void requireUnshadowedInputs(List<View> inputs) {
-    State current = state;
-    for (View input : inputs) {
-      RelationName name = new RelationName(input.schema(), input.name());
-      if (current.changes().containsKey(name)
-          && store.getSnapshot().views().get(name) instanceof View committed
-          && !Optional.of(committed).equals(current.expectedViews().get(name))) {
-        throw createConflictError(name);
-      }
+  /** Tests whether the transaction has created, changed or dropped a view of {@code name}. */
+  public boolean hasUncommittedChange(RelationName name) {
+    return !isTemporary(name) && state.changes().containsKey(name);
+  }
+
+  /** Tests whether the cluster has another view of {@code name} than the transaction replaces. */
+  public boolean hasUnexpectedView(RelationName name) {
+    return store.getSnapshot().views().get(name) instanceof View view
+        && !Optional.of(view).equals(state.expectedViews().get(name));
+  }
+
+  /** Drops the temporary views that depend on {@code names}, also through others. */
+  public void dropTemporaryDependents(Set<RelationName> names) {
+    Set<RelationName> dropped = names;
+    while (!dropped.isEmpty()) {
+      Set<RelationName> sources = dropped;
+      Set<RelationName> dependents =
+          Maps.filterValues(
+                  state.changes(),
+                  view ->
+                      view.stream()
+                          .flatMap(SessionViews::streamDependencies)
+                          .anyMatch(sources::contains))
+              .keySet();
+      retainChanges(name -> !dependents.contains(name), state.expectedViews());
+      dropped = dependents;
     }
   }
 
@@ -222,6 +244,8 @@ public final class SessionViews {
   }
 
   private static long countBytes(Optional<View> view) {
-    return view.map(present -> 2L * present.toString().length()).orElse(0L);
+    return view.map(
+            present -> 2L * (present.toString().length() + present.comments().toString().length()))
+        .orElse(0L);
   }
 }

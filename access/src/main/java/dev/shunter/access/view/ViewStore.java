@@ -1,5 +1,6 @@
 package dev.shunter.access.view;
 
+import dev.shunter.access.OwnerQuota;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.access.account.AccountService;
 import dev.shunter.access.account.StoredView;
@@ -14,8 +15,10 @@ import dev.shunter.core.text.Quoting;
 import dev.shunter.sql.RelationName;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -31,30 +34,49 @@ public final class ViewStore {
       Map<String, StoredView> entries,
       UserDirectory users,
       Map<String, String> declaredSchemas,
+      Set<String> tableSchemas,
       CatalogSnapshot source,
       Map<RelationName, View> views,
       CatalogSnapshot base,
       CatalogSnapshot catalog) {}
 
+  private static final List<OwnerQuota<StoredView>> QUOTAS =
+      List.of(
+          new OwnerQuota<>(
+              "view queries",
+              view -> view.definition().length(),
+              8 << 20,
+              SqlState.PROGRAM_LIMIT_EXCEEDED),
+          new OwnerQuota<>(
+              "views",
+              OwnerQuota::countStoredBytes,
+              StoredView.SECTION.maximumByteCount() / 2,
+              SqlState.PROGRAM_LIMIT_EXCEEDED));
+
   private final CatalogStore store;
   private final DeclaredSchemas declaredSchemas;
   private final Supplier<CatalogSnapshot> baseCatalog;
+  private final Supplier<Set<String>> tableSchemas;
   private final AccountService accounts;
   private final IntSupplier writeFormat;
   private volatile Snapshot snapshot;
 
+  /** {@code tableSchemas} returns the schemas of saved tables and those of CREATE SCHEMA. */
   public ViewStore(
       CatalogStore store,
       Supplier<CatalogSnapshot> baseCatalog,
+      Supplier<Set<String>> tableSchemas,
       AccountService accounts,
       IntSupplier writeFormat) {
     this.writeFormat = writeFormat;
     this.accounts = accounts;
+    this.tableSchemas = tableSchemas;
     this.store = store;
     declaredSchemas = new DeclaredSchemas(store);
     this.baseCatalog = baseCatalog;
     CatalogSnapshot base = baseCatalog.get();
-    snapshot = new Snapshot(Map.of(), accounts.getUsers(), Map.of(), base, Map.of(), base, base);
+    snapshot =
+        new Snapshot(Map.of(), accounts.getUsers(), Map.of(), Set.of(), base, Map.of(), base, base);
   }
 
   /** Returns a number that changes with the views and the accounts. */
@@ -93,7 +115,8 @@ public final class ViewStore {
       Consumer<Map<RelationName, View>> check,
       CatalogTransaction transaction) {
     UserDirectory users = accounts.getUsers();
-    check.accept(resolveViews(transaction.getEntries(StoredView.SECTION), users));
+    Map<String, StoredView> before = transaction.getEntries(StoredView.SECTION);
+    check.accept(resolveViews(before, users));
     changes.forEach(
         (name, view) -> {
           String key =
@@ -108,6 +131,10 @@ public final class ViewStore {
             declaredSchemas.addSchema(transaction, name.schema());
           }
         });
+    Map<String, StoredView> after = transaction.getResultingEntries(StoredView.SECTION);
+    for (OwnerQuota<StoredView> quota : QUOTAS) {
+      quota.checkChange(before.values(), after.values(), view -> view.resolveOwner(users));
+    }
   }
 
   private static Map<RelationName, View> resolveViews(
@@ -123,6 +150,7 @@ public final class ViewStore {
     return candidate.entries().equals(store.getEntries(StoredView.SECTION))
         && candidate.users().equals(accounts.getUsers())
         && candidate.declaredSchemas().equals(declaredSchemas.getEntries())
+        && candidate.tableSchemas().equals(tableSchemas.get())
         && candidate.source().equals(baseCatalog.get());
   }
 
@@ -132,18 +160,23 @@ public final class ViewStore {
       Map<String, StoredView> entries = store.getEntries(StoredView.SECTION);
       Map<RelationName, View> views = resolveViews(entries, users);
       Map<String, String> declared = declaredSchemas.getEntries();
+      Set<String> schemas = tableSchemas.get();
       CatalogSnapshot source = baseCatalog.get();
       boolean isSameCatalog =
           views.equals(snapshot.views())
               && declared.equals(snapshot.declaredSchemas())
+              && schemas.equals(snapshot.tableSchemas())
               && source.equals(snapshot.source());
       CatalogSnapshot base =
-          isSameCatalog ? snapshot.base() : declaredSchemas.restrictCatalog(source, views.values());
+          isSameCatalog
+              ? snapshot.base()
+              : declaredSchemas.restrictCatalog(source, views.values(), schemas);
       snapshot =
           new Snapshot(
               entries,
               users,
               declared,
+              schemas,
               source,
               views,
               base,

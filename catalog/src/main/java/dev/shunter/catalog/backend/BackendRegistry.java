@@ -38,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
@@ -508,9 +509,9 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     DeclaredSchemas declared = new DeclaredSchemas(catalogStore);
     new ViewRegressionCheck(
             functions,
-            declared.restrictCatalog(catalog, created).withCreatedViews(created),
+            declared.restrictCatalog(catalog, created, Set.of()).withCreatedViews(created),
             declared
-                .restrictCatalog(createCatalog(next, newViews, newOwners), created)
+                .restrictCatalog(createCatalog(next, newViews, newOwners), created, Set.of())
                 .withCreatedViews(created),
             name ->
                 backends.get(name) instanceof ManagedBackend current

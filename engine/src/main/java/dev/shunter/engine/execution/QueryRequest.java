@@ -25,4 +25,11 @@ public record QueryRequest(
     Policy policy,
     long deadlineNanos,
     CancellationToken cancellation,
-    Map<String, PinnedSnapshot> pinnedSnapshots) {}
+    Map<String, PinnedSnapshot> pinnedSnapshots) {
+  /**
+   * Tests whether the query's runs are only logged: they train nothing, and start no experiment.
+   */
+  public boolean isDiagnostic() {
+    return policy.kind() != Policy.Kind.LEARNED || template.readsCreatedTable();
+  }
+}

@@ -104,7 +104,9 @@ public final class RecentQueries {
     for (Object value : parameters) {
       byteCount += ObjectVector.estimateValueByteCount(value);
     }
-    if (elapsedNanos <= MAXIMUM_DURATION.toNanos()
+    if (!template.readsCreatedTable()
+        && template.findWrite() == null
+        && elapsedNanos <= MAXIMUM_DURATION.toNanos()
         && text.length() <= MAXIMUM_TEXT_LENGTH
         && byteCount <= MAXIMUM_PARAMETER_BYTE_COUNT) {
       entries.set(

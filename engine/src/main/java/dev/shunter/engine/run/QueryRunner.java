@@ -69,6 +69,7 @@ public final class QueryRunner implements AutoCloseable {
       recorder.appendObservation(request, attempt.getTrace(), status, samples);
     }
     if (isRepeatable
+        && !request.isDiagnostic()
         && status != Status.FAILED
         && sequence.hasRunOnlyIncumbent()
         && !request.cancellation().isCancelled()) {

@@ -17,7 +17,6 @@ import dev.shunter.model.codec.ObservationCodec;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.RunResult.Status;
-import dev.shunter.planner.search.Policy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +56,7 @@ record RunRecorder(
     boolean hasFailed = status == Status.FAILED;
     // Observation ids are consecutive, so a gap would reveal a run that failed on a hidden row.
     if (!hasFailed || request.isPlanVisible()) {
-      boolean isDiagnostic = hasFailed || request.policy().kind() != Policy.Kind.LEARNED;
+      boolean isDiagnostic = hasFailed || request.isDiagnostic();
       cluster.appendAsync(
           ObservationCodec.encodeObservation(
               trace.createObservation(isDiagnostic, samples), cluster.getWriteFormat()));

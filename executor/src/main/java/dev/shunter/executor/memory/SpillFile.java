@@ -1,8 +1,5 @@
 package dev.shunter.executor.memory;
 
-import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Uninterruptibles;
-import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -11,16 +8,12 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,8 +30,6 @@ final class SpillFile {
 
   /** The observation log shares the disk, and a node that cannot write it leaves the cluster. */
   private static final long MAXIMUM_RESERVED_BYTE_COUNT = 512 << 20;
-
-  private static final Duration CANCELLATION_POLL_INTERVAL = Duration.ofMillis(10);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SpillFile.class);
 
@@ -120,21 +111,6 @@ final class SpillFile {
             source.readFully(bytes, extent.offset(), extent.length());
           }
         });
-  }
-
-  /** Waits until {@code operation} has ended, or the current thread's statement must end. */
-  static void awaitOperation(Future<?> operation) {
-    while (true) {
-      try {
-        Uninterruptibles.getUninterruptibly(operation, CANCELLATION_POLL_INTERVAL);
-        return;
-      } catch (TimeoutException _) {
-        WorkMeter.getCurrent().throwIfCancelled();
-      } catch (ExecutionException exception) {
-        Throwables.throwIfUnchecked(Objects.requireNonNull(exception.getCause()));
-        throw new IllegalStateException(exception);
-      }
-    }
   }
 
   private Future<?> startOperation(SqlState errorState, String action, Operation operation) {

@@ -49,7 +49,7 @@ final class SpillStream implements AutoCloseable {
    * returns its offset. If the write fails, this call or all later appends and reads throw.
    */
   synchronized long appendBlock(ByteBuffer block) {
-    SpillFile.awaitOperation(lastWrite);
+    Operations.awaitCompletion(lastWrite);
     long offset = size;
     int addedPageCount =
         (int) (Math.ceilDiv(offset + block.limit(), PAGE_BYTE_COUNT) - pages.size());
@@ -62,7 +62,7 @@ final class SpillStream implements AutoCloseable {
     size += block.limit();
     lastWrite = file.startWrite(findExtents(offset, block.limit()), block.array(), addedPageCount);
     if (offset == 0 || block.limit() >= MINIMUM_TRANSFER_BYTE_COUNT) {
-      SpillFile.awaitOperation(lastWrite);
+      Operations.awaitCompletion(lastWrite);
     }
     return offset;
   }
@@ -97,11 +97,11 @@ final class SpillStream implements AutoCloseable {
   }
 
   private byte[] readBytes(long offset, int length) {
-    SpillFile.awaitOperation(lastWrite);
+    Operations.awaitCompletion(lastWrite);
     byte[] bytes = new byte[length];
     Future<?> read = file.startRead(findExtents(offset, length), bytes);
     try {
-      SpillFile.awaitOperation(read);
+      Operations.awaitCompletion(read);
     } finally {
       read.cancel(false);
     }

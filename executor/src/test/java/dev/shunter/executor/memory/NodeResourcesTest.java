@@ -34,16 +34,16 @@ final class NodeResourcesTest {
     SpillFile file = new SpillFile(directory);
     IntArrayList pages = new IntArrayList();
     file.allocatePages(1, pages);
-    SpillFile.awaitOperation(
+    Operations.awaitCompletion(
         file.startWrite(List.of(new SpillFile.Extent(0, 0, 1)), new byte[] {1}, 1));
     assertThatThrownBy(
             () ->
-                SpillFile.awaitOperation(
+                Operations.awaitCompletion(
                     file.startWrite(
                         List.of(new SpillFile.Extent(0, 0, 1)), new byte[] {2}, Integer.MAX_VALUE)))
         .hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
     byte[] content = new byte[1];
-    SpillFile.awaitOperation(file.startRead(List.of(new SpillFile.Extent(0, 0, 1)), content));
+    Operations.awaitCompletion(file.startRead(List.of(new SpillFile.Extent(0, 0, 1)), content));
     assertThat(content).containsExactly(1);
     file.freePages(pages);
   }

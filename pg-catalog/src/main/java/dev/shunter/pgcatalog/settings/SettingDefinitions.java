@@ -2,10 +2,12 @@ package dev.shunter.pgcatalog.settings;
 
 import com.google.common.primitives.Doubles;
 import dev.shunter.configuration.Durations;
+import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.datetime.TimeZones;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Identifiers;
+import dev.shunter.core.type.Type;
 import dev.shunter.pgwire.ClientEncoding;
 import dev.shunter.planner.search.Policy;
 import java.time.ZoneId;
@@ -40,6 +42,8 @@ public final class SettingDefinitions {
   public static final String IDLE_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
   public static final String ISOLATION = "transaction_isolation";
   public static final String DEFAULT_ISOLATION = "default_transaction_isolation";
+  public static final String READ_ONLY = "transaction_read_only";
+  public static final String DEFAULT_READ_ONLY = "default_transaction_read_only";
   public static final String IS_SUPERUSER = "is_superuser";
   public static final String ROLE = "role";
   public static final String NO_ROLE = "none";
@@ -134,9 +138,14 @@ public final class SettingDefinitions {
           SettingDefinitions::normalizeIsolation,
           "The isolation level.");
     }
-    define("transaction_read_only", "on", false, _ -> "on", "Every transaction is read-only.");
-    define(
-        "default_transaction_read_only", "on", true, _ -> "on", "Every transaction is read-only.");
+    for (String name : List.of(READ_ONLY, DEFAULT_READ_ONLY)) {
+      define(
+          name,
+          "off",
+          name.equals(DEFAULT_READ_ONLY),
+          SettingDefinitions::normalizeBoolean,
+          "Refuses changes of saved tables, views, roles and grants.");
+    }
 
     defineIgnored(
         """
@@ -238,6 +247,14 @@ public final class SettingDefinitions {
       throw SqlException.createUnsupported("extra_float_digits other than 1, 2 or 3");
     }
     return value;
+  }
+
+  private static String normalizeBoolean(String value) {
+    try {
+      return (Boolean) TextCodec.parse(Type.BOOLEAN, value, ZoneOffset.UTC) ? "on" : "off";
+    } catch (SqlException error) {
+      throw new IllegalArgumentException("expected a Boolean value", error);
+    }
   }
 
   private static String normalizeIsolation(String value) {

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The Prometheus metrics of a node. No label holds a user name or a query text. */
 public final class NodeMetrics implements AutoCloseable {
@@ -44,6 +45,7 @@ public final class NodeMetrics implements AutoCloseable {
   private final Timer queryDuration;
   private final Counter resultRows;
   private final DriftHistory drift = new DriftHistory(Instant.now());
+  private volatile @Nullable RefreshMetrics refreshes;
   private volatile Supplier<Integer> sessionCount = () -> 0;
 
   public NodeMetrics(NodeServices services) {
@@ -79,6 +81,14 @@ public final class NodeMetrics implements AutoCloseable {
         "shunter.configuration.valid",
         "0 if the last reload was refused",
         () -> services.configuration().getReloadError() == null ? 1 : 0);
+    addGauge(
+        "shunter.reserved.memory.bytes",
+        "Memory of queries, results and temporary tables",
+        services.executor()::getMemoryByteCount);
+    addGauge(
+        "shunter.spill.bytes",
+        "Spill files of queries, results and temporary tables",
+        services.executor()::getSpillByteCount);
     addBackendGauge("available", "1 if reachable", status -> status.isAvailable() ? 1 : 0);
     addBackendGauge("active.connections", "Connections in use", BackendStatus::activeConnections);
     addBackendGauge("connection.limit", "This node's share", BackendStatus::connectionLimit);
@@ -105,6 +115,7 @@ public final class NodeMetrics implements AutoCloseable {
 
   public void trackSessions(SessionManager sessions) {
     sessionCount = sessions::getSessionCount;
+    refreshes = new RefreshMetrics(registry, sessions);
   }
 
   public void recordOutcome(StatementOutcome outcome) {
@@ -151,6 +162,9 @@ public final class NodeMetrics implements AutoCloseable {
                                 Tags.of("backend", status.name()), value.apply(status)))
                     .toList(),
                 true));
+    if (refreshes instanceof RefreshMetrics metrics) {
+      metrics.updateAges(user);
+    }
     String text = registry.scrape();
     return user.canReadRelation("shunter", "backends")
         ? text

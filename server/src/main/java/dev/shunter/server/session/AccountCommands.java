@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a session's {@link AccountStatement}s, and resolves the objects that they name. */
 record AccountCommands(ClientSession session) implements GrantTargets {
   StatementResult runCommand(AccountStatement command, String text) {
+    session.transaction.requireWritable(command.getTag());
     session.readModelVersion();
     return session.analysis.runWithCurrentCatalog(
         text,

@@ -4,6 +4,7 @@ import static dev.shunter.pgcatalog.settings.SettingDefinitions.ISOLATION;
 import static dev.shunter.pgcatalog.settings.SettingDefinitions.IS_SUPERUSER;
 import static dev.shunter.pgcatalog.settings.SettingDefinitions.LAST_OBSERVATION_ID;
 import static dev.shunter.pgcatalog.settings.SettingDefinitions.MODEL_VERSION;
+import static dev.shunter.pgcatalog.settings.SettingDefinitions.READ_ONLY;
 
 import dev.shunter.access.GrantCheck;
 import dev.shunter.access.User;
@@ -24,7 +25,7 @@ import dev.shunter.engine.activity.ActiveStatement;
 import dev.shunter.engine.activity.NodeQueries;
 import dev.shunter.engine.execution.SessionProfile;
 import dev.shunter.pgcatalog.ActivityDirectory;
-import dev.shunter.pgcatalog.SessionContext;
+import dev.shunter.pgcatalog.SavedTableRow;
 import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.pgcatalog.settings.SessionSettings;
 import dev.shunter.pgcatalog.settings.Setting;
@@ -33,29 +34,35 @@ import dev.shunter.pgcatalog.settings.SettingValues;
 import dev.shunter.pgwire.ClientConnection;
 import dev.shunter.pgwire.ClientEncoding;
 import dev.shunter.pgwire.FailedTransactionException;
+import dev.shunter.pgwire.LocalConnection;
 import dev.shunter.pgwire.PreparedStatement;
+import dev.shunter.pgwire.ResultColumn;
 import dev.shunter.pgwire.Session;
 import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.pgwire.StatementRegistry;
 import dev.shunter.pgwire.StatementResult;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.RelationName;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementText;
 import dev.shunter.sql.analyzer.StatementAnalyzer;
+import dev.shunter.tables.SessionTables;
+import dev.shunter.tables.TableSession;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one client connection, and the bookkeeping around each of its statements. */
-final class ClientSession implements Session, SessionContext {
+final class ClientSession implements Session, TableSession {
   final ClientConnection connection;
   final SessionSettings settings;
   final Transaction transaction;
@@ -66,11 +73,13 @@ final class ClientSession implements Session, SessionContext {
   final SessionProfile profile;
   final SessionUser user;
 
+  private final SessionTables tables;
   private final SessionManager manager;
   private final NodeServices services;
   private final Queue<String> pendingWarnings = new ConcurrentLinkedQueue<>();
   private volatile String lastObservationId = "";
   private volatile @Nullable StatementRecorder recorder;
+  private volatile CancellationToken cancellation = new CancellationToken();
   private volatile @Nullable QueryHandle runningQuery;
   private volatile @Nullable SideEffects sideEffects;
 
@@ -102,9 +111,10 @@ final class ClientSession implements Session, SessionContext {
       user.requireRole(role);
     }
     profile = new SessionProfile(() -> user.getAccountUser().accountId());
-    views = new SessionViews(manager.viewStore, user::requireAccount);
+    tables = new SessionTables(manager.tableSpace, manager.savedTables, this, user::getAccountUser);
+    views = new SessionViews(manager.viewStore, user::requireAccount, tables::extendCatalog);
     accounts = new SessionAccounts(services.accounts()::openWriter);
-    transaction = new Transaction(settings, views, accounts, services.catalogStore(), connection);
+    transaction = new Transaction(settings, views, tables, accounts, connection);
     activity = new ActivityTracker(services.nodeName(), connection, settings, transaction);
     analysis = new SessionAnalysis(this, services);
     reportSettings();
@@ -198,6 +208,7 @@ final class ClientSession implements Session, SessionContext {
   /** Makes {@link #getCatalog} return the latest analysis' catalog until {@link #unpinCatalog}. */
   void pinCatalog() {
     pinnedCatalog = Objects.requireNonNull(analyzedCatalog);
+    transaction.unpinTables();
   }
 
   void unpinCatalog() {
@@ -254,6 +265,8 @@ final class ClientSession implements Session, SessionContext {
     StatementRecorder current =
         new StatementRecorder(this, manager, statement.getText(), statement.isQuery());
     recorder = current;
+    cancellation = token;
+    transaction.unpinTables();
     analysis.beginStatement();
     transaction.ensureStarted(activity.beginStatement(statement.getText()));
     NodeQueries queries = services.queries().getLocal();
@@ -322,7 +335,71 @@ final class ClientSession implements Session, SessionContext {
     }
   }
 
-  AnalysisContext createAnalysisContext(List<Type> parameterTypes) {
+  @Override
+  public CancellationToken getCancellation() {
+    return cancellation;
+  }
+
+  @Override
+  public SessionTables getTables() {
+    return tables;
+  }
+
+  @Override
+  public List<ResultColumn> describeQuery(String text) {
+    try {
+      return prepareQuery(text).describeColumns();
+    } catch (SqlException error) {
+      throw error.withPosition(0);
+    }
+  }
+
+  QueryHandle prepareQuery(String text) {
+    Statement statement = analysis.analyzeStatement(new StatementText(text));
+    return new QueryHandle(this, ((Statement.Query) statement).query(), text, List.of());
+  }
+
+  @Override
+  public void awaitCatalogChanges() {
+    analysis.updateViews();
+  }
+
+  @Override
+  public String requireCreationSchema(@Nullable String writtenSchema) {
+    return new ViewCommands(this, views).requireCreationSchema(writtenSchema);
+  }
+
+  @Override
+  public void requireWritableTransaction(String command) {
+    transaction.requireWritable(command);
+  }
+
+  @Override
+  public boolean isScheduled() {
+    return connection instanceof LocalConnection;
+  }
+
+  @Override
+  public Supplier<User> captureUser() {
+    return user.captureUser();
+  }
+
+  @Override
+  public List<SavedTableRow> listSavedTables() {
+    analysis.updateViews();
+    ShadowedRelations shadowed = new ShadowedRelations(this);
+    return manager.savedTables.listRows().stream()
+        .filter(row -> !shadowed.isShadowed(new RelationName(row.schemaName(), row.tableName())))
+        .toList();
+  }
+
+  @Override
+  public void dropDependentViews(Set<RelationName> names, boolean isCascading) {
+    new ViewCommands(this, views).dropDependents(names, isCascading);
+  }
+
+  @Override
+  public AnalysisContext createAnalysisContext(List<Type> parameterTypes) {
     SettingValues values = settings.getValues();
     CatalogSnapshot catalog = views.getCatalog();
     analyzedCatalog = catalog;
@@ -422,7 +499,17 @@ final class ClientSession implements Session, SessionContext {
   @Override
   public void finishRequest() {
     analyzedCatalog = null;
-    transaction.finishImplicit();
+    if (tables.hasUncommittedChanges()) {
+      // The commit encodes files, which must share the CPU like a statement.
+      runMetered(
+          new CancellationToken(),
+          () -> {
+            transaction.finishImplicit();
+            return true;
+          });
+    } else {
+      transaction.finishImplicit();
+    }
     activity.finishRequest();
     reportSettings();
   }
@@ -430,6 +517,7 @@ final class ClientSession implements Session, SessionContext {
   @Override
   public void close() {
     manager.removeSession(this);
+    tables.close();
   }
 
   @Override
@@ -505,6 +593,7 @@ final class ClientSession implements Session, SessionContext {
       case LAST_OBSERVATION_ID -> lastObservationId;
       case IS_SUPERUSER -> user.getUser().isAdministrator() ? "on" : "off";
       case ISOLATION -> transaction.getIsolationLevel();
+      case READ_ONLY -> transaction.isReadOnly() ? "on" : "off";
       default -> settings.getValues().findValue(name);
     };
   }
@@ -515,13 +604,15 @@ final class ClientSession implements Session, SessionContext {
     if (name.equalsIgnoreCase(SettingDefinitions.ROLE)) {
       throw SqlException.createUnsupported("set_config of the role").withHint("Use SET ROLE.");
     }
-    if (value == null && name.equalsIgnoreCase(ISOLATION)) {
+    if (value == null && (name.equalsIgnoreCase(ISOLATION) || name.equalsIgnoreCase(READ_ONLY))) {
       throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED, "parameter \"" + ISOLATION + "\" cannot be reset");
+          SqlState.FEATURE_NOT_SUPPORTED, "parameter \"" + name + "\" cannot be reset");
     }
     settings.setValue(name, value, isLocal, user.getUser());
     if (name.equalsIgnoreCase(ISOLATION)) {
       transaction.setIsolationLevel(settings.getValues().getValue(ISOLATION));
+    } else if (name.equalsIgnoreCase(READ_ONLY)) {
+      transaction.setReadOnly(settings.getValues().getValue(READ_ONLY).equals("on"));
     }
   }
 }

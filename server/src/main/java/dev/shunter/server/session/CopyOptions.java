@@ -6,22 +6,62 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.ClientEncoding;
 import dev.shunter.pgwire.CopyFormat;
 import dev.shunter.pgwire.CopyFormat.Kind;
+import dev.shunter.pgwire.CopyRequest;
+import dev.shunter.pgwire.ResultColumn;
 import dev.shunter.sql.Statement;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Validates the options of {@code COPY ... TO STDOUT}. */
+/** Validates the options of COPY. */
 final class CopyOptions {
   private static final Set<String> TEXT_OPTIONS =
       Set.of("format", "encoding", "header", "delimiter", "null");
   private static final Set<String> CSV_OPTIONS = Set.of("quote", "escape", "force_quote");
 
+  private static final Set<String> UNSUPPORTED_INPUT_OPTIONS =
+      Set.of("default", "log_verbosity", "reject_limit", "force_quote");
+
   private CopyOptions() {}
+
+  /** Validates the options of COPY FROM, whose data has {@code columns}. */
+  static CopyRequest createRequest(
+      Map<String, String> options,
+      String tableName,
+      List<ResultColumn> columns,
+      ClientEncoding clientEncoding) {
+    Map<String, String> common = new HashMap<>(options);
+    common.remove("freeze");
+    common.remove("on_error", "stop");
+    for (String name : common.keySet()) {
+      if (name.equals("on_error") || UNSUPPORTED_INPUT_OPTIONS.contains(name)) {
+        throw SqlException.createUnsupported("the option " + name + " of COPY FROM");
+      }
+    }
+    boolean isHeaderMatched = common.replace("header", "match", "true");
+    String notNullNames = common.remove("force_not_null");
+    String nullNames = common.remove("force_null");
+    List<String> names = columns.stream().map(ResultColumn::name).toList();
+    CopyFormat format = createFormat(common, names);
+    if (format.kind() != Kind.CSV && (notNullNames != null || nullNames != null)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "COPY FORCE_NULL and FORCE_NOT_NULL require CSV mode");
+    }
+    return new CopyRequest(
+        tableName,
+        columns,
+        format,
+        Objects.requireNonNullElse(format.encoding(), clientEncoding),
+        isHeaderMatched,
+        notNullNames == null ? Set.of() : findColumns(notNullNames, names),
+        nullNames == null ? Set.of() : findColumns(nullNames, names));
+  }
 
   static CopyFormat createFormat(Map<String, String> options, List<String> columnNames) {
     Kind kind = parseKind(options.getOrDefault("format", "text"));

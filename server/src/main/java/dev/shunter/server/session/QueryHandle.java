@@ -19,6 +19,7 @@ import dev.shunter.engine.report.QueryTimes;
 import dev.shunter.pgwire.ResultColumn;
 import dev.shunter.pgwire.ResultTypeChangedException;
 import dev.shunter.pgwire.StatementResult;
+import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.Statement;
@@ -49,6 +50,9 @@ final class QueryHandle {
 
   /** The revision of views and accounts under which {@code query} last proved valid and granted. */
   private long analyzedViewRevision;
+
+  /** The catalog in which {@code query} was last found valid. */
+  private long catalogVersion;
 
   private @Nullable List<ResultColumn> publishedColumns;
 
@@ -172,7 +176,7 @@ final class QueryHandle {
   }
 
   /** As {@link #refreshQuery}, but fails only if the query is invalid in the current catalog. */
-  private void updateQuery() {
+  void updateQuery() {
     session.analysis.runWithCurrentCatalog(
         text,
         () -> {
@@ -319,7 +323,9 @@ final class QueryHandle {
     try {
       isOutdated =
           refreshChangesQuery()
-              || SessionAnalysis.listBackends(query.getTemplate()).stream()
+              || query.getTemplate().getTables().stream()
+                  .filter(table -> !(table.handle() instanceof Table.Created))
+                  .map(Table::backend)
                   .anyMatch(hasNewPrimary.or(BackendDirectory.SYSTEM_BACKEND::equals));
       return isOutdated;
     } finally {
@@ -398,13 +404,10 @@ final class QueryHandle {
 
   void refreshQuery() {
     long viewRevision = session.getViewRevision();
+    AnalysisContext context = session.createAnalysisContext(declaredTypes);
     PreparedQuery current;
     try {
-      current =
-          session
-              .getServices()
-              .analyzer()
-              .refreshQuery(query, session.createAnalysisContext(declaredTypes));
+      current = session.getServices().analyzer().refreshQuery(query, context);
     } catch (SqlException error) {
       throw session.analysis.addPermittedReason(error);
     }
@@ -414,7 +417,7 @@ final class QueryHandle {
       CatalogSnapshot catalog = session.views.getCatalog();
       UnaryOperator<Type> update = type -> EnumTypes.updateLabels(type, catalog);
       List<ResultColumn> expectedColumns =
-          publishedColumns == null
+          publishedColumns == null || template.findWrite() != null
               ? null
               : publishedColumns.stream()
                   .map(column -> new ResultColumn(column.name(), update.apply(column.type())))
@@ -434,6 +437,7 @@ final class QueryHandle {
     }
     query = current;
     analyzedViewRevision = viewRevision;
+    catalogVersion = context.catalog().getVersion();
   }
 
   /** Evaluates the arguments of EXECUTE, which may be labels that the catalog still lacks. */
@@ -485,7 +489,7 @@ final class QueryHandle {
         template,
         session.views.getCatalog(),
         session.getServices().accounts().getUsers());
-    session.views.requireUnshadowedInputs(template.getNestedViews());
+    new ShadowedRelations(session).requireIntactViews(template);
   }
 
   private void registerBackendReads() {
@@ -498,12 +502,19 @@ final class QueryHandle {
     session.transaction.registerReads(backends);
   }
 
-  boolean hasSchemaChanged(long catalogVersion) {
+  boolean hasSchemaChanged() {
     session
         .getServices()
         .backends()
         .refreshTables(SessionAnalysis.listBackends(query.getTemplate()));
     return session.views.getCatalog().getVersion() != catalogVersion;
+  }
+
+  /** Returns the columns that the result would have now, without fixing them. */
+  List<ResultColumn> describeColumns() {
+    session.analysis.updateViews();
+    updateQuery();
+    return createColumns(query.getTemplate());
   }
 
   List<ResultColumn> publishColumns() {

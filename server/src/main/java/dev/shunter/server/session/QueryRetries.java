@@ -61,7 +61,6 @@ final class QueryRetries implements RequestSource {
   private Map<String, PinnedSnapshot> pinnedSnapshots;
   private @Nullable PreparedQuery variant;
   private Laziness laziness = Laziness.NONE;
-  private long catalogVersion;
   private long requestNanos;
   private int rebindCount;
   private boolean isBound;
@@ -86,7 +85,6 @@ final class QueryRetries implements RequestSource {
     this.cancellation = cancellation;
     isRepeatable = handle.isRepeatable();
     progress = session.getRecorder().progress;
-    catalogVersion = session.views.getCatalog().getVersion();
     Duration timeout = session.getStatementTimeout();
     boolean isUnlimited = timeout.isZero() || timeout.compareTo(LONGEST_TIMEOUT) > 0;
     deadlineNanos = System.nanoTime() + (isUnlimited ? LONGEST_TIMEOUT : timeout).toNanos();
@@ -218,7 +216,7 @@ final class QueryRetries implements RequestSource {
     boolean mayBeNewLabel = !isBound && error.getState() == SqlState.INVALID_TEXT_REPRESENTATION;
     if ((mayBeNewLabel || SCHEMA_CHANGE_STATES.contains(error.getState()))
         && rebindCount++ < MAXIMUM_REBIND_COUNT
-        && handle.hasSchemaChanged(catalogVersion)) {
+        && handle.hasSchemaChanged()) {
       restartWithCurrentQuery();
     } else if (findVariant(error) instanceof PreparedQuery found) {
       variant = found;
@@ -231,7 +229,6 @@ final class QueryRetries implements RequestSource {
   }
 
   private void restartWithCurrentQuery() {
-    catalogVersion = session.views.getCatalog().getVersion();
     handle.refreshQuery();
     variant = null;
     mismatchError = null;

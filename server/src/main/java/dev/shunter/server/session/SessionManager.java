@@ -10,15 +10,18 @@ import dev.shunter.access.view.ViewStore;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.configuration.Durations;
+import dev.shunter.configuration.ServerConfiguration;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgcatalog.ActivityDirectory;
+import dev.shunter.pgcatalog.SavedTableRow;
 import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.pgcatalog.settings.SettingDefinitions;
 import dev.shunter.pgcatalog.settings.SettingValues;
 import dev.shunter.pgwire.ClientConnection;
+import dev.shunter.pgwire.LocalConnection;
 import dev.shunter.pgwire.Login;
 import dev.shunter.pgwire.Session;
 import dev.shunter.pgwire.SessionFactory;
@@ -26,6 +29,8 @@ import dev.shunter.scheduler.queue.SiteQueue;
 import dev.shunter.scheduler.queue.TemplateAdmission;
 import dev.shunter.scheduler.queue.UserShares;
 import dev.shunter.sql.QueryTemplate;
+import dev.shunter.tables.SavedTables;
+import dev.shunter.tables.TableSpace;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -43,6 +48,8 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   private static final int RESERVED_CONNECTION_COUNT = 8;
 
   final ViewStore viewStore;
+  final TableSpace tableSpace;
+  final SavedTables savedTables;
   private final NodeServices services;
   private final int nodeConnectionLimit;
   private final Consumer<StatementOutcome> outcomeListener;
@@ -59,6 +66,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   private final CancelForwarder cancelForwarder;
   private final PeriodicTask scheduler = new PeriodicTask("sessions");
   private final OutageMonitor outageMonitor;
+  private final WorkspaceMaintenance maintenance;
   private @Nullable UserDirectory appliedUsers;
 
   /** {@code auditFailure} returns why {@code outcomeListener} currently fails every statement. */
@@ -68,10 +76,22 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
       Supplier<Optional<String>> auditFailure) {
     this.auditFailure = auditFailure;
     this.services = services;
+    Supplier<ServerConfiguration> configuration = services.configuration()::getConfiguration;
+    tableSpace =
+        new TableSpace(
+            services.executor(),
+            () -> configuration.get().limits().temporaryTableSize().byteCount());
+    savedTables =
+        new SavedTables(
+            services.catalogStore(),
+            services.accounts()::getUsers,
+            configuration.get().workspace(),
+            services.cluster()::getLogId);
     viewStore =
         new ViewStore(
             services.catalogStore(),
             services.backends()::getCatalog,
+            savedTables::listSchemas,
             services.accounts(),
             services.cluster()::getWriteFormat);
     userShares = services.executor().getUserShares();
@@ -81,6 +101,8 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     clusterSessions = new ClusterSessions(services, sessions);
     cancelForwarder = new CancelForwarder(services, sessions);
     outageMonitor = new OutageMonitor(services);
+    services.accounts().registerOwnedObjects(savedTables::listOwnedObjects);
+    maintenance = new WorkspaceMaintenance(this, services);
     scheduler.start(Duration.ofMillis(100), this::applyUsers);
     scheduler.start(Duration.ofSeconds(1), this::terminateIdleTransactions);
   }
@@ -94,9 +116,13 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     return viewStore.listViews();
   }
 
-  /** Returns the catalog of a session without temporary views. */
+  /** Returns the catalog of a session without temporary relations. */
   public CatalogSnapshot getCatalog() {
-    return viewStore.getCatalog();
+    return savedTables.extendCatalog(viewStore.getCatalog());
+  }
+
+  public List<SavedTableRow> listSavedTables() {
+    return savedTables.listRows();
   }
 
   public int getSessionCount() {
@@ -125,7 +151,9 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     User user = currentUser.get();
     String userName = user.name();
     int sessionCount = sessionCounts.count(userName);
-    if (sessionCount >= computeConnectionLimit(user, sessions.size() - sessionCount)) {
+    // A scheduled refresh takes no socket, and its owner can be a role without sign-in.
+    if (!(connection instanceof LocalConnection)
+        && sessionCount >= computeConnectionLimit(user, sessions.size() - sessionCount)) {
       throw new SqlException(
           SqlState.TOO_MANY_CONNECTIONS, "too many connections for role \"" + userName + "\"");
     }
@@ -220,6 +248,8 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     scheduler.close();
     outageMonitor.close();
     teams.close();
+    maintenance.close();
+    savedTables.close();
   }
 
   private SettingValues createDefaultSettings(User user) {

@@ -14,6 +14,7 @@ import dev.shunter.pgwire.StatementResult.Command;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.StatementText;
+import dev.shunter.sql.TableCommand;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -81,7 +82,8 @@ final class SessionStatement implements PreparedStatement {
       case Statement.Query _ -> getQuery().getColumns();
       case Statement.Explain explain -> QueryHandle.getExplainColumns(isJsonFormat(explain));
       case Statement.Show show -> SettingCommands.getColumns(show);
-      case Statement.Execute execute -> findPreparedQuery(execute).getColumns();
+      case Statement.Execute execute -> findTarget(execute).getColumns();
+      case Statement.ChangeTable change -> createTableStatement(change).getColumns();
       case Statement.Fetch fetch when !fetch.isMove() ->
           findBoundQuery(fetch) instanceof SessionStatement bound
               ? bound.getColumns()
@@ -127,7 +129,8 @@ final class SessionStatement implements PreparedStatement {
       case Statement.Empty _ -> new StatementResult.Empty();
       case Statement.Explain explain -> explainQuery(explain, parameters, token);
       case Statement.Execute execute ->
-          findExecutedQuery(execute).execute(evaluateArguments(execute), token);
+          findExecutedTarget(execute).run(evaluateArguments(execute), token);
+      case Statement.ChangeTable change -> createTableStatement(change).run(parameters, token);
       case Statement.CopyOut copy -> copyQuery(copy, parameters, token);
       case Statement.DeclareCursor declare -> declareCursor(declare, parameters, token);
       case Statement.Fetch fetch -> CursorCommands.fetchRows(registry, fetch, recorder);
@@ -178,6 +181,7 @@ final class SessionStatement implements PreparedStatement {
       case Statement.Explain explain -> findOwnQuery(explain.target());
       case Statement.DeclareCursor declare -> declare.query();
       case Statement.CopyOut copy -> copy.query();
+      case Statement.ChangeTable change -> change.query();
       default -> null;
     };
   }
@@ -186,22 +190,27 @@ final class SessionStatement implements PreparedStatement {
     return Objects.requireNonNull(query);
   }
 
-  private QueryHandle findPreparedQuery(Statement.Execute execute) {
-    SessionStatement target = (SessionStatement) registry.getStatement(execute.name());
-    if (!(target.statement instanceof Statement.Query)) {
-      throw SqlException.createUnsupported("EXECUTE of a statement that is not a query");
-    }
-    return target.getQuery();
+  private TableStatement createTableStatement(Statement.ChangeTable change) {
+    return new TableStatement(session, change.command(), query);
   }
 
-  private QueryHandle findExecutedQuery(Statement.Execute execute) {
-    QueryHandle target = findPreparedQuery(execute);
+  private SessionStatement findTarget(Statement.Execute execute) {
+    SessionStatement target = (SessionStatement) registry.getStatement(execute.name());
+    if (!(target.statement instanceof Statement.Query
+        || target.statement instanceof Statement.ChangeTable(TableCommand.WriteRows _, _))) {
+      throw SqlException.createUnsupported("EXECUTE of a statement that is not a query");
+    }
+    return target;
+  }
+
+  private SessionStatement findExecutedTarget(Statement.Execute execute) {
+    SessionStatement target = findTarget(execute);
     session.getRecorder().setPreparedText(target.getText());
     return target;
   }
 
   private List<@Nullable Object> evaluateArguments(Statement.Execute execute) {
-    return findPreparedQuery(execute).evaluateArguments(execute);
+    return findTarget(execute).getQuery().evaluateArguments(execute);
   }
 
   private static boolean isJsonFormat(Statement.Explain explain) {
@@ -215,8 +224,13 @@ final class SessionStatement implements PreparedStatement {
   private StatementResult explainQuery(
       Statement.Explain explain, List<@Nullable Object> parameters, CancellationToken token) {
     boolean isJson = isJsonFormat(explain);
+    if (explain.target() instanceof Statement.Execute execute
+        && findTarget(execute).statement instanceof Statement.ChangeTable) {
+      throw SqlException.createUnsupported("EXPLAIN of a write");
+    }
     return explain.target() instanceof Statement.Execute execute
-        ? findExecutedQuery(execute)
+        ? findExecutedTarget(execute)
+            .getQuery()
             .explain(evaluateArguments(execute), explain.isAnalyze(), isJson, token)
         : getQuery().explain(parameters, explain.isAnalyze(), isJson, token);
   }
@@ -291,7 +305,7 @@ final class SessionStatement implements PreparedStatement {
     List<Type> types = prepare.query().getTemplate().getClientParameterTypes();
     registry.addStatement(
         prepare.name(),
-        new SessionStatement(session, new Statement.Query(prepare.query()), text, types),
+        new SessionStatement(session, Statement.createFromQuery(prepare.query()), text, types),
         text.length());
     session.getRecorder().recordSuccessOrUndo(0, () -> registry.removeStatement(prepare.name()));
     return new Command("PREPARE");
@@ -338,6 +352,7 @@ final class SessionStatement implements PreparedStatement {
     }
     if (target.equals("ALL") || target.equals("TEMP")) {
       session.views.dropTemporaryViews();
+      session.getTables().dropTemporaryTables();
     }
     return new Command("DISCARD " + target);
   }

@@ -40,10 +40,19 @@ final class SessionUser {
   }
 
   /** Returns the current user, without I/O. It has no rights under a role that was revoked. */
-  @SuppressWarnings("ReferenceEquality")
   User getUser() {
-    State current = getState();
+    return getUser(role.get());
+  }
+
+  /** Returns the later states of the current user, whatever role the session has by then. */
+  Supplier<User> captureUser() {
     String name = role.get();
+    return () -> getUser(name);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private User getUser(@Nullable String name) {
+    State current = getState();
     if (name == null) {
       return current.user();
     }

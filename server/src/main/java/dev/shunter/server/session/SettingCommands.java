@@ -94,8 +94,13 @@ final class SettingCommands {
     String isolationLevel = set.modes().isolationLevel();
     if (!set.isSessionDefault()) {
       session.transaction.applyModes(set.modes());
-    } else if (isolationLevel != null) {
-      session.setSetting(SettingDefinitions.DEFAULT_ISOLATION, isolationLevel, false);
+    } else {
+      if (isolationLevel != null) {
+        session.setSetting(SettingDefinitions.DEFAULT_ISOLATION, isolationLevel, false);
+      }
+      if (set.modes().isReadOnly() instanceof Boolean isReadOnly) {
+        session.setSetting(SettingDefinitions.DEFAULT_READ_ONLY, isReadOnly.toString(), false);
+      }
     }
     return new StatementResult.Command("SET");
   }

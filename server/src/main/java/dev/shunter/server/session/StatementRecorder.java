@@ -23,6 +23,7 @@ final class StatementRecorder {
   private volatile boolean hasStartRecord;
   private @Nullable String preparedText;
   private @Nullable String observationId;
+  private long writtenRowCount;
   private boolean hasSuccessRecord;
   private boolean isRedacted;
 
@@ -46,6 +47,11 @@ final class StatementRecorder {
     preparedText = newText;
   }
 
+  /** Sets the row count of a write, whose result may have no rows. */
+  void setWrittenRowCount(long rowCount) {
+    writtenRowCount = rowCount;
+  }
+
   void setObservationId(String newId) {
     observationId = newId;
   }
@@ -61,7 +67,7 @@ final class StatementRecorder {
   /** Records the success, unless the statement has done so before its effect. */
   void recordSuccess(long rowCount) {
     if (!hasSuccessRecord) {
-      recordEnd(rowCount, null);
+      recordEnd(Math.max(rowCount, writtenRowCount), null);
       hasSuccessRecord = true;
     }
   }

@@ -2,7 +2,6 @@ package dev.shunter.server.session;
 
 import dev.shunter.access.command.SessionAccounts;
 import dev.shunter.access.view.SessionViews;
-import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgcatalog.settings.SessionSettings;
@@ -10,6 +9,7 @@ import dev.shunter.pgcatalog.settings.SettingDefinitions;
 import dev.shunter.pgwire.ClientConnection;
 import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.sql.Statement;
+import dev.shunter.tables.SessionTables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,8 +17,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transaction of one session. It scopes {@code now()}, parameters, cursors and changes of
- * views, and holds nothing in any backend: every query takes its own snapshots, as in READ
+ * The transaction of one session. It scopes {@code now()}, parameters, cursors and changes of views
+ * and tables, and holds nothing in any backend: every query takes its own snapshots, as in READ
  * COMMITTED.
  */
 final class Transaction {
@@ -28,6 +28,8 @@ final class Transaction {
       SessionSettings.Snapshot settings,
       SessionViews.State views,
       int accountEditCount,
+      SessionTables.State tables,
+      boolean isReadOnly,
       long lastPortalId,
       long totalByteCount) {}
 
@@ -36,7 +38,7 @@ final class Transaction {
   private final SessionSettings settings;
   private final SessionViews views;
   private final SessionAccounts accounts;
-  private final CatalogStore catalogStore;
+  private final SessionTables tables;
   private final ClientConnection connection;
   private final Set<String> readBackends = new HashSet<>(0);
   private final List<Savepoint> savepoints = new ArrayList<>(0);
@@ -46,15 +48,17 @@ final class Transaction {
   private volatile long startMicros;
   private String isolationLevel = "";
   private boolean isInImplicitBlock;
+  private boolean isReadOnly;
+  private boolean hasRunQuery;
 
   Transaction(
       SessionSettings settings,
       SessionViews views,
+      SessionTables tables,
       SessionAccounts accounts,
-      CatalogStore catalogStore,
       ClientConnection connection) {
     this.accounts = accounts;
-    this.catalogStore = catalogStore;
+    this.tables = tables;
     this.views = views;
     startViews = views.getState();
     this.settings = settings;
@@ -75,6 +79,7 @@ final class Transaction {
       startSettings = settings.getSnapshot();
       startMicros = nowMicros;
       isolationLevel = settings.getValues().getValue(SettingDefinitions.DEFAULT_ISOLATION);
+      isReadOnly = settings.getValues().getValue(SettingDefinitions.DEFAULT_READ_ONLY).equals("on");
     }
   }
 
@@ -101,6 +106,7 @@ final class Transaction {
     }
     boolean isCommit = isCommitRequested && status != TransactionStatus.FAILED;
     String previousIsolationLevel = isolationLevel;
+    boolean wasReadOnly = isReadOnly;
     // If the commit fails, handleError rolls back.
     status = TransactionStatus.IDLE;
     if (isCommit && hasCatalogChanges()) {
@@ -114,6 +120,7 @@ final class Transaction {
       ensureStarted(ActivityTracker.getCurrentMicros());
       beginBlock();
       isolationLevel = previousIsolationLevel;
+      isReadOnly = wasReadOnly;
     }
     return isCommit ? "COMMIT" : "ROLLBACK";
   }
@@ -137,8 +144,41 @@ final class Transaction {
     return isolationLevel;
   }
 
-  /** READ WRITE is accepted because drivers send it by default; each write is refused. */
+  boolean isReadOnly() {
+    return isReadOnly;
+  }
+
+  void setReadOnly(boolean isEnabled) {
+    if (isReadOnly && !isEnabled && (hasRunQuery || !savepoints.isEmpty())) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          savepoints.isEmpty()
+              ? "transaction read-write mode must be set before any query"
+              : "cannot set transaction read-write mode inside a read-only transaction");
+    }
+    isReadOnly = isEnabled;
+  }
+
+  /** Throws 25006, which names {@code command}, if the transaction is read-only. */
+  void requireWritable(String command) {
+    if (isReadOnly) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute " + command + " in a read-only transaction");
+    }
+  }
+
+  /** Lets the next read of saved tables see later commits, if the isolation level permits it. */
+  void unpinTables() {
+    if (isolationLevel.startsWith("read ")) {
+      tables.unpinVersions();
+    }
+  }
+
   void applyModes(Statement.TransactionModes modes) {
+    if (modes.isReadOnly() instanceof Boolean isEnabled) {
+      setReadOnly(isEnabled);
+    }
     if (modes.isolationLevel() != null) {
       setIsolationLevel(modes.isolationLevel());
     }
@@ -169,6 +209,7 @@ final class Transaction {
       }
     }
     readBackends.addAll(backends);
+    hasRunQuery = true;
   }
 
   void requireAnyBlock(String command) {
@@ -198,29 +239,36 @@ final class Transaction {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can have at most " + SAVEPOINT_LIMIT + " savepoints");
     }
+    SessionTables.State tableState = tables.createSavepoint();
     long totalByteCount =
         2 * settings.getValues().estimateByteCount()
             + views.getState().estimateByteCount()
+            + tableState.estimateByteCount()
             + getSavepointByteCount();
-    connection.getRegistry().setSessionByteCount(totalByteCount + getViewByteCount());
+    connection.getRegistry().setSessionByteCount(totalByteCount + getDefinitionByteCount());
     savepoints.add(
         new Savepoint(
             name,
             settings.getSnapshot(),
             views.getState(),
             accounts.getEditCount(),
+            tableState,
+            isReadOnly,
             connection.getRegistry().getLastPortalId(),
             totalByteCount));
   }
 
-  /** Charges the savepoints and views to the session's memory, or throws 53200. */
+  /** Charges the savepoints, views and tables to the session's memory, or throws 53200. */
   void reserveMemory() {
-    connection.getRegistry().setSessionByteCount(getSavepointByteCount() + getViewByteCount());
+    connection
+        .getRegistry()
+        .setSessionByteCount(getSavepointByteCount() + getDefinitionByteCount());
   }
 
   /** Includes the state at the start, so that a rollback never needs more memory. */
-  private long getViewByteCount() {
-    return Math.max(startViews.estimateByteCount(), views.getState().estimateByteCount());
+  private long getDefinitionByteCount() {
+    return Math.max(startViews.estimateByteCount(), views.getState().estimateByteCount())
+        + tables.estimateByteCount();
   }
 
   private long getSavepointByteCount() {
@@ -231,6 +279,7 @@ final class Transaction {
     requireBlock("RELEASE SAVEPOINT");
     int index = findSavepoint(name);
     recorder.recordSuccess(0);
+    isReadOnly = savepoints.get(index).isReadOnly();
     savepoints.subList(index, savepoints.size()).clear();
   }
 
@@ -243,6 +292,8 @@ final class Transaction {
     settings.restoreSnapshot(savepoints.getLast().settings());
     views.restoreState(savepoints.getLast().views());
     accounts.discardEdits(savepoints.getLast().accountEditCount());
+    tables.restoreState(savepoints.getLast().tables());
+    isReadOnly = savepoints.getLast().isReadOnly();
     status = TransactionStatus.IN_TRANSACTION;
   }
 
@@ -258,7 +309,7 @@ final class Transaction {
 
   /** Tests whether a commit would change the cluster's objects, apart from its accounts. */
   boolean hasObjectChanges() {
-    return views.hasUncommittedChanges();
+    return views.hasUncommittedChanges() || tables.hasUncommittedChanges();
   }
 
   private boolean hasCatalogChanges() {
@@ -267,7 +318,8 @@ final class Transaction {
 
   private void commitCatalogChanges() {
     if (hasCatalogChanges()) {
-      catalogStore.commitChanges(
+      tables.commitChanges(
+          views.getState().changes(),
           transaction -> {
             views.writeChanges(transaction);
             accounts.writeChanges(transaction);
@@ -279,18 +331,21 @@ final class Transaction {
   private void finish(boolean isCommit) {
     if (isCommit) {
       commitCatalogChanges();
+      views.dropTemporaryDependents(tables.listExpiringTables());
       settings.commit();
     } else if (startSettings != null) {
       settings.restoreSnapshot(startSettings);
       views.restoreState(startViews);
     }
     accounts.discardEdits(0);
+    tables.finishTransaction(isCommit);
     startViews = views.getState();
     startSettings = null;
     savepoints.clear();
     reserveMemory();
 
     readBackends.clear();
+    hasRunQuery = false;
     status = TransactionStatus.IDLE;
   }
 }

@@ -7,6 +7,7 @@ import dev.shunter.access.view.SessionViews;
 import dev.shunter.catalog.Relation;
 import dev.shunter.catalog.ViewColumns;
 import dev.shunter.core.catalog.LongColumnNames;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
@@ -14,11 +15,12 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeDefinition.RelationRow;
-import dev.shunter.pgcatalog.SessionContext;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
 import dev.shunter.sql.Statement;
+import dev.shunter.tables.MaterializedViews;
+import dev.shunter.tables.TableSession;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,11 +35,11 @@ import org.jspecify.annotations.Nullable;
  * the session's views.
  */
 public final class ViewCommands {
-  private final SessionContext session;
+  private final TableSession session;
   private final SessionViews views;
   private final Map<RelationName, View> seenViews;
 
-  public ViewCommands(SessionContext session, SessionViews views) {
+  public ViewCommands(TableSession session, SessionViews views) {
     this.session = session;
     this.views = views;
     seenViews = views.listViews();
@@ -54,10 +56,11 @@ public final class ViewCommands {
             .toList();
     RelationName name =
         new RelationName(chooseSchema(command, dependencies), command.name().name());
-    requireCreatePrivilege(name.schema());
+    requireWritable(name, "CREATE VIEW");
     UserDirectory users = session.readUsers();
     GrantCheck.requireGrants(session.getUser(), template, session.getCatalog(), users);
     String owner = session.getUser().accountId();
+    Map<String, String> comments = Map.of();
     List<String> previousNames = List.of();
     List<TableColumn> previousColumns = List.of();
     if (session.getCatalog().findRelation(name.schema(), name.name())
@@ -71,6 +74,7 @@ public final class ViewCommands {
       previousNames =
           Objects.requireNonNull(Objects.requireNonNull(previous.view()).creation()).columnNames();
       previousColumns = session.requireColumns(previous);
+      comments = previous.view().comments();
     }
     View view =
         new View(
@@ -87,7 +91,8 @@ public final class ViewCommands {
                     .toList(),
                 context.timeZone().getId(),
                 context.transactionTimestamp()),
-            command.isSecurityBarrier());
+            command.isSecurityBarrier(),
+            comments);
     views.changeView(name, view, seenViews);
     requireSameColumns(
         previousNames,
@@ -97,10 +102,9 @@ public final class ViewCommands {
 
   public void alterView(Statement.AlterView command) {
     if (findOwnedView(command.name(), command.isMissingAllowed()) instanceof View view) {
-      views.changeView(
-          new RelationName(view.schema(), view.name()),
-          view.withSecurityBarrier(command.isSecurityBarrier()),
-          seenViews);
+      RelationName name = new RelationName(view.schema(), view.name());
+      requireWritable(name, "ALTER VIEW");
+      views.changeView(name, view.withSecurityBarrier(command.isSecurityBarrier()), seenViews);
     }
   }
 
@@ -111,23 +115,50 @@ public final class ViewCommands {
         dropped.add(new RelationName(view.schema(), view.name()));
       }
     }
-    for (List<RelationName> dependents = findDependents(dropped);
-        !dependents.isEmpty();
-        dependents = findDependents(dropped)) {
-      if (!command.isCascading()) {
-        throw new SqlException(
-                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                "cannot drop a view that view \"" + dependents.getFirst() + "\" depends on")
-            .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
-      }
-      dependents.forEach(name -> session.addWarning("drop cascades to view " + name));
-      dropped.addAll(dependents);
-    }
+    dropped.forEach(name -> requireWritable(name, "DROP VIEW"));
+    dropDependents(dropped, command.isCascading());
     dropped.forEach(name -> views.changeView(name, null, seenViews));
   }
 
+  private void requireWritable(RelationName name, String command) {
+    if (!SessionViews.isTemporary(name)) {
+      session.requireWritableTransaction(command);
+    }
+  }
+
+  /** Drops the views that depend on {@code names}, or throws 2BP01 unless {@code isCascading}. */
+  void dropDependents(Set<RelationName> names, boolean isCascading) {
+    Set<RelationName> dropped = new HashSet<>(names);
+    for (List<RelationName> dependents = findDependents(dropped);
+        !dependents.isEmpty();
+        dependents = findDependents(dropped)) {
+      if (!isCascading) {
+        throw new SqlException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop a relation that view \"" + dependents.getFirst() + "\" depends on")
+            .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
+      }
+      dependents.forEach(name -> session.addWarning("drop cascades to view " + name));
+      dependents.stream()
+          .filter(seenViews::containsKey)
+          .forEach(name -> views.changeView(name, null, seenViews));
+      new MaterializedViews(session).dropViews(dependents);
+      dropped.addAll(dependents);
+    }
+  }
+
+  /** Returns a view as it was when this command began. */
+  @Nullable View findSeenView(RelationName name) {
+    return seenViews.get(name);
+  }
+
+  /** Stores or, if {@code view} is null, drops a view without any check of rights. */
+  void putView(RelationName name, @Nullable View view) {
+    views.changeView(name, view, seenViews);
+  }
+
   /** Returns null if {@code written} does not exist and {@code isMissingAllowed}. */
-  private @Nullable View findOwnedView(Statement.ViewName written, boolean isMissingAllowed) {
+  @Nullable View findOwnedView(Statement.ViewName written, boolean isMissingAllowed) {
     if (session.findRelation(written.schema(), written.name()) instanceof Relation relation) {
       RelationName name = new RelationName(relation.schema(), relation.name());
       // A created view can be hidden by a table or a configured view that came later.
@@ -141,13 +172,17 @@ public final class ViewCommands {
     return null;
   }
 
-  private List<RelationName> findDependents(Set<RelationName> names) {
-    return seenViews.entrySet().stream()
-        .filter(
-            entry ->
-                !names.contains(entry.getKey())
-                    && SessionViews.streamDependencies(entry.getValue()).anyMatch(names::contains))
-        .map(Map.Entry::getKey)
+  /** Returns the other views and materialized views that name one of {@code names}. */
+  List<RelationName> findDependents(Set<RelationName> names) {
+    return Stream.concat(
+            new MaterializedViews(session).streamDependents(names),
+            seenViews.entrySet().stream()
+                .filter(
+                    entry ->
+                        !names.contains(entry.getKey())
+                            && SessionViews.streamDependencies(entry.getValue())
+                                .anyMatch(names::contains))
+                .map(Map.Entry::getKey))
         .toList();
   }
 
@@ -161,7 +196,18 @@ public final class ViewCommands {
       }
       return View.TEMPORARY_SCHEMA;
     }
-    // A schema exists once it has a view, but that of "$user" is never created implicitly.
+    return requireCreationSchema(schema);
+  }
+
+  /** Returns the schema of a new relation, or throws unless the user may create one in it. */
+  String requireCreationSchema(@Nullable String writtenSchema) {
+    String schema = findCreationSchema(writtenSchema);
+    requireCreatePrivilege(schema);
+    return schema;
+  }
+
+  private String findCreationSchema(@Nullable String schema) {
+    // A schema exists once it has a relation, but that of "$user" is never created implicitly.
     return schema != null
         ? schema
         : session.getSearchPath().stream()
@@ -180,10 +226,10 @@ public final class ViewCommands {
     if (session.getCatalog().isReadOnlySchema(schema)) {
       throw new SqlException(
               SqlState.READ_ONLY_SQL_TRANSACTION,
-              "cannot create a view in schema \""
+              "cannot change schema \""
                   + schema
                   + "\", which belongs to a backend or to the system")
-          .withHint("Qualify the view's name with another schema, or create a temporary view.");
+          .withHint("Qualify the name with another schema, or add TEMPORARY.");
     }
     if (!session.getUser().canCreateIn(schema)) {
       throw new SqlException(
@@ -192,7 +238,7 @@ public final class ViewCommands {
               "It needs the grant \""
                   + schema
                   + User.CREATE_GRANT_SUFFIX
-                  + "\". Everyone may create a temporary view.");
+                  + "\". Everyone may create temporary views and tables.");
     }
   }
 
@@ -240,7 +286,13 @@ public final class ViewCommands {
 
   private View.Dependency createDependency(RelationName name) {
     return new View.Dependency(
-        name.schema(), name.name(), listColumns(name).stream().map(TableColumn::name).toList());
+        name.schema(),
+        name.name(),
+        listColumns(name).stream().map(TableColumn::name).toList(),
+        (session.getCatalog().findTable(name.schema(), name.name()) instanceof Table table
+                && table.handle() instanceof Table.Created created)
+            ? created.getId()
+            : null);
   }
 
   private List<TableColumn> listColumns(RelationName name) {

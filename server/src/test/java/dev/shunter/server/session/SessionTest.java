@@ -251,7 +251,7 @@ class SessionTest {
       textBlock =
           """
           25006 | INSERT INTO sales.orders VALUES (1)
-          25006 | CREATE TEMPORARY TABLE t (a int)
+          25006 | CREATE TABLE sales.t (a int)
           25P01 | DECLARE c CURSOR FOR SELECT 1
           42704 | SET no_such_parameter = 1
           42704 | SET shunter.polcy = 'pull'

@@ -108,7 +108,7 @@ class CreateViewTest {
       assertThat(comparison.get()).containsExactlyElementsOf(runSql(analyst, "SELECT true"));
     }
     assertThat(runSql(administrator, "SELECT pg_get_viewdef('team.a')"))
-        .containsExactly("SELECT " + value + " AS n");
+        .containsExactly("SELECT " + value + " AS n;");
   }
 
   /** LIM28. A volatile query is not repeated, and its first catalog function runs after the DDL. */
@@ -129,7 +129,7 @@ class CreateViewTest {
       } finally {
         backend.statementStart.complete(true);
       }
-      assertThat(rows.get()).singleElement().isIn(expectedRow, "77|SELECT 77 AS n");
+      assertThat(rows.get()).singleElement().isIn(expectedRow + ";", "77|SELECT 77 AS n;");
     }
   }
 

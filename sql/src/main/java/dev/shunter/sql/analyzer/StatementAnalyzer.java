@@ -27,7 +27,10 @@ import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.lexer.SqlLimit;
 import dev.shunter.sql.lexer.Token;
 import dev.shunter.sql.parameter.ParameterTable;
+import dev.shunter.sql.parser.MisplacedIntoException;
+import dev.shunter.sql.parser.QueryAnalysis;
 import dev.shunter.sql.parser.QueryParser;
+import dev.shunter.sql.parser.SelectIntoParser;
 import dev.shunter.sql.parser.StatementParser;
 import dev.shunter.sql.parser.SyntaxCheck;
 import dev.shunter.sql.rewrite.ClosedViewException;
@@ -44,7 +47,8 @@ import org.jspecify.annotations.Nullable;
  * cached costs one pass of the lexer and a lookup. Thread-safe.
  */
 public final class StatementAnalyzer {
-  private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
+  private static final Set<String> QUERY_STARTS =
+      Set.of("select", "with", "values", "table", "(", "insert", "update", "delete");
 
   private final FunctionRegistry functions;
   private final TemplateCache cache = new TemplateCache();
@@ -92,7 +96,7 @@ public final class StatementAnalyzer {
   private static List<Token> parseStatement(StatementText text) {
     List<Token> tokens = tokenizeStatement(text);
     if (QUERY_STARTS.contains(tokens.getFirst().text())) {
-      QueryParser.parseWholeQuery(text.source(), tokens);
+      SyntaxCheck.checkCommand(text, tokens);
     } else {
       SyntaxCheck.checkUtilityStatement(text.source(), tokens);
     }
@@ -109,14 +113,18 @@ public final class StatementAnalyzer {
           if (first.kind() == Token.Kind.END) {
             return new Statement.Empty();
           }
-          if (QUERY_STARTS.contains(first.text())) {
-            return new Statement.Query(prepareQuery(text, tokens, context));
+          QueryAnalysis queries = (query, types) -> prepareEmbeddedQuery(query, types, context);
+          if (!QUERY_STARTS.contains(first.text())) {
+            return new StatementParser(text.source(), tokens, queries).parseStatement();
           }
-          return new StatementParser(
-                  text.source(),
-                  tokens,
-                  (query, types) -> prepareEmbeddedQuery(query, types, context))
-              .parseStatement();
+          try {
+            return Statement.createFromQuery(prepareQuery(text, tokens, context));
+          } catch (MisplacedIntoException error) {
+            if (SelectIntoParser.parseStatement(text, tokens, queries) instanceof Statement into) {
+              return into;
+            }
+            throw error;
+          }
         });
   }
 
@@ -234,7 +242,7 @@ public final class StatementAnalyzer {
                       PlanningBudget.runPlanning(
                           () ->
                               TemplateCompiler.compileTemplate(
-                                  QueryParser.parseWholeQuery(text.source(), tokens),
+                                  QueryParser.parseWholeCommand(text.source(), tokens),
                                   fingerprint,
                                   context,
                                   environment,

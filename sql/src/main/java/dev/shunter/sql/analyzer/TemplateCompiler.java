@@ -21,13 +21,16 @@ import dev.shunter.sql.binder.CollationResolver;
 import dev.shunter.sql.binder.MissingRowMarkerException;
 import dev.shunter.sql.binder.QueryBinder;
 import dev.shunter.sql.binder.SettingChanges;
+import dev.shunter.sql.binder.WriteBinder;
 import dev.shunter.sql.lexer.Fingerprint;
 import dev.shunter.sql.parameter.LiteralDependencies;
 import dev.shunter.sql.parameter.ParameterProgram;
 import dev.shunter.sql.parameter.ParameterTable;
 import dev.shunter.sql.rewrite.DivisionOperands;
 import dev.shunter.sql.rewrite.PlanNormalizer;
+import dev.shunter.sql.syntax.Command;
 import dev.shunter.sql.syntax.Query;
+import dev.shunter.sql.syntax.Write;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -40,21 +43,22 @@ final class TemplateCompiler {
   private TemplateCompiler() {}
 
   static Compiled compileTemplate(
-      Query query,
+      Command command,
       Fingerprint fingerprint,
       AnalysisContext context,
       TemplateEnvironment environment,
       FunctionRegistry functions,
       Laziness laziness) {
     try {
-      return compileTemplate(query, fingerprint, context, environment, functions, laziness, false);
+      return compileTemplate(
+          command, fingerprint, context, environment, functions, laziness, false);
     } catch (MissingRowMarkerException _) {
-      return compileTemplate(query, fingerprint, context, environment, functions, laziness, true);
+      return compileTemplate(command, fingerprint, context, environment, functions, laziness, true);
     }
   }
 
   private static Compiled compileTemplate(
-      Query query,
+      Command command,
       Fingerprint fingerprint,
       AnalysisContext context,
       TemplateEnvironment environment,
@@ -69,7 +73,12 @@ final class TemplateCompiler {
     if (hasRowMarkers) {
       binding.enableRowMarkers();
     }
-    BoundQuery bound = new QueryBinder(binding).bindQuery(query);
+    WriteBinder writeBinder =
+        command instanceof Write write ? new WriteBinder(binding, write) : null;
+    BoundQuery bound =
+        writeBinder == null
+            ? new QueryBinder(binding).bindQuery((Query) command)
+            : writeBinder.bindQuery();
     PlanNode boundPlan =
         CollationResolver.resolveCollations(
             SettingChanges.applyToPlan(
@@ -109,7 +118,8 @@ final class TemplateCompiler {
                 : Map.of(),
             List.of(tableDefinitions, binding.getViews()).toString().hashCode(),
             normalized.barrierVerdicts(),
-            catalog.createDependencies());
+            catalog.createDependencies(),
+            writeBinder == null ? null : writeBinder.getTableWrite());
     // The catalog version is local to a node, so the tables' definitions take its place.
     List<Object> identity =
         List.of(
@@ -119,6 +129,9 @@ final class TemplateCompiler {
             program.getClientTypes(),
             tableDefinitions,
             binding.getViews());
+    if (writeBinder != null) {
+      identity = List.of(identity, writeBinder.getTableWrite().table().columns());
+    }
     UUID digest = UUID.nameUUIDFromBytes(identity.toString().getBytes(UTF_8));
     long hash =
         digest.getMostSignificantBits()

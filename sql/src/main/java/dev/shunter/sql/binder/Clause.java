@@ -17,6 +17,7 @@ enum Clause {
   GROUP_BY("GROUP BY"),
   LIMIT("LIMIT or OFFSET"),
   VALUES("VALUES"),
+  UPDATE("UPDATE"),
   EXECUTE("EXECUTE parameters");
 
   private final String description;

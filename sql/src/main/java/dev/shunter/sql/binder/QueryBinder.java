@@ -20,6 +20,7 @@ import dev.shunter.sql.syntax.Term;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** Resolves the names and types of a query, and builds its plan with correlated joins. */
 public final class QueryBinder {
@@ -67,7 +68,8 @@ public final class QueryBinder {
         yield new SelectBinder(context, outer.enterBlock(block, source), select)
             .bindSelect(query.ordering(), query.limit());
       }
-      case Query.ValueRows values -> sortAndLimit(bindValues(values.rows(), outer), query, outer);
+      case Query.ValueRows values ->
+          sortAndLimit(bindValues(values.rows(), outer, row -> row), query, outer);
       case Query.SetOperation operation -> {
         List<BoundQuery> operands =
             operation.operands().stream().map(operand -> bindQuery(operand, outer)).toList();
@@ -88,7 +90,9 @@ public final class QueryBinder {
         .bindSelect(query.ordering(), query.limit());
   }
 
-  private BoundQuery bindValues(List<List<Term>> termRows, Scope outer) {
+  /** {@code conversion} applies to each row before the columns get their common types. */
+  BoundQuery bindValues(
+      List<List<Term>> termRows, Scope outer, UnaryOperator<List<Expression>> conversion) {
     QueryBlock block = new QueryBlock(Map.of());
     TermBinder terms = new TermBinder(context, outer.enterBlock(block, Source.EMPTY));
     List<List<Expression>> rows = new ArrayList<>();
@@ -102,6 +106,7 @@ public final class QueryBinder {
       }
       SqlLimit.OUTPUT_COLUMNS.checkCount(rows.getLast().size());
     }
+    rows.replaceAll(conversion);
     List<Column> columns = new ArrayList<>();
     List<Term> firstTerms = termRows.getFirst();
     while (columns.size() < rows.getFirst().size()) {

@@ -51,13 +51,17 @@ final class FromParser {
     if (!cursor.isAtName()) {
       throw cursor.createUnexpected();
     }
+    int startIndex = cursor.getIndex();
     List<String> parts = cursor.parseQualifiedName();
     if (parts.size() > 3) {
       throw createSyntaxError(
           offset, "improper qualified name (too many dotted names): " + String.join(".", parts));
     }
     String schema = parts.size() > 1 ? parts.get(parts.size() - 2) : null;
-    return new FromItem.NamedRelation(schema, parts.getLast(), isOnly, offset);
+    var relation = new FromItem.NamedRelation(schema, parts.getLast(), isOnly, offset);
+    cursor.relationReferences.add(
+        new TokenCursor.RelationReference(relation, startIndex, cursor.getIndex()));
+    return relation;
   }
 
   private FromItem parseJoin(FromItem left) {

@@ -31,16 +31,19 @@ final class Keywords {
           intersect into isnull limit minute month notnull offset on order over overlaps precision
           returning second to union varying where window with within without year""");
 
-  /** The first words of statements that change data or definitions. */
-  static final Set<String> WRITING_COMMANDS =
-      splitWords(
-          """
-          insert update delete merge truncate create alter drop grant revoke comment refresh
-          reindex cluster vacuum analyze analyse import reassign security""");
+  /** The first words of the statements whose next word names a kind of object. */
+  static final Set<String> DEFINITION_COMMANDS = splitWords("create alter drop");
+
+  /** The kinds of objects for which some forms of those statements are supported. */
+  static final Set<String> DEFINED_OBJECTS =
+      Set.of("table", "view", "materialized view", "index", "schema");
 
   /** The first words of PostgreSQL's other statements. */
   static final Set<String> UNSUPPORTED_COMMANDS =
-      splitWords("call do listen notify load checkpoint");
+      splitWords(
+          """
+          call do listen notify load checkpoint merge grant revoke reindex cluster vacuum
+          import security""");
 
   private Keywords() {}
 

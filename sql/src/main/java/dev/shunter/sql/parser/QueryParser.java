@@ -4,10 +4,13 @@ import static dev.shunter.sql.lexer.SqlErrors.createError;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.quote;
 
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.lexer.SqlLimit;
 import dev.shunter.sql.lexer.Token;
 import dev.shunter.sql.lexer.Token.Kind;
+import dev.shunter.sql.syntax.Command;
 import dev.shunter.sql.syntax.FromItem;
 import dev.shunter.sql.syntax.Query;
 import dev.shunter.sql.syntax.Query.CommonTable;
@@ -30,12 +33,12 @@ import java.util.function.Supplier;
 public final class QueryParser {
   private static final Set<String> SELECT_LIST_ENDS =
       Keywords.splitWords(
-          ") ; from where group having window union intersect except order limit offset fetch for");
+          ") ; from where group having window union intersect except order limit offset fetch for on returning");
 
   private final TokenCursor cursor;
   private final OperatorParser terms;
 
-  private QueryParser(TokenCursor cursor) {
+  QueryParser(TokenCursor cursor) {
     this.cursor = cursor;
     terms = new OperatorParser(cursor, this);
   }
@@ -44,6 +47,20 @@ public final class QueryParser {
   public static Query parseWholeQuery(String source, List<Token> tokens) {
     QueryParser parser = new QueryParser(new TokenCursor(source, tokens));
     return parser.parseToEnd(parser::parseQuery);
+  }
+
+  /** As {@link #parseWholeQuery}, but also accepts INSERT, UPDATE and DELETE. */
+  public static Command parseWholeCommand(String source, List<Token> tokens) {
+    QueryParser parser = new QueryParser(new TokenCursor(source, tokens));
+    return parser.parseToEnd(parser::parseCommand);
+  }
+
+  private Command parseCommand() {
+    cursor.addLevel();
+    List<CommonTable> commonTables = parseCommonTables();
+    return cursor.isAtAny(WriteParser.COMMANDS)
+        ? new WriteParser(cursor, this).parseWrite(commonTables)
+        : parseQueryBody(commonTables);
   }
 
   /** Parses {@code tokens} of {@code source}, which must form exactly one expression. */
@@ -76,7 +93,7 @@ public final class QueryParser {
     return cursor.accept("order", "by") ? cursor.parseList(this::parseSortItem) : List.of();
   }
 
-  private SortItem parseSortItem() {
+  SortItem parseSortItem() {
     Term term = parseTerm();
     boolean isDescending =
         !cursor.accept("asc")
@@ -87,20 +104,29 @@ public final class QueryParser {
     return new SortItem(term, isDescending, isNullsFirst);
   }
 
-  private Query parseQuery() {
-    cursor.addLevel();
-    List<CommonTable> commonTables = List.of();
-    if (cursor.accept("with")) {
-      boolean isRecursive = cursor.accept("recursive");
-      commonTables = cursor.parseList(() -> parseCommonTable(isRecursive));
+  private List<CommonTable> parseCommonTables() {
+    if (!cursor.accept("with")) {
+      return List.of();
     }
+    boolean isRecursive = cursor.accept("recursive");
+    return cursor.parseList(() -> parseCommonTable(isRecursive));
+  }
+
+  Query parseQuery() {
+    cursor.addLevel();
+    return parseQueryBody(parseCommonTables());
+  }
+
+  private Query parseQueryBody(List<CommonTable> commonTables) {
     Query inner =
         cursor.parseNested(() -> parseSetChain(Set.of("union", "except"), this::parseIntersection));
     int offset = cursor.getOffset();
     List<SortItem> ordering = parseOrdering();
     RowLimit limit = parseRowLimit(inner.limit());
     if (cursor.accept("for") && !cursor.accept("read", "only")) {
-      throw StatementParser.createReadOnlyError("SELECT with a locking clause");
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute SELECT with a locking clause: queries take no row locks");
     }
     if ((!ordering.isEmpty() && !inner.ordering().isEmpty())
         || (!commonTables.isEmpty() && !inner.commonTables().isEmpty())) {
@@ -116,6 +142,7 @@ public final class QueryParser {
   private CommonTable parseCommonTable(boolean isRecursive) {
     int offset = cursor.getOffset();
     String name = cursor.parseName();
+    cursor.commonTableNames.add(name);
     List<String> columnNames = cursor.parseOptionalNames();
     cursor.expect("as");
     boolean isNeverMaterialized =
@@ -191,7 +218,12 @@ public final class QueryParser {
       List<FromItem> from = List.of(new FromParser(cursor, this).parseNamedRelation());
       return new Query(new Query.Select(null, items, from, null, null, null, Map.of()));
     }
-    StatementParser.rejectWritingCommand(cursor);
+    if (cursor.isAtAny(WriteParser.COMMANDS)) {
+      throw SqlErrors.createUnsupported(
+          cursor.getOffset(),
+          cursor.peek().text().toUpperCase(Locale.ROOT) + " within another statement");
+    }
+    cursor.rejectUnsupported("MERGE", "merge");
     cursor.expect("select");
     return new Query(parseSelect());
   }
@@ -205,7 +237,7 @@ public final class QueryParser {
     List<SelectItem> items = isEmpty ? List.of() : cursor.parseList(this::parseSelectItem);
     SqlLimit.OUTPUT_COLUMNS.checkCount(items.size());
     if (cursor.isAt("into")) {
-      throw StatementParser.createReadOnlyError("SELECT INTO");
+      throw new MisplacedIntoException(cursor.getOffset());
     }
     List<FromItem> from =
         cursor.accept("from")
@@ -218,7 +250,7 @@ public final class QueryParser {
     return new Query.Select(distinctOn, items, from, where, groupBy, having, parseWindows());
   }
 
-  private SelectItem parseSelectItem() {
+  SelectItem parseSelectItem() {
     int offset = cursor.getOffset();
     if (cursor.accept("*")) {
       return new SelectItem(new Term.Star(List.of(), offset), null);

@@ -3,13 +3,12 @@ package dev.shunter.sql.parser;
 import static dev.shunter.sql.lexer.SqlErrors.createSyntaxError;
 import static dev.shunter.sql.lexer.SqlErrors.createUnsupported;
 
-import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import dev.shunter.sql.AccountStatement;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.Statement.FetchDirection;
 import dev.shunter.sql.StatementText;
+import dev.shunter.sql.TableCommand;
 import dev.shunter.sql.lexer.LiteralClass;
 import dev.shunter.sql.lexer.Token;
 import dev.shunter.sql.lexer.Token.Kind;
@@ -48,10 +47,11 @@ public final class StatementParser {
     if (new ViewCommandParser(source, cursor).parseCommand() instanceof Statement command) {
       return command;
     }
-    rejectWritingCommand(cursor);
-    if (cursor.isAtAny(Keywords.UNSUPPORTED_COMMANDS)) {
-      throw createUnsupported(cursor.getOffset(), cursor.peek().text().toUpperCase(Locale.ROOT));
+    if (new TableCommandParser(source, cursor, queries).parseCommand()
+        instanceof Statement command) {
+      return command;
     }
+    rejectUnsupportedCommand(cursor);
     int start = cursor.getIndex();
     Statement statement =
         switch (cursor.expectKind(Kind.WORD).text()) {
@@ -76,17 +76,24 @@ public final class StatementParser {
     return statement;
   }
 
-  static void rejectWritingCommand(TokenCursor cursor) {
-    if (cursor.isAtAny(Keywords.WRITING_COMMANDS)) {
-      throw createReadOnlyError(cursor.peek().text().toUpperCase(Locale.ROOT));
+  /** Throws 0A000 at a statement of PostgreSQL that no parser has accepted. */
+  static void rejectUnsupportedCommand(TokenCursor cursor) {
+    int offset = cursor.getOffset();
+    if (cursor.isAtAny(Keywords.UNSUPPORTED_COMMANDS)) {
+      throw createUnsupported(offset, cursor.peek().text().toUpperCase(Locale.ROOT));
     }
-  }
-
-  static SqlException createReadOnlyError(String command) {
-    return new SqlException(
-            SqlState.READ_ONLY_SQL_TRANSACTION,
-            "cannot execute " + command + " in a read-only transaction")
-        .withHint("Shunter is read-only. Send writes to the backend that holds the table.");
+    if (cursor.isAtAny(Keywords.DEFINITION_COMMANDS)) {
+      String verb = cursor.advance().text();
+      cursor.accept("or", "replace");
+      TableCommandParser.parsePersistence(cursor);
+      String object =
+          cursor.accept("materialized", "view")
+              ? "materialized view"
+              : cursor.expectKind(Kind.WORD).text();
+      String command = (verb + " " + object).toUpperCase(Locale.ROOT);
+      throw createUnsupported(
+          offset, Keywords.DEFINED_OBJECTS.contains(object) ? "this form of " + command : command);
+    }
   }
 
   private Statement parseExplain() {
@@ -104,7 +111,7 @@ public final class StatementParser {
     String analyze = options.remove("analyze");
     boolean isAnalyze = analyze != null && !Set.of("false", "off", "0").contains(analyze);
     Statement target =
-        cursor.accept("execute") ? parseExecute() : new Statement.Query(parseFinalQuery(List.of()));
+        cursor.accept("execute") ? parseExecute() : new Statement.Query(parseFinalQuery());
     return new Statement.Explain(target, isAnalyze, options);
   }
 
@@ -138,7 +145,7 @@ public final class StatementParser {
             ? cursor.parseParenthesizedList(new TypeParser(cursor)::parseTypeName)
             : List.of();
     cursor.expect("as");
-    return new Statement.Prepare(name, parseFinalQuery(types));
+    return new Statement.Prepare(name, queries.analyzeQuery(skipUntil(Set.of()), types));
   }
 
   private Statement parseExecute() {
@@ -165,8 +172,7 @@ public final class StatementParser {
     }
     boolean isHeld = !cursor.accept("without", "hold") && cursor.accept("with", "hold");
     cursor.expect("for");
-    return new Statement.DeclareCursor(
-        name, parseFinalQuery(List.of()), isBinary, isScrollable, isHeld);
+    return new Statement.DeclareCursor(name, parseFinalQuery(), isBinary, isScrollable, isHeld);
   }
 
   private Statement parseFetch(boolean isMove) {
@@ -214,6 +220,7 @@ public final class StatementParser {
 
   private Statement parseCopy() {
     boolean isBinary = cursor.accept("binary");
+    int start = cursor.getIndex();
     Supplier<PreparedQuery> analysis;
     boolean isTable = !cursor.isAt("(");
     if (isTable) {
@@ -225,28 +232,47 @@ public final class StatementParser {
       analysis = () -> CopyQueries.analyzeTableQuery(queries, table, columns);
     } else {
       StatementText text = cursor.parseParenthesized(() -> skipUntil(Set.of(")")));
-      analysis = () -> queries.analyzeQuery(text, List.of());
+      analysis = () -> queries.analyzeSelect(text);
     }
-    if (cursor.isAt("from")) {
-      throw createReadOnlyError("COPY FROM");
+    if (isTable && cursor.isAt("from")) {
+      cursor.rewindTo(start);
+      return parseCopyFrom(isBinary);
     }
     cursor.expect("to");
     if (!cursor.accept("stdout")) {
       throw createUnsupported(cursor.getOffset(), "COPY to a file or program")
           .withHint("Use COPY TO STDOUT, or psql's \\copy.");
     }
+    Map<String, String> options = parseCopyOptions(isBinary);
+    cursor.expectKind(Kind.END);
+    return new Statement.CopyOut(analysis.get(), options, isTable);
+  }
+
+  private Statement parseCopyFrom(boolean isBinary) {
+    Statement.ViewName name = TableCommandParser.parseTableName(cursor);
+    List<String> columnNames = cursor.parseOptionalNames();
+    cursor.expect("from");
+    if (!cursor.accept("stdin")) {
+      throw createUnsupported(cursor.getOffset(), "COPY from a file or program")
+          .withHint("Use COPY FROM STDIN, or psql's \\copy.");
+    }
+    Map<String, String> options = parseCopyOptions(isBinary);
+    cursor.rejectUnsupported("COPY FROM with WHERE", "where");
+    return new Statement.ChangeTable(new TableCommand.CopyIn(name, columnNames, options), null);
+  }
+
+  private Map<String, String> parseCopyOptions(boolean isBinary) {
     cursor.accept("with");
     Map<String, String> options = cursor.isAt("(") ? parseOptions() : parseLegacyCopyOptions();
     if (isBinary) {
       options.put("format", "binary");
     }
-    cursor.expectKind(Kind.END);
-    return new Statement.CopyOut(analysis.get(), options, isTable);
+    return options;
   }
 
   private Map<String, String> parseLegacyCopyOptions() {
     Map<String, String> options = new LinkedHashMap<>();
-    while (!cursor.isAtEnd()) {
+    while (!cursor.isAtEnd() && !cursor.isAt("where")) {
       int offset = cursor.getOffset();
       String name;
       String value;
@@ -261,8 +287,8 @@ public final class StatementParser {
         cursor.accept("as");
         value = cursor.expectKind(Kind.STRING).text();
       } else {
-        cursor.expect("force", "quote");
-        name = "force_quote";
+        cursor.expect("force");
+        name = cursor.accept("quote") ? "force_quote" : parseForcedNullOption();
         value =
             cursor.accept("*")
                 ? "*"
@@ -275,12 +301,18 @@ public final class StatementParser {
     return options;
   }
 
+  private String parseForcedNullOption() {
+    String name = cursor.accept("not") ? "force_not_null" : "force_null";
+    cursor.expect("null");
+    return name;
+  }
+
   private @Nullable String parseNameOrAll() {
     return cursor.accept("all") ? null : cursor.parseName();
   }
 
-  private PreparedQuery parseFinalQuery(List<TypeName> parameterTypes) {
-    return queries.analyzeQuery(skipUntil(Set.of()), parameterTypes);
+  private PreparedQuery parseFinalQuery() {
+    return queries.analyzeSelect(skipUntil(Set.of()));
   }
 
   /** Skips to the end or to one of {@code terminators} outside parentheses; returns that text. */

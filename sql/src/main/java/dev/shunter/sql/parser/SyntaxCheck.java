@@ -29,6 +29,20 @@ public final class SyntaxCheck {
     }
   }
 
+  /** As {@link #checkUtilityStatement}, for a query, a write or SELECT INTO. */
+  public static void checkCommand(StatementText text, List<Token> tokens) {
+    try {
+      QueryParser.parseWholeCommand(text.source(), tokens);
+    } catch (MisplacedIntoException error) {
+      try {
+        SelectIntoParser.parseStatement(text, tokens, SyntaxCheck::endAtQuery);
+        throw error;
+      } catch (EndOfSyntaxException _) {
+        // The query without its INTO clause has been parsed.
+      }
+    }
+  }
+
   private static void checkParts(String source, Statement statement) {
     switch (statement) {
       case Statement.CreateView create -> checkQuery(create.query());
@@ -43,7 +57,7 @@ public final class SyntaxCheck {
   }
 
   private static PreparedQuery endAtQuery(StatementText text, List<TypeName> unusedTypes) {
-    checkQuery(text);
+    QueryParser.parseWholeCommand(text.source(), tokenizeText(text));
     throw new EndOfSyntaxException();
   }
 

@@ -9,10 +9,13 @@ import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.lexer.SqlLimit;
 import dev.shunter.sql.lexer.Token;
 import dev.shunter.sql.lexer.Token.Kind;
+import dev.shunter.sql.syntax.FromItem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -22,6 +25,12 @@ final class TokenCursor {
   private static final Set<String> QUERY_STARTS = Set.of("select", "values", "with", "table");
   private static final Set<String> QUERY_CONTINUATIONS =
       Keywords.splitWords(") union intersect except order limit offset fetch for");
+
+  /** A name in FROM, from the token {@code startIndex} to {@code endIndex}, exclusive. */
+  record RelationReference(FromItem.NamedRelation relation, int startIndex, int endIndex) {}
+
+  final Set<RelationReference> relationReferences = new LinkedHashSet<>(0);
+  final Set<String> commonTableNames = new HashSet<>(0);
 
   private final String source;
   private final List<Token> tokens;
@@ -202,6 +211,13 @@ final class TokenCursor {
     T result = parser.get();
     depth = outerDepth;
     return result;
+  }
+
+  /** Runs {@code parser}, and returns the source from its first token to its last. */
+  String captureText(Runnable parser) {
+    int start = getOffset();
+    parser.run();
+    return source.substring(start, getToken(index - 1).end());
   }
 
   /** Counts one more level of the syntax tree against the nesting limit. */

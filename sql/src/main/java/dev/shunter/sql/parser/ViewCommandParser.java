@@ -57,6 +57,10 @@ record ViewCommandParser(String source, TokenCursor cursor) {
     if (!cursor.isAtQuery()) {
       throw cursor.createUnexpected();
     }
+    int queryStart = cursor.getIndex();
+    // Refuses a write or SELECT INTO, which the analysis of the text would accept.
+    new QueryParser(cursor).parseQuery();
+    cursor.rewindTo(queryStart);
     StatementText query = skipQuery();
     if (isRecursive) {
       query =

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A query as written: a body with its WITH, ORDER BY and LIMIT clauses. */
 public record Query(
-    List<CommonTable> commonTables, Body body, List<SortItem> ordering, RowLimit limit) {
+    List<CommonTable> commonTables, Body body, List<SortItem> ordering, RowLimit limit)
+    implements Command {
   public Query(Body body) {
     this(List.of(), body, List.of(), RowLimit.NONE);
   }

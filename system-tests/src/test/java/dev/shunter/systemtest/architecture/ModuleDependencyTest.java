@@ -47,6 +47,7 @@ class ModuleDependencyTest {
               || Set.of("model", "planner", "catalog").contains(dependency);
       case "pg-catalog" ->
           isAllowed("engine", dependency) || Set.of("access", "engine").contains(dependency);
+      case "tables" -> isAllowed("pg-catalog", dependency) || dependency.equals("pg-catalog");
       case "connectors/postgresql", "connectors/clickhouse", "connectors/neo4j" ->
           Set.of("core", "connector-sql-common").contains(dependency);
       case "connectors/standin" ->

@@ -1,0 +1,10 @@
+# TAB2: the catalog commits about four transactions per second
+
+Open, without a test, since only a timed one could show it.
+
+Each commit is conditional on the revision of the whole catalog, and returns when all members have activated it, which waits for ticks and heartbeats.
+One autocommit `INSERT` into a saved table took 259 ms (median of 16, three planners on a busy machine).
+With 40 writers of one table, 149 of them succeeded in about 40 s, with a median of 9 s and a maximum of 17 s. None failed.
+Queries were not delayed, and a change of grants took up to 2.3 s.
+
+The fix is to commit a planner's waiting transactions as one entry.

@@ -1,0 +1,222 @@
+package dev.shunter.server.table;
+
+import static dev.shunter.server.TestNode.catchState;
+import static dev.shunter.server.TestNode.runSql;
+import static dev.shunter.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Read-only transactions, revocations and owners. {@code ana} owns the table {@code team.t}. */
+class TableRightsTest {
+  private static final List<String> WRITES =
+      List.of(
+          "INSERT INTO t VALUES (2)",
+          "UPDATE t SET a = 2 WHERE false",
+          "DELETE FROM t",
+          "COPY t FROM STDIN",
+          "TRUNCATE t",
+          "DROP TABLE t CASCADE",
+          "ALTER TABLE t RENAME TO u",
+          "ALTER TABLE t OWNER TO admin",
+          "COMMENT ON TABLE t IS 'x'",
+          "CREATE TABLE u (a int)",
+          "SELECT 1 AS a INTO u",
+          "CREATE TEMP TABLE u (a int)",
+          "CREATE MATERIALIZED VIEW u AS TABLE t",
+          "CREATE VIEW u AS TABLE t",
+          "CREATE SCHEMA u",
+          "GRANT SELECT ON t TO analysts",
+          "DROP USER ana");
+
+  private static TestNode node;
+
+  private Connection ana;
+  private Connection administrator;
+
+  @BeforeAll
+  static void startNode(@TempDir Path directory) throws Exception {
+    node =
+        new TestNode(
+            directory,
+            TestNode.BASE_CONFIGURATION
+                + "workspace: {location: %s}".formatted(TableNodes.createWorkspace(directory)),
+            new MemoryBackend());
+    try (Connection connection = node.connect("admin")) {
+      waitUntil(() -> runSql(connection, "GRANT CREATE ON SCHEMA team TO analysts"));
+    }
+  }
+
+  @AfterAll
+  static void stopNode() {
+    node.close();
+  }
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    ana = node.connect("ana", "currentSchema=team");
+    administrator = node.connect("admin", "currentSchema=team");
+    runSql(ana, "CREATE TABLE t AS SELECT 1 AS a");
+  }
+
+  @AfterEach
+  void dropSchema() throws SQLException {
+    ana.close();
+    runSql(administrator, "DROP SCHEMA team CASCADE; DROP USER IF EXISTS bob");
+    administrator.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SET default_transaction_read_only = true                       |
+          SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY           |
+          SELECT set_config('default_transaction_read_only', 'on', false) |
+          SELECT 1 | readOnly=true&readOnlyMode=always
+          SELECT 1 | options=-c%20default_transaction_read_only=on
+          """)
+  void writesNothingOnAReadOnlyConnection(String setting, String properties) throws SQLException {
+    try (Connection connection = node.connect("admin", "currentSchema=team&" + properties)) {
+      runSql(connection, setting);
+      assertThat(runSql(connection, "SHOW transaction_read_only")).containsExactly("on");
+      for (String text : WRITES) {
+        assertThat(catchState(connection, text)).as(text).isEqualTo("25006");
+      }
+      runSql(connection, "BEGIN READ WRITE", "INSERT INTO t VALUES (2)", "COMMIT");
+      assertThat(runSql(connection, "TABLE t")).containsExactly("1", "2");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          BEGIN READ ONLY; COMMIT AND CHAIN                              | 25006
+          BEGIN; SET transaction_read_only = on                          | 25006
+          BEGIN READ ONLY; SET TRANSACTION READ WRITE                    |
+          BEGIN READ ONLY; TABLE t; SET TRANSACTION READ WRITE           | 25001
+          BEGIN READ ONLY; SELECT set_config('transaction_read_only', 'off', true) | 25001
+          BEGIN READ ONLY; SAVEPOINT s; SET TRANSACTION READ WRITE       | 25001
+          BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; ROLLBACK TO s   |
+          BEGIN READ ONLY; COMMIT                                        |
+          """)
+  void scopesTheReadOnlyModeLikePostgres(String statements, String state) throws SQLException {
+    runSql(ana, "CREATE TEMP TABLE own (a int)");
+    assertThat(
+            catchState(ana, (statements + "; INSERT INTO own TABLE t; DELETE FROM t").split(";")))
+        .isEqualTo(state);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO t VALUES (2)  | REVOKE analysts FROM bob | 42501
+          DROP TABLE t              | REVOKE analysts FROM bob | 42501
+          CREATE TABLE u (a int)    | REVOKE analysts FROM bob | 42501
+          INSERT INTO t VALUES (2)  | ALTER TABLE t OWNER TO ana | 40001
+          """)
+  void refusesTheCommitAfterARevocation(String write, String revocation, String state)
+      throws SQLException {
+    try (Connection bob = createBob()) {
+      runSql(administrator, "ALTER TABLE t OWNER TO analysts");
+      runSql(bob, "BEGIN", write);
+      runSql(administrator, revocation);
+      assertThat(catchState(bob, "COMMIT")).isEqualTo(state);
+    }
+    assertThat(runSql(administrator, "SELECT table_name, row_count FROM shunter.saved_tables"))
+        .containsExactly("t|1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"REASSIGN OWNED BY bob TO ana", "ALTER MATERIALIZED VIEW m OWNER TO analysts"})
+  void dropsAUserOnlyAfterATransferThatKeepsTheRefreshesRunning(String transfer) throws Exception {
+    runSql(administrator, "GRANT SELECT ON t TO analysts");
+    try (Connection bob = createBob()) {
+      runSql(
+          bob,
+          "CREATE MATERIALIZED VIEW m WITH (refresh_interval = '1 s') AS SELECT a, user FROM t");
+    }
+    assertThatThrownBy(() -> node.runCommands("user remove bob")).hasMessageContaining("team.m");
+    assertThat(catchState(administrator, "DROP USER bob")).isEqualTo("2BP01");
+    runSql(administrator, transfer + "; DROP USER bob");
+    runSql(ana, "UPDATE t SET a = 2");
+    String owner = transfer.substring(transfer.lastIndexOf(' ') + 1);
+    waitUntil(() -> assertThat(runSql(ana, "TABLE m")).containsExactly("2|" + owner));
+    runSql(administrator, "REVOKE SELECT ON t FROM analysts");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER VIEW v OWNER TO admin           | 42501
+          ALTER TABLE t OWNER TO admin          | 42501
+          REASSIGN OWNED BY ana TO admin        | 42501
+          REASSIGN OWNED BY admin TO ana        | 42501
+          ALTER TABLE t OWNER TO absent         | 42704
+          ALTER VIEW t OWNER TO ana             | 42809
+          ALTER TABLE sales.orders OWNER TO ana | 25006
+          ALTER VIEW v OWNER TO analysts        |
+          ALTER TABLE v OWNER TO CURRENT_USER   |
+          """)
+  void transfersOnlyToARoleThatTheUserMayBecome(String transfer, String state) throws SQLException {
+    runSql(ana, "CREATE VIEW v AS TABLE sales.orders");
+    assertThat(catchState(ana, transfer)).isEqualTo(state);
+  }
+
+  @Test
+  void givesNoTableToAUserWhoIsDroppedBeforeTheCommit() throws SQLException {
+    createBob().close();
+    try (Connection other = node.connect("admin", "currentSchema=team")) {
+      runSql(other, "BEGIN", "ALTER TABLE t OWNER TO bob");
+      runSql(administrator, "DROP USER bob");
+      assertThat(catchState(other, "COMMIT")).isEqualTo("22023");
+    }
+    assertThat(runSql(ana, "SELECT owner FROM shunter.saved_tables")).containsExactly("ana");
+  }
+
+  @Test
+  void quotesNoHiddenRowOfATableInAnError() throws SQLException {
+    runSql(
+        ana,
+        "CREATE TABLE u AS VALUES ('1', true), ('secret', false)",
+        "CREATE VIEW v AS SELECT column1 FROM u WHERE column2",
+        "CREATE VIEW w AS SELECT column1::int FROM u");
+    try (Connection bob = createBob()) {
+      runSql(administrator, "GRANT SELECT ON v, w TO bob");
+      assertThat(runSql(bob, "SELECT * FROM v WHERE column1::int = 1")).containsExactly("1");
+      assertThatThrownBy(() -> runSql(bob, "CREATE TEMP TABLE c AS TABLE w"))
+          .hasMessageContaining("invalid text representation")
+          .hasMessageNotContaining("secret");
+    }
+  }
+
+  private Connection createBob() throws SQLException {
+    runSql(
+        administrator,
+        "CREATE USER bob PASSWORD '%s'; GRANT analysts TO bob".formatted(TestNode.PASSWORD));
+    return node.connect("bob", "currentSchema=team");
+  }
+}

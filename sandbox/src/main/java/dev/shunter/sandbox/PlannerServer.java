@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** A planner: {@code bin/shunter server} with a generated configuration. */
 final class PlannerServer extends ManagedServer {
@@ -72,7 +71,7 @@ final class PlannerServer extends ManagedServer {
   void writeConfiguration(
       List<PlannerServer> members,
       Map<String, Map<String, Object>> backends,
-      @Nullable String copyMemory)
+      Map<String, String> copyLimits)
       throws IOException {
     Path usersFile = LocalFiles.createDirectories(address.directory()).resolve("users.yaml");
     // A new cluster imports its users file only if all planners have the same one.
@@ -114,9 +113,7 @@ final class PlannerServer extends ManagedServer {
       LocalFiles.writeText(workspace.resolve(".shunter-workspace"), "");
       root.putObject("workspace").put("location", workspace.toString());
     }
-    if (copyMemory != null) {
-      root.putObject("limits").put("copy_memory", copyMemory);
-    }
+    copyLimits.forEach((key, value) -> root.withObjectProperty("limits").put(key, value));
     backends.forEach(
         (name, configuration) -> {
           ObjectNode backend = root.withObjectProperty("backends").putObject(name);

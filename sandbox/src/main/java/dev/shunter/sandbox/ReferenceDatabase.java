@@ -21,7 +21,8 @@ import java.util.Map;
 
 /**
  * The reference evaluator: one PostgreSQL 18 server with collation C and time zone UTC that holds
- * all tables of a dataset. It stops, and its files are deleted, on close or when the JVM exits.
+ * all tables of a dataset. A started one stops, and its files are deleted, on close or when the JVM
+ * exits.
  */
 public final class ReferenceDatabase implements AutoCloseable {
   /** The data is temporary, so it need not survive a power loss. */
@@ -34,9 +35,16 @@ public final class ReferenceDatabase implements AutoCloseable {
           "--max_wal_senders=0");
 
   private final PostgresServer server;
+  private final boolean isTemporary;
 
-  private ReferenceDatabase(PostgresServer server) {
+  /** Unless {@code isTemporary}, the server belongs to a sandbox, and outlives {@link #close}. */
+  ReferenceDatabase(PostgresServer server, boolean isTemporary) {
     this.server = server;
+    this.isTemporary = isTemporary;
+  }
+
+  static PostgresServer createServer(ServerAddress address, DatasetSchema schema, String version) {
+    return new PostgresServer(address, schema, version, TUNED_SETTINGS);
   }
 
   /** Starts a server on a free port, with its files in a new directory inside {@code directory}. */
@@ -58,8 +66,7 @@ public final class ReferenceDatabase implements AutoCloseable {
             HostAssignment.LOOPBACK_HOST,
             PortAllocator.allocateRange(1));
     ReferenceDatabase database =
-        new ReferenceDatabase(
-            new PostgresServer(address, dataset.schema(), version, TUNED_SETTINGS));
+        new ReferenceDatabase(createServer(address, dataset.schema(), version), true);
     Runtime.getRuntime().addShutdownHook(new Thread(database::close));
     try {
       Tasks.runStep("start the reference database", () -> database.server.create(dataset));
@@ -81,7 +88,11 @@ public final class ReferenceDatabase implements AutoCloseable {
         directory, new Dataset(new DatasetSchema(Map.of(), List.of()), directory), version);
   }
 
-  /** Returns the port on 127.0.0.1; the user and the database are postgres, with no password. */
+  public String getHost() {
+    return server.getAddress().host();
+  }
+
+  /** The user and the database are postgres, with no password. */
   public int getPort() {
     return server.getAddress().port();
   }
@@ -112,7 +123,9 @@ public final class ReferenceDatabase implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    server.stop();
-    LocalFiles.deleteRecursively(server.getAddress().directory());
+    if (isTemporary) {
+      server.stop();
+      LocalFiles.deleteRecursively(server.getAddress().directory());
+    }
   }
 }

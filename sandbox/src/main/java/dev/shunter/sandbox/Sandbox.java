@@ -7,8 +7,10 @@ import dev.shunter.sandbox.data.FreightGenerator;
 import dev.shunter.sandbox.data.TableDefinition;
 import dev.shunter.sandbox.engine.BackendServer;
 import dev.shunter.sandbox.engine.ManagedServer;
+import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.sandbox.engine.StandinServer;
 import dev.shunter.sandbox.engine.WriteSession;
+import dev.shunter.sandbox.machine.Machine;
 import dev.shunter.sandbox.network.NetworkConditions;
 import dev.shunter.sandbox.process.PortAllocator;
 import dev.shunter.sandbox.profile.Operator;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of planners and its backends, as processes whose state lies in one directory.
@@ -132,6 +135,18 @@ public final class Sandbox implements AutoCloseable {
   public Map<String, Object> getBackendConfiguration(String backend) {
     getSpecification().schema().getKind(backend);
     return Objects.requireNonNull(layout.createBackendConfigurations().get(backend));
+  }
+
+  /** Returns the machines of a sandbox that has several, this one included; otherwise none. */
+  public List<Machine> listMachines() {
+    return layout.listMachines();
+  }
+
+  /** Returns the reference with the initial rows, if the sandbox has one on any machine. */
+  public @Nullable ReferenceDatabase findReference() {
+    return layout.getReference() instanceof PostgresServer server
+        ? new ReferenceDatabase(server, false)
+        : null;
   }
 
   /** Returns the processes of this machine. */

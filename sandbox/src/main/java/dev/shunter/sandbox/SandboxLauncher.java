@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -48,12 +49,14 @@ final class SandboxLauncher {
       if (state.isComplete()) {
         reportProgress("Resuming the stopped sandbox in " + directory);
         Tasks.runConcurrently(
-            "start a backend", layout.selectLocal(layout.getBackends()), BackendServer::start);
+            "start a backend", layout.selectLocal(layout.getDatabases()), BackendServer::start);
       } else {
         createServers(layout);
       }
       Tasks.runConcurrently(
-          "start a proxy", layout.selectLocal(layout.getProxies()), ManagedServer::start);
+          "start a proxy or a monitor",
+          layout.selectLocal(layout.getAuxiliaryServers()),
+          ManagedServer::start);
       startPlanners(layout);
       sandbox.writeClusterFile();
       state.markComplete(directory.toAbsolutePath()).writeTo(directory);
@@ -156,10 +159,14 @@ final class SandboxLauncher {
     if (specification.secretsDirectory() == null) {
       layout.getSecrets().createFiles();
     }
-    List<BackendServer> backends = layout.selectLocal(layout.getBackends());
+    List<BackendServer> backends = layout.selectLocal(layout.getDatabases());
     Dataset dataset = layout.getDataset();
     if (specification.dataDirectory() == null && !backends.isEmpty()) {
-      List<String> names = backends.stream().map(backend -> backend.getAddress().name()).toList();
+      List<String> names =
+          backends.stream()
+              .flatMap(backend -> backend.getSchemaNames().stream())
+              .distinct()
+              .toList();
       FreightGenerator.generate(
           new Dataset(dataset.schema().selectBackends(names), dataset.directory()),
           specification.scale(),
@@ -175,20 +182,25 @@ final class SandboxLauncher {
           backend
               .getProcess()
               .runMonitored(
-                  "create backend " + name, () -> backend.create(dataset.selectBackend(name)));
+                  "create backend " + name,
+                  () ->
+                      backend.create(
+                          new Dataset(
+                              dataset.schema().selectBackends(backend.getSchemaNames()),
+                              dataset.directory())));
           reportProgress("Loaded backend " + name);
         });
     NetworkConditions network = specification.network();
     if (network != null) {
       layout.selectLocal(layout.getProxies()).forEach(proxy -> proxy.setConditions(network));
     }
-    String copyMemory = layout.findCopyMemory();
+    Map<String, String> copyLimits = layout.createCopyLimits();
     Tasks.runConcurrently(
         "configure a planner",
         layout.selectLocal(layout.getPlanners()),
         planner ->
             planner.writeConfiguration(
-                layout.getPlanners(), layout.createBackendConfigurations(), copyMemory));
+                layout.getPlanners(), layout.createBackendConfigurations(), copyLimits));
   }
 
   private void startPlanners(SandboxLayout layout) {

@@ -3,7 +3,9 @@ package dev.shunter.sandbox;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.data.DatasetSchema;
+import dev.shunter.sandbox.data.FreightGenerator;
 import dev.shunter.sandbox.engine.BackendServer;
+import dev.shunter.sandbox.engine.CacheSizing;
 import dev.shunter.sandbox.engine.ClickHouseServer;
 import dev.shunter.sandbox.engine.DuckDbStandinServer;
 import dev.shunter.sandbox.engine.ManagedServer;
@@ -13,15 +15,20 @@ import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.sandbox.engine.S3StandinServer;
 import dev.shunter.sandbox.engine.SeaweedFsServer;
 import dev.shunter.sandbox.engine.ServerAddress;
+import dev.shunter.sandbox.engine.VersionedEngine;
+import dev.shunter.sandbox.machine.Machine;
+import dev.shunter.sandbox.machine.MachineMonitor;
+import dev.shunter.sandbox.machine.MonitorServer;
 import dev.shunter.sandbox.network.ProxyServer;
+import dev.shunter.sandbox.process.HostAssignment;
 import dev.shunter.sandbox.support.SandboxException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,15 +36,16 @@ import org.jspecify.annotations.Nullable;
  * The files, hosts and ports of a sandbox, derived from its specification.
  *
  * <p>The port range holds the planners' SQL, console and cluster ports, then each backend's ports.
+ * A sandbox on several machines then has the port of their monitors, and that of the reference.
  */
 final class SandboxLayout {
-  private static final double DEFAULT_COPY_SHARE = 0.1;
-
   private final Path directory;
   private final SandboxSpecification specification;
   private final List<PlannerServer> planners = new ArrayList<>();
   private final Map<String, BackendServer> backends = new LinkedHashMap<>();
   private final Map<String, ProxyServer> proxies = new LinkedHashMap<>();
+  private final @Nullable MonitorServer monitor;
+  private final @Nullable PostgresServer reference;
   private final int portCount;
 
   SandboxLayout(Path directory, SandboxSpecification specification, int firstPort) {
@@ -65,7 +73,22 @@ final class SandboxLayout {
                 createAddress(name + "-proxy", host, nextPort++), backend.getAddress()));
       }
     }
+    HostAssignment hosts = specification.hosts();
+    monitor =
+        hosts.hasSeveralHosts()
+            ? new MonitorServer(createAddress("monitor", hosts.localHost(), nextPort++))
+            : null;
+    reference =
+        hosts.referenceHost() instanceof String host
+            ? ReferenceDatabase.createServer(
+                createAddress(Machine.REFERENCE, host, nextPort++),
+                specification.schema(),
+                VersionedEngine.POSTGRESQL.getNewestVersion())
+            : null;
     portCount = nextPort - firstPort;
+    List<BackendServer> databases = selectLocal(getDatabases());
+    CacheSizing sizing = CacheSizing.createForMachine(specification.scale(), databases.size());
+    databases.forEach(database -> database.setCacheSizing(sizing));
   }
 
   SandboxSpecification getSpecification() {
@@ -125,8 +148,45 @@ final class SandboxLayout {
     return List.copyOf(backends.values());
   }
 
+  /** Returns the servers that hold rows: the backends and the reference. */
+  List<BackendServer> getDatabases() {
+    return Stream.concat(backends.values().stream(), Stream.ofNullable(reference)).toList();
+  }
+
+  @Nullable PostgresServer getReference() {
+    return reference;
+  }
+
   List<ProxyServer> getProxies() {
     return List.copyOf(proxies.values());
+  }
+
+  /** Returns the servers without data of their own: the proxies and this machine's monitor. */
+  List<ManagedServer> getAuxiliaryServers() {
+    return Stream.<ManagedServer>concat(proxies.values().stream(), Stream.ofNullable(monitor))
+        .toList();
+  }
+
+  /** Returns the machines with a server, and this one; none if the sandbox has only this one. */
+  List<Machine> listMachines() {
+    if (monitor == null) {
+      return List.of();
+    }
+    Map<String, Set<String>> rolesByHost = new LinkedHashMap<>();
+    for (ManagedServer server :
+        Stream.concat(planners.stream(), getDatabases().stream()).toList()) {
+      rolesByHost
+          .computeIfAbsent(server.getAddress().host(), _ -> new LinkedHashSet<>())
+          .add(server instanceof PlannerServer ? Machine.PLANNERS : server.getAddress().name());
+    }
+    rolesByHost.putIfAbsent(specification.hosts().localHost(), Set.of());
+    int port = monitor.getAddress().port();
+    return rolesByHost.entrySet().stream()
+        .map(
+            entry ->
+                new Machine(
+                    new MachineMonitor(entry.getKey(), port), List.copyOf(entry.getValue())))
+        .toList();
   }
 
   <T extends ManagedServer> List<T> selectLocal(List<T> servers) {
@@ -136,7 +196,7 @@ final class SandboxLayout {
   }
 
   List<ManagedServer> getServers() {
-    return Stream.of(planners, getBackends(), getProxies())
+    return Stream.of(planners, getDatabases(), getAuxiliaryServers())
         .<ManagedServer>flatMap(List::stream)
         .toList();
   }
@@ -176,21 +236,24 @@ final class SandboxLayout {
     return configurations;
   }
 
-  /**
-   * Returns each planner's memory for copies, or null on a machine without data. An uncompressed
-   * value counts as eight bytes.
-   */
-  @Nullable String findCopyMemory() {
+  /** Returns the keys of a planner's section {@code limits} that bound its copies. */
+  Map<String, String> createCopyLimits() {
+    if (!(specification.copyShare() instanceof Double share)) {
+      return Map.of();
+    }
     Dataset dataset = getDataset();
     long valueCount =
         dataset.getTables().stream()
-            .filter(table -> Files.exists(dataset.getFile(table)))
-            .mapToLong(table -> dataset.countRows(table) * table.columns().size())
+            .mapToLong(
+                table ->
+                    table.columns().size()
+                        * (specification.dataDirectory() == null
+                            ? FreightGenerator.estimateRowCount(table, specification.scale())
+                            : dataset.countRows(table)))
             .sum();
-    double share = Objects.requireNonNullElse(specification.copyShare(), DEFAULT_COPY_SHARE);
-    return valueCount == 0 && share > 0
-        ? null
-        : (long) (share * valueCount * Long.BYTES) / 1024 + "KB";
+    // An uncompressed value counts as eight bytes.
+    long kilobytes = (long) (share * valueCount * Long.BYTES) / 1024;
+    return Map.of("copy_memory", kilobytes + "KB");
   }
 
   private ServerAddress createAddress(String name, String host, int port) {

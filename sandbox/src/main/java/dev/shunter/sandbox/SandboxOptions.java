@@ -37,7 +37,7 @@ public record SandboxOptions(
     private int plannerCount = 3;
     private Engines engines = Engines.STANDIN;
     private boolean areChangeFeedsDisabled;
-    private @Nullable Double copyShare;
+    private @Nullable Double copyShare = 0.1;
     private DatasetSchema schema = DatasetSchema.loadFreight();
     private List<String> backendNames = List.of();
     private double scale = 0.1;
@@ -119,7 +119,10 @@ public record SandboxOptions(
       return plannerSetting("exploration.query_share", value);
     }
 
-    /** Limits each planner's copies to a share of the data's values; null for the default. */
+    /**
+     * Limits each planner's copies to a share of the data's values; null sets no limit. Default:
+     * 0.1.
+     */
     public Builder copyShare(@Nullable Double value) {
       if (value != null && !(value >= 0 && value <= 1)) {
         throw new SandboxException("the copy share must be between 0 and 1, but is " + value);

@@ -52,8 +52,7 @@ public class CommonSandboxOptions {
   @Option(
       names = "--copy-share",
       paramLabel = "SHARE",
-      description =
-          "Each planner's memory for copies, as a share of the data's uncompressed values. Default: 0.1")
+      description = "Limits each planner's copies to this share of the data's uncompressed values.")
   public @Nullable Double copyShare;
 
   @Option(

@@ -77,6 +77,12 @@ final class UpCommand extends CommonSandboxOptions implements Runnable {
   private @Nullable List<String> backendHosts;
 
   @Option(
+      names = "--reference-host",
+      paramLabel = "HOST",
+      description = "The machine of a PostgreSQL server with all tables, for bench peak.")
+  private @Nullable String referenceHost;
+
+  @Option(
       names = "--local-host",
       paramLabel = "HOST",
       description = "This machine's name in the host lists.")
@@ -135,12 +141,16 @@ final class UpCommand extends CommonSandboxOptions implements Runnable {
   }
 
   private HostAssignment createHostAssignment() {
-    if (plannerHosts == null && backendHosts == null && localHost == null) {
+    if (plannerHosts == null
+        && backendHosts == null
+        && localHost == null
+        && referenceHost == null) {
       return HostAssignment.LOOPBACK;
     }
     if (plannerHosts == null || backendHosts == null || localHost == null) {
-      throw new SandboxException("--planner-hosts, --backend-hosts and --local-host go together");
+      throw new SandboxException(
+          "--planner-hosts, --backend-hosts and --local-host go together, and --reference-host needs them");
     }
-    return new HostAssignment(plannerHosts, backendHosts, localHost);
+    return new HostAssignment(plannerHosts, backendHosts, localHost, referenceHost);
   }
 }

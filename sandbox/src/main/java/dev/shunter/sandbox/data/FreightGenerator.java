@@ -5,6 +5,8 @@ import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBConnection;
 
@@ -37,6 +39,19 @@ public final class FreightGenerator {
     } finally {
       LocalFiles.deleteRecursively(scratchDirectory);
     }
+  }
+
+  /** Returns the row count of a freight table at {@code scale}, as schema.sql states it. */
+  public static long estimateRowCount(TableDefinition table, double scale) {
+    Matcher declaration =
+        Pattern.compile(
+                "CREATE TABLE " + Pattern.quote(table.sourceName()) + " \\( *-- ([\\d,]*\\d)")
+            .matcher(LocalFiles.readResource("/freight/schema.sql"));
+    if (!declaration.find()) {
+      throw new SandboxException(table.sourceName() + " is not a freight table");
+    }
+    long rowCount = Long.parseLong(declaration.group(1).replace(",", ""));
+    return table.isFixed() ? rowCount : Math.round(rowCount * scale);
   }
 
   public static void checkScale(double scale) {

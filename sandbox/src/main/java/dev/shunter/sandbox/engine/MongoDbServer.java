@@ -138,7 +138,7 @@ public final class MongoDbServer extends BackendServer {
             "--slowms",
             "10000",
             "--wiredTigerCacheSizeGB",
-            "2",
+            cacheSizing.computeMegabytes(2048) / 1024,
             "--setParameter",
             "diagnosticDataCollectionEnabled=false",
             "--setParameter",

@@ -40,7 +40,7 @@ public final class Neo4jServer extends BackendServer {
       dbms.fleet_manager.enabled=false
       server.fleet_discovery.enabled=false
       dbms.security.auth_enabled=false
-      server.memory.pagecache.size=1g
+      server.memory.pagecache.size=%sm
       db.tx_log.preallocate=false
       internal.server.bolt.thread_pool_shutdown_wait_time=1s
       internal.server.bolt.connection_shutdown_wait_time=1s
@@ -72,7 +72,9 @@ public final class Neo4jServer extends BackendServer {
   @Override
   public void create(Dataset dataset) throws SQLException {
     LocalFiles.writeText(
-        getConfigurationFile(), CONFIGURATION.formatted(address.host(), address.port()));
+        getConfigurationFile(),
+        CONFIGURATION.formatted(
+            address.host(), address.port(), cacheSizing.computeMegabytes(1024)));
     start();
     try (Driver driver = openDriver()) {
       GraphLoader loader = new GraphLoader(driver, schema);

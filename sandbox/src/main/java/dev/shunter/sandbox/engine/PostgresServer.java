@@ -23,12 +23,15 @@ public final class PostgresServer extends BackendServer {
   private static final String USER = "postgres";
   private static final String DATABASE = "postgres";
   private static final int FIRST_VERSION_WITH_BUILTIN_LOCALE = 17;
+
+  /** Bounds the temporary CSV file of a table that is being loaded. */
+  private static final long ROWS_PER_COPY = 8_000_000;
+
   private static final List<String> SETTINGS =
       List.of(
           "--unix_socket_directories=",
           "--timezone=UTC",
           "--max_connections=800",
-          "--shared_buffers=1GB",
           "--work_mem=32MB",
           "--maintenance_work_mem=256MB",
           // A container's /dev/shm is often too small for parallel queries.
@@ -114,6 +117,7 @@ public final class PostgresServer extends BackendServer {
             dataDirectory,
             "--listen_addresses=" + address.host(),
             "--port=" + address.port(),
+            "--shared_buffers=" + cacheSizing.computeMegabytes(1024) + "MB",
             SETTINGS,
             addedSettings));
     process.waitUntilReady(() -> openConnection().close());
@@ -222,20 +226,25 @@ public final class PostgresServer extends BackendServer {
       throws SQLException, IOException {
     Path csvFile = address.directory().resolve(table.getQualifiedName() + ".csv");
     try (Connection source = DuckDb.openInMemory()) {
-      Sql.executeStatement(
-          source,
-          "COPY ("
-              + rows.formatQuery(table)
-              + ") TO "
-              + Sql.quoteLiteral(csvFile)
-              + " (HEADER false)");
-      try (InputStream input = Files.newInputStream(csvFile)) {
-        connection
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyIn(
-                "COPY " + table.getQuotedName() + " FROM STDIN (FORMAT csv" + options + ")", input);
-      }
+      long offset = 0;
+      long copiedCount;
+      do {
+        Sql.executeStatement(
+            source,
+            "COPY (%s LIMIT %d OFFSET %d) TO %s (HEADER false)"
+                .formatted(
+                    rows.formatQuery(table), ROWS_PER_COPY, offset, Sql.quoteLiteral(csvFile)));
+        try (InputStream input = Files.newInputStream(csvFile)) {
+          copiedCount =
+              connection
+                  .unwrap(PGConnection.class)
+                  .getCopyAPI()
+                  .copyIn(
+                      "COPY " + table.getQuotedName() + " FROM STDIN (FORMAT csv" + options + ")",
+                      input);
+        }
+        offset += copiedCount;
+      } while (copiedCount == ROWS_PER_COPY);
     } finally {
       Files.deleteIfExists(csvFile);
     }

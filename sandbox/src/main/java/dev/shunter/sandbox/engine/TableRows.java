@@ -38,13 +38,18 @@ public record TableRows(TableDefinition table, List<@Nullable Object[]> rows) {
 
   /** Returns an INSERT statement for PostgreSQL and DuckDB. */
   String formatInsert() {
+    return "INSERT INTO " + table.getQuotedName() + " VALUES " + formatValues("");
+  }
+
+  /** Returns the rows of a VALUES list, with {@code suffix} after each one's last value. */
+  public String formatValues(String suffix) {
     return rows.stream()
         .map(
             row ->
                 Arrays.stream(row)
                     .map(TableRows::formatLiteral)
-                    .collect(Collectors.joining(", ", "(", ")")))
-        .collect(Collectors.joining(", ", "INSERT INTO " + table.getQuotedName() + " VALUES ", ""));
+                    .collect(Collectors.joining(", ", "(", suffix + ")")))
+        .collect(Collectors.joining(", "));
   }
 
   /** Returns the first row's value in {@code columnName}, which must not be NULL. */

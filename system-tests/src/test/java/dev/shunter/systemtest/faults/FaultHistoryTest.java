@@ -97,6 +97,7 @@ class FaultHistoryTest {
     return List.of(
         "--data=" + SharedFixtures.getDataset().directory(),
         "--output=" + outputDirectory,
+        "--copy-share=0.1",
         "--rate=15",
         "--connections=24",
         "--warm-up=4",

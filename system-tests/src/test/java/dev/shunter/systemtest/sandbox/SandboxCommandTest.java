@@ -44,6 +44,8 @@ final class SandboxCommandTest {
       1,
       "--port",
       0,
+      "--copy-share",
+      "0.1",
       "--backends",
       "events,lake",
       "--data",

@@ -34,7 +34,7 @@ final class StationaryMixTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"stationary"})
+  @ValueSource(strings = {"stationary", "holdout"})
   void hasTheStatedSharesAndMeanArrivalSize(String mixName) throws SQLException {
     PeakWorkload workload = createWorkload(mixName);
     List<List<Query>> arrivals = Stream.generate(workload::drawArrival).limit(100_000).toList();

@@ -7,6 +7,7 @@ import dev.shunter.bench.interfaces.InterfacesCommand;
 import dev.shunter.bench.learning.DriftCommand;
 import dev.shunter.bench.learning.ExplorationCommand;
 import dev.shunter.bench.learning.OverloadCommand;
+import dev.shunter.bench.load.WorkerCommand;
 import dev.shunter.bench.operators.OperatorsCommand;
 import dev.shunter.bench.peak.PeakCommand;
 import dev.shunter.bench.placement.AnalyticsCommand;
@@ -33,6 +34,7 @@ public final class BenchMain {
       description = "Runs a benchmark. Exits with 1 if an answer is wrong or a check fails.",
       subcommands = {
         PeakCommand.class,
+        WorkerCommand.class,
         ConnectorsCommand.class,
         InterfacesCommand.class,
         PlacementCommand.class,

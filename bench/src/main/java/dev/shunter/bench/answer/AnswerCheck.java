@@ -55,18 +55,27 @@ public record AnswerCheck(int checkedCount, List<String> failures, List<String> 
     return checkAnswers(records, reference, (_, _) -> {});
   }
 
-  /**
-   * Checks answers that ran beside {@code history}, which the reference has in {@link
-   * VersionedTables}. Each pass tries more states for the undecided answers, until {@code
-   * searchTimeout} after the first.
-   */
   public static AnswerCheck checkAnswers(
       List<QueryRecord> records,
       Callable<Connection> reference,
       WriteHistory history,
       Duration searchTimeout) {
+    return checkAnswers(records, reference, ReferenceEngine.POSTGRESQL, history, searchTimeout);
+  }
+
+  /**
+   * Checks answers that ran beside {@code history}, whose row versions the reference holds. Each
+   * pass tries more states for the undecided answers, until {@code searchTimeout} after the first.
+   */
+  public static AnswerCheck checkAnswers(
+      List<QueryRecord> records,
+      Callable<Connection> reference,
+      ReferenceEngine engine,
+      WriteHistory history,
+      Duration searchTimeout) {
     Map<QueryRecord, Mismatch> mismatches = Collections.synchronizedMap(new IdentityHashMap<>());
-    updateMismatches(mismatches, records, reference, history, FIRST_EVALUATION_LIMIT, Instant.MAX);
+    updateMismatches(
+        mismatches, records, reference, engine, history, FIRST_EVALUATION_LIMIT, Instant.MAX);
     Instant deadline = Instant.now().plus(searchTimeout);
     for (int limit = 4 * FIRST_EVALUATION_LIMIT; limit <= LAST_EVALUATION_LIMIT; limit *= 4) {
       List<QueryRecord> undecided =
@@ -80,7 +89,7 @@ public record AnswerCheck(int checkedCount, List<String> failures, List<String> 
       System.out.printf(
           "Trying up to %d states for each of %d undecided answers; %d s are left%n",
           limit, undecided.size(), Duration.between(Instant.now(), deadline).toSeconds());
-      updateMismatches(mismatches, undecided, reference, history, limit, deadline);
+      updateMismatches(mismatches, undecided, reference, engine, history, limit, deadline);
     }
     return summarizeMismatches(records, mismatches);
   }
@@ -91,7 +100,14 @@ public record AnswerCheck(int checkedCount, List<String> failures, List<String> 
       Callable<Connection> reference,
       BiConsumer<QueryRecord, String> listener) {
     Map<QueryRecord, Mismatch> mismatches = Collections.synchronizedMap(new IdentityHashMap<>());
-    updateMismatches(mismatches, records, reference, WriteHistory.EMPTY, 1, Instant.MAX);
+    updateMismatches(
+        mismatches,
+        records,
+        reference,
+        ReferenceEngine.POSTGRESQL,
+        WriteHistory.EMPTY,
+        1,
+        Instant.MAX);
     mismatches.forEach((record, mismatch) -> listener.accept(record, mismatch.description()));
     return summarizeMismatches(records, mismatches);
   }
@@ -119,6 +135,7 @@ public record AnswerCheck(int checkedCount, List<String> failures, List<String> 
       Map<QueryRecord, Mismatch> mismatches,
       List<QueryRecord> records,
       Callable<Connection> reference,
+      ReferenceEngine engine,
       WriteHistory history,
       int evaluationLimit,
       Instant deadline) {
@@ -142,7 +159,7 @@ public record AnswerCheck(int checkedCount, List<String> failures, List<String> 
         reference,
         (connection, group) -> {
           Query query = group.getFirst().query();
-          var expected = new ExpectedAnswers(connection, query, history);
+          var expected = new ExpectedAnswers(connection, engine, query, history);
           for (QueryRecord record : group) {
             if (Instant.now().isBefore(deadline)) {
               Mismatch mismatch = expected.findMismatch(record, evaluationLimit, deadline);

@@ -46,6 +46,7 @@ public final class AnswerComparison {
       for (int index = 0; index < expected.columns().size(); index++) {
         if (!areCellsEqual(
             expected.columns().get(index),
+            actual.columns().get(index),
             expectedCells.get(index),
             actualCells.get(index),
             isForeign)) {
@@ -92,7 +93,11 @@ public final class AnswerComparison {
   }
 
   private static boolean areCellsEqual(
-      Answer.ResultColumn column, String expected, String actual, boolean isForeign) {
+      Answer.ResultColumn column,
+      Answer.ResultColumn actualColumn,
+      String expected,
+      String actual,
+      boolean isForeign) {
     if (expected.equals(actual)
         || expected.equals(Answer.NULL_CELL)
         || actual.equals(Answer.NULL_CELL)) {
@@ -107,7 +112,7 @@ public final class AnswerComparison {
         RELATIVE_TOLERANCE * Math.abs(expectedValue)
             + (isRounded
                 ? new BigDecimal(actual).ulp().max(new BigDecimal(expected).ulp()).doubleValue()
-                : 0);
+                : actualColumn.isDecimal() ? new BigDecimal(actual).ulp().doubleValue() : 0);
     return Double.isFinite(expectedValue)
         && Math.abs(expectedValue - Double.parseDouble(actual)) <= tolerance;
   }

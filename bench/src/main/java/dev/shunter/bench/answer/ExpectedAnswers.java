@@ -12,11 +12,11 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The reference's answers to one query, in each state of a history. Not thread-safe. */
@@ -29,44 +29,59 @@ final class ExpectedAnswers {
    */
   record Mismatch(String description, boolean isCertain) {}
 
-  /** An answer, or else the reference's error. */
-  private record Expectation(@Nullable Answer answer, @Nullable String error) {}
+  /**
+   * An answer, or else the reference's error.
+   *
+   * @param notices the commits that it depends on, or null if they are unknown
+   */
+  private record Expectation(
+      @Nullable Answer answer, @Nullable String error, @Nullable Set<String> notices) {}
 
   private final Connection connection;
+  private final ReferenceEngine engine;
   private final Query query;
   private final WriteHistory history;
-  private final Map<List<Integer>, Expectation> expectations = new HashMap<>();
 
-  ExpectedAnswers(Connection connection, Query query, WriteHistory history) {
+  /** The key is the script that selects the state. */
+  private final Map<String, Expectation> expectations = new HashMap<>();
+
+  ExpectedAnswers(
+      Connection connection, ReferenceEngine engine, Query query, WriteHistory history) {
     this.connection = connection;
+    this.engine = engine;
     this.query = query;
     this.history = history;
   }
 
   /** Returns null if the answer equals that of a state which existed while {@code record} ran. */
   @Nullable Mismatch findMismatch(QueryRecord record, int evaluationLimit, Instant deadline) {
-    List<List<List<Integer>>> possibleStates = history.listPossibleStates(record);
-    List<Integer> stateCounts = possibleStates.stream().map(List::size).toList();
+    var states = new StateSpace(history.listStreamLabels(), history.listPossibleStates(record));
     Function<List<Integer>, Expectation> reference =
-        indexes ->
-            getExpectation(
-                IntStream.range(0, indexes.size())
-                    .mapToObj(backend -> possibleStates.get(backend).get(indexes.get(backend)))
-                    .flatMap(List::stream)
-                    .toList());
-    StateSearch.Outcome outcome =
-        new StateSearch<>(
-                stateCounts.stream()
-                    .map(count -> IntStream.range(0, count).boxed().toList())
-                    .toList(),
-                reference,
-                expectation -> measureDistance(expectation, record),
-                evaluationLimit,
-                deadline)
-            .findMatch();
-    if (outcome == StateSearch.Outcome.MATCH) {
-      return null;
-    }
+        indexes -> {
+          Expectation expectation = getExpectation(states.formatSelection(engine, indexes));
+          states.addRelevantCommits(expectation.notices());
+          return expectation;
+        };
+    // An evaluation can reveal further relevant commits, and so further states to try.
+    List<List<Integer>> searchedStates;
+    List<List<Integer>> distinctStates = states.listDistinctStates();
+    StateSearch.Outcome outcome;
+    do {
+      searchedStates = distinctStates;
+      outcome =
+          new StateSearch<>(
+                  searchedStates,
+                  reference,
+                  expectation -> measureDistance(expectation, record),
+                  evaluationLimit,
+                  deadline)
+              .findMatch();
+      if (outcome == StateSearch.Outcome.MATCH) {
+        return null;
+      }
+      distinctStates = states.listDistinctStates();
+    } while (outcome == StateSearch.Outcome.MISMATCH && !distinctStates.equals(searchedStates));
+    List<Integer> stateCounts = distinctStates.stream().map(List::size).toList();
     Expectation earliest = reference.apply(Collections.nCopies(stateCounts.size(), 0));
     return new Mismatch(
         findDifference(earliest, record)
@@ -92,29 +107,24 @@ final class ExpectedAnswers {
             query, expectation.answer(), requireNonNull(record.answer()));
   }
 
-  private Expectation getExpectation(List<Integer> states) {
+  private Expectation getExpectation(String selection) {
     return expectations.computeIfAbsent(
-        states, _ -> Tasks.callStep("query the reference", () -> queryReference(states)));
+        selection, _ -> Tasks.callStep("query the reference", () -> queryReference(selection)));
   }
 
-  private Expectation queryReference(List<Integer> states) throws SQLException {
-    if (!states.isEmpty()) {
-      Sql.executeStatement(
-          connection,
-          IntStream.range(0, states.size())
-              .mapToObj(
-                  index ->
-                      VersionedTables.formatSetState(
-                          history.getStreams().get(index).getFirst().label(), states.get(index)))
-              .collect(Collectors.joining()));
+  private Expectation queryReference(String selection) throws SQLException {
+    if (!selection.isEmpty()) {
+      Sql.executeStatement(connection, selection);
     }
     try {
-      return new Expectation(Answer.executeQuery(connection, query), null);
+      Set<String> notices = new HashSet<>();
+      Answer answer = Answer.executeQuery(connection, query, notices);
+      return new Expectation(answer, null, engine.reportsCommits() ? notices : null);
     } catch (SQLException exception) {
       if (connection.isClosed()) {
         throw exception;
       }
-      return new Expectation(null, exception.getMessage());
+      return new Expectation(null, exception.getMessage(), null);
     }
   }
 }

@@ -1,23 +1,38 @@
 package dev.shunter.bench.answer;
 
 import dev.shunter.sandbox.ReferenceDatabase;
-import dev.shunter.sandbox.data.ColumnDefinition;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.data.TableDefinition;
-import dev.shunter.sandbox.engine.Change;
-import dev.shunter.sandbox.engine.RowFilter;
 import dev.shunter.sandbox.support.Tasks;
-import dev.shunter.sandbox.write.Commit;
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.List;
 
 /**
- * Lets a reference database answer in any combination of the backends' past states. Each written
- * table becomes a view of its row versions, which one setting per stream selects from.
+ * Lets PostgreSQL answer in any combination of the backends' past states. Each written table
+ * becomes a view of its row versions, which one setting per stream selects from.
+ *
+ * <p>When a query tests a version whose visibility differs among the searched states, the view
+ * reports the commit that causes this. A state that differs only in other commits would lead to the
+ * same execution, and so to the same answer.
  */
 public final class VersionedTables {
-  private static final int COMMITS_PER_BATCH = 200;
+  /** Its cost places it after a query's own conditions, which leave fewer commits to report. */
+  private static final String VISIBILITY_FUNCTION =
+      """
+      CREATE OR REPLACE FUNCTION test_and_report_version(stream text, first_state integer, end_state integer)
+      RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE COST 10 AS $$
+      DECLARE
+          state integer := current_setting('state.' || stream);
+      BEGIN
+          IF first_state > current_setting('lowest.' || stream)::integer THEN
+              RAISE NOTICE '% %', stream, first_state;
+          END IF;
+          IF end_state <= current_setting('highest.' || stream)::integer THEN
+              RAISE NOTICE '% %', stream, end_state;
+          END IF;
+          RETURN coalesce(first_state <= state, true) AND coalesce(end_state > state, true);
+      END $$
+      """;
 
   /**
    * Versions share their key, so the index is no longer unique. The view gets the primary key,
@@ -26,45 +41,53 @@ public final class VersionedTables {
   private static final String CONVERSION =
       """
       ALTER TABLE {table} RENAME TO {name}_versions;
-      ALTER TABLE {table}_versions ADD setting text, ADD first_state integer, ADD end_state integer;
-      ALTER TABLE {table}_versions ALTER setting SET DEFAULT {setting}, ALTER first_state SET DEFAULT {state};
+      ALTER TABLE {table}_versions ADD stream text, ADD first_state integer, ADD end_state integer;
       CREATE VIEW {table} AS SELECT {columns} FROM {table}_versions
-      WHERE (first_state IS NULL OR first_state <= current_setting(setting)::integer)
-          AND (end_state IS NULL OR end_state > current_setting(setting)::integer);
+      WHERE stream IS NULL OR CASE
+          WHEN end_state <= current_setting('lowest.' || stream)::integer
+              OR first_state > current_setting('highest.' || stream)::integer THEN false
+          WHEN first_state > current_setting('lowest.' || stream)::integer
+              OR end_state <= current_setting('highest.' || stream)::integer
+              THEN test_and_report_version(stream, first_state, end_state)
+          ELSE true END;
       UPDATE pg_index SET indisunique = false, indisprimary = false WHERE indrelid = '{table}_versions'::regclass;
       UPDATE pg_constraint SET conrelid = '{table}'::regclass
       WHERE conrelid = '{table}_versions'::regclass AND contype = 'p'
+      """;
+
+  private static final String RESTORATION =
+      """
+      DO $$ BEGIN IF to_regclass('{table}_versions') IS NOT NULL THEN
+          DELETE FROM {table}_versions WHERE first_state IS NOT NULL;
+          UPDATE pg_index SET indisunique = true, indisprimary = true
+          WHERE indexrelid IN (SELECT conindid FROM pg_constraint WHERE conrelid = '{table}'::regclass);
+          UPDATE pg_constraint SET conrelid = '{table}_versions'::regclass WHERE conrelid = '{table}'::regclass;
+          DROP VIEW {table};
+          ALTER TABLE {table}_versions DROP stream, DROP first_state, DROP end_state;
+          ALTER TABLE {table}_versions RENAME TO {name};
+      END IF; END $$
       """;
 
   private VersionedTables() {}
 
   /** Converts {@code reference}, which holds state 0, and stores all commits of {@code history}. */
   public static void loadHistory(ReferenceDatabase reference, WriteHistory history) {
-    List<TableDefinition> tables =
-        history.getStreams().stream()
-            .flatMap(List::stream)
-            .flatMap(commit -> commit.changes().stream())
-            .map(Change::getTable)
-            .distinct()
-            .toList();
-    executePerTable(reference, tables, CONVERSION);
-    Tasks.runConcurrently(
-        "replay the commits in the reference",
-        history.getStreams(),
-        commits -> {
+    List<TableDefinition> tables = List.copyOf(history.groupChangesByTable().keySet());
+    Tasks.runStep(
+        "create a function in the reference",
+        () -> {
           try (Connection connection = reference.openConnection()) {
-            replayCommits(connection, commits);
+            Sql.executeStatement(connection, VISIBILITY_FUNCTION);
           }
         });
+    executePerTable(reference, tables, CONVERSION);
+    CommitReplay.replayHistory(reference::openConnection, history);
     executePerTable(reference, tables, "VACUUM ANALYZE {table}_versions");
   }
 
-  /**
-   * Returns the statement after which a session sees the first {@code commitCount} commits of a
-   * stream.
-   */
-  static String formatSetState(String streamLabel, int commitCount) {
-    return "SET state." + streamLabel + " = " + commitCount + ";";
+  /** Returns those of {@code tables} that {@link #loadHistory} has converted to state 0. */
+  public static void removeHistory(ReferenceDatabase reference, List<TableDefinition> tables) {
+    executePerTable(reference, tables, RESTORATION);
   }
 
   private static void executePerTable(
@@ -74,62 +97,8 @@ public final class VersionedTables {
         tables,
         table -> {
           try (Connection connection = reference.openConnection()) {
-            Sql.executeStatement(connection, formatStatement(template, table));
+            Sql.executeStatement(connection, CommitReplay.formatStatement(template, table));
           }
         });
-  }
-
-  private static void replayCommits(Connection connection, List<Commit> commits)
-      throws SQLException {
-    String label = commits.getFirst().label();
-    Sql.executeStatement(connection, "SET replay.setting = 'state." + label + "'");
-    StringBuilder script = new StringBuilder();
-    for (int state = 1; state <= commits.size(); state++) {
-      script.append(formatSetState(label, state));
-      commits
-          .get(state - 1)
-          .changes()
-          .forEach(change -> script.append(formatChange(change)).append(';'));
-      if (state % COMMITS_PER_BATCH == 0 || state == commits.size()) {
-        Sql.executeStatement(connection, script.toString());
-        script.setLength(0);
-      }
-    }
-  }
-
-  private static String formatChange(Change change) {
-    TableDefinition table = change.getTable();
-    return switch (change) {
-      case Change.Insert insert -> insert.formatSql();
-      case Change.Delete delete ->
-          formatStatement(
-                  "UPDATE {table}_versions SET setting = {setting}, end_state = {state}", table)
-              + formatCurrentVersions(delete.filter());
-      case Change.Update update ->
-          formatStatement(
-                  "INSERT INTO {table}_versions SELECT {columns}, {setting}, first_state, {state} FROM {table}_versions",
-                  table)
-              + formatCurrentVersions(update.filter())
-              + formatStatement(
-                  "; UPDATE {table}_versions SET setting = {setting}, first_state = {state}, ",
-                  table)
-              + update.formatAssignments()
-              + formatCurrentVersions(update.filter());
-    };
-  }
-
-  private static String formatCurrentVersions(RowFilter filter) {
-    return " WHERE end_state IS NULL AND " + filter.formatCondition();
-  }
-
-  private static String formatStatement(String template, TableDefinition table) {
-    return template
-        .replace("{table}", table.getQualifiedName())
-        .replace("{name}", table.name())
-        .replace("{state}", "current_setting({setting})::integer")
-        .replace("{setting}", "current_setting('replay.setting')")
-        .replace(
-            "{columns}",
-            Sql.quoteIdentifiers(table.columns().stream().map(ColumnDefinition::name).toList()));
   }
 }

@@ -1,6 +1,8 @@
 package dev.shunter.bench.answer;
 
 import dev.shunter.bench.load.QueryRecord;
+import dev.shunter.sandbox.data.TableDefinition;
+import dev.shunter.sandbox.engine.Change;
 import dev.shunter.sandbox.write.Commit;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +34,17 @@ public final class WriteHistory {
   /** Returns each stream's commits, in the order of the counts in all backends' states. */
   List<List<Commit>> getStreams() {
     return streams;
+  }
+
+  List<String> listStreamLabels() {
+    return streams.stream().map(commits -> commits.getFirst().label()).toList();
+  }
+
+  Map<TableDefinition, List<Change>> groupChangesByTable() {
+    return streams.stream()
+        .flatMap(List::stream)
+        .flatMap(commit -> commit.changes().stream())
+        .collect(Collectors.groupingBy(Change::getTable));
   }
 
   public List<Commit> getFailedCommits() {

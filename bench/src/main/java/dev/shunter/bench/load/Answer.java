@@ -7,10 +7,12 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.postgresql.jdbc.PgResultSet;
 
@@ -41,28 +43,68 @@ public record Answer(List<ResultColumn> columns, List<String> rows) {
     }
   }
 
+  private interface ResultReader<T> {
+    T readResult(Statement statement, ResultSet result) throws SQLException;
+  }
+
   /** Runs a query as a prepared statement if it has parameters, and as a plain one otherwise. */
   public static Answer executeQuery(Connection connection, Query query) throws SQLException {
+    return executeAndRead(connection, query, (_, result) -> readAnswer(result));
+  }
+
+  /** Also adds the messages of the server's notices to {@code notices}. */
+  public static Answer executeQuery(Connection connection, Query query, Set<String> notices)
+      throws SQLException {
+    return executeAndRead(
+        connection,
+        query,
+        (statement, result) -> {
+          Answer answer = readAnswer(result);
+          for (SQLWarning notice = statement.getWarnings();
+              notice != null;
+              notice = notice.getNextWarning()) {
+            notices.add(notice.getMessage());
+          }
+          return answer;
+        });
+  }
+
+  /** Receives all rows without decoding them, and returns their number. */
+  static int countRows(Connection connection, Query query) throws SQLException {
+    return executeAndRead(
+        connection,
+        query,
+        (_, result) -> {
+          int rowCount = 0;
+          while (result.next()) {
+            rowCount++;
+          }
+          return rowCount;
+        });
+  }
+
+  public static Answer executeText(Connection connection, String text) throws SQLException {
+    return executeQuery(connection, Query.createAdHoc("", text));
+  }
+
+  public List<String> getCells(int rowIndex) {
+    return List.of(rows.get(rowIndex).split(CELL_SEPARATOR, -1));
+  }
+
+  private static <T> T executeAndRead(Connection connection, Query query, ResultReader<T> reader)
+      throws SQLException {
     if (query.parameters().isEmpty()) {
-      return executeText(connection, query.text());
+      try (Statement statement = connection.createStatement()) {
+        statement.setEscapeProcessing(false);
+        return reader.readResult(statement, statement.executeQuery(query.text()));
+      }
     }
     try (PreparedStatement statement = connection.prepareStatement(query.text())) {
       for (int index = 0; index < query.parameters().size(); index++) {
         statement.setObject(index + 1, query.parameters().get(index));
       }
-      return readAnswer(statement.executeQuery());
+      return reader.readResult(statement, statement.executeQuery());
     }
-  }
-
-  public static Answer executeText(Connection connection, String text) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
-      return readAnswer(statement.executeQuery(text));
-    }
-  }
-
-  public List<String> getCells(int rowIndex) {
-    return List.of(rows.get(rowIndex).split(CELL_SEPARATOR, -1));
   }
 
   private static Answer readAnswer(ResultSet result) throws SQLException {

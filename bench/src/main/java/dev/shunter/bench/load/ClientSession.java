@@ -79,15 +79,33 @@ final class ClientSession {
     } catch (SQLException _) {
       return false;
     } finally {
-      arrival.records().add(record);
+      arrival.recordSink().accept(record);
     }
+  }
+
+  /** Reports a query that has no response, and was sent at {@code startNanos} or never. */
+  static void reportFailure(
+      LoadDriver.Arrival arrival, long startNanos, String sqlState, String message) {
+    reportRecord(
+        arrival,
+        new QueryRecord(
+            arrival.query(),
+            arrival.scheduledNanos(),
+            startNanos,
+            System.nanoTime(),
+            -1,
+            -1,
+            null,
+            new QueryRecord.QueryError(sqlState, message)),
+        null);
   }
 
   /** Runs one query now, after reconnecting if necessary. */
   void executeQuery(Query query, Queue<QueryRecord> records) throws SQLException {
     connectToAnyEndpoint();
     executeArrival(
-        new LoadDriver.Arrival(query, System.nanoTime(), LoadDriver.Listener.NONE, records),
+        new LoadDriver.Arrival(
+            query, System.nanoTime(), true, LoadDriver.Listener.NONE, records::add),
         requireNonNull(connection));
   }
 
@@ -97,9 +115,12 @@ final class ClientSession {
     QueryRecord.QueryError error = null;
     long modelVersion = -1;
     try {
-      answer =
-          Answer.executeQuery(
-              openConnection, endpoints.get(endpointIndex).dialect().apply(arrival.query()));
+      Query query = endpoints.get(endpointIndex).dialect().apply(arrival.query());
+      if (arrival.keepsAnswer()) {
+        answer = Answer.executeQuery(openConnection, query);
+      } else {
+        Answer.countRows(openConnection, query);
+      }
       if (openConnection instanceof PGConnection postgres
           && postgres.getParameterStatus("shunter.model_version") instanceof String version) {
         modelVersion = Long.parseLong(version);

@@ -7,8 +7,6 @@ import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
@@ -17,9 +15,11 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadDriver implements AutoCloseable {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
-  private static final int CONCURRENT_CONNECT_COUNT = 16;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** Observes each finished query, on the thread of its connection. */
@@ -44,12 +43,24 @@ public final class LoadDriver implements AutoCloseable {
   }
 
   /** A query that waits for a connection. */
-  record Arrival(Query query, long scheduledNanos, Listener listener, Queue<QueryRecord> records) {}
+  record Arrival(
+      Query query,
+      long scheduledNanos,
+      boolean keepsAnswer,
+      Listener listener,
+      Consumer<QueryRecord> recordSink) {}
+
+  /** Connections that take arrivals from a queue until they are closed. */
+  interface SessionPool extends AutoCloseable {
+    @Override
+    void close();
+  }
 
   private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
-  private final List<ClientSession> sessions = new ArrayList<>();
-  private final List<Thread> threads = new ArrayList<>();
+  private final Queue<SessionPool> pools = new ConcurrentLinkedQueue<>();
   private final RandomGenerator random;
+  private final RandomGenerator sampleRandom;
+  private final double checkShare;
   private final Duration timeout;
 
   /**
@@ -59,29 +70,43 @@ public final class LoadDriver implements AutoCloseable {
    * @param timeout how long a query may wait for a connection, and then for a response
    */
   public LoadDriver(List<Endpoint> endpoints, int connectionCount, Duration timeout, long seed) {
+    this(endpoints, connectionCount, timeout, seed, 1, List.of());
+  }
+
+  /**
+   * @param checkShare the probability that a query's record keeps its answer
+   * @param workers the processes that hold the connections in equal shares; if empty, this one does
+   */
+  public LoadDriver(
+      List<Endpoint> endpoints,
+      int connectionCount,
+      Duration timeout,
+      long seed,
+      double checkShare,
+      List<WorkerAddress> workers) {
     this.timeout = timeout;
     random = new SplittableRandom(seed);
-    for (int index = 0; index < connectionCount; index++) {
-      sessions.add(new ClientSession(endpoints, index % endpoints.size(), timeout));
+    sampleRandom = new SplittableRandom(~seed);
+    this.checkShare = checkShare;
+    if (workers.isEmpty()) {
+      pools.add(new LocalSessions(endpoints, 0, connectionCount, timeout, arrivals));
+      return;
     }
-    Queue<ClientSession> unconnected = new ConcurrentLinkedQueue<>(sessions);
     try {
       Tasks.runConcurrently(
-          "open " + connectionCount + " connections",
-          Collections.nCopies(CONCURRENT_CONNECT_COUNT, unconnected),
-          queue -> {
-            for (ClientSession session = queue.poll(); session != null; session = queue.poll()) {
-              session.connectToAnyEndpoint();
-            }
+          "connect to the workers",
+          IntStream.range(0, workers.size()).boxed().toList(),
+          index -> {
+            int firstIndex = index * connectionCount / workers.size();
+            int count = (index + 1) * connectionCount / workers.size() - firstIndex;
+            pools.add(
+                new RemoteSessions(
+                    workers.get(index), endpoints, firstIndex, count, timeout, arrivals));
           });
     } catch (SandboxException e) {
       close();
       throw e;
     }
-    // A virtual thread would add a handoff from the poller to every response.
-    sessions.forEach(
-        session ->
-            threads.add(Thread.ofPlatform().daemon().start(() -> session.serveArrivals(arrivals))));
   }
 
   public List<QueryRecord> runLoad(Supplier<Query> queries, double rate, Duration duration) {
@@ -112,7 +137,13 @@ public final class LoadDriver implements AutoCloseable {
         LockSupport.parkNanos(scheduledNanos - System.nanoTime());
       }
       for (Query query : simultaneousQueries) {
-        arrivals.add(new Arrival(query, scheduledNanos, listener, records));
+        arrivals.add(
+            new Arrival(
+                query,
+                scheduledNanos,
+                sampleRandom.nextDouble() < checkShare,
+                listener,
+                records::add));
       }
       arrivalCount += simultaneousQueries.size();
       expireArrivals(timeout);
@@ -126,24 +157,20 @@ public final class LoadDriver implements AutoCloseable {
 
   /** Fails the queries that have waited for a connection for longer than {@code maximumWait}. */
   public void expireArrivals(Duration maximumWait) {
+    expireArrivals(arrivals, maximumWait);
+  }
+
+  static void expireArrivals(Queue<Arrival> arrivals, Duration maximumWait) {
     long now = System.nanoTime();
     for (Arrival oldest = arrivals.peek();
         oldest != null && now - oldest.scheduledNanos() > maximumWait.toNanos();
         oldest = arrivals.peek()) {
       if (arrivals.remove(oldest)) {
-        ClientSession.reportRecord(
+        ClientSession.reportFailure(
             oldest,
-            new QueryRecord(
-                oldest.query(),
-                oldest.scheduledNanos(),
-                now,
-                now,
-                -1,
-                -1,
-                null,
-                new QueryRecord.QueryError(
-                    "HYT00", "no connection became free within " + maximumWait.toMillis() + " ms")),
-            null);
+            now,
+            "HYT00",
+            "no connection became free within " + maximumWait.toMillis() + " ms");
       }
     }
   }
@@ -155,9 +182,7 @@ public final class LoadDriver implements AutoCloseable {
 
   @Override
   public void close() {
-    threads.forEach(Thread::interrupt);
-    threads.forEach(thread -> Tasks.runStep("stop a client", thread::join));
-    sessions.forEach(ClientSession::disconnect);
+    pools.forEach(SessionPool::close);
   }
 
   private double drawGap(DoubleUnaryOperator rateAtSecond, double second) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param startNanos when a connection began to send it
  * @param endpointIndex the index of the server's URL, or -1 if the query was never sent
  * @param modelVersion the connection's last reported model version, or -1
- * @param answer null exactly if {@code error} is not
+ * @param answer null after an error, and for a query outside the checked sample
  */
 public record QueryRecord(
     Query query,

@@ -11,26 +11,64 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** The queries of one period of load at a constant rate, and the resources per query. */
-record Measurement(double rate, List<QueryRecord> records, ResourceUsage usage) {
+/**
+ * The queries of one period of load at a constant rate, the resources per query, and each machine's
+ * in total.
+ */
+record Measurement(
+    double rate,
+    List<QueryRecord> records,
+    ResourceUsage usage,
+    List<MachineMeter.Reading> machines) {
   /** Stands for a period that did not run; its figures are NaN. */
   static final Measurement NONE =
       new Measurement(
           Double.NaN,
           List.of(),
-          new ResourceUsage(Map.of("planners", Double.NaN), Double.NaN, Double.NaN));
+          new ResourceUsage(Map.of("planners", Double.NaN), Double.NaN, Double.NaN),
+          List.of());
 
-  static Measurement measureLoad(Target target, double rate, Supplier<List<QueryRecord>> load) {
+  /** If a server of {@code target} is on another machine, CPU times are those of whole machines. */
+  static Measurement measureLoad(
+      Target target, MachineMeter meter, double rate, Supplier<List<QueryRecord>> load) {
     ResourceUsage start = ResourceUsage.readUsage(target);
+    List<MachineMeter.Reading> machinesAtStart = meter.readCounters();
     List<QueryRecord> records = load.get();
-    return new Measurement(
-        rate,
-        records,
-        ResourceUsage.readUsage(target).subtractUsage(start).divideBy(records.size()));
+    List<MachineMeter.Reading> machines = meter.readIncrease(machinesAtStart);
+    ResourceUsage usage = ResourceUsage.readUsage(target).subtractUsage(start);
+    if (target.processGroups().values().stream().anyMatch(processIds -> processIds.contains(0L))) {
+      usage =
+          new ResourceUsage(
+              MachineMeter.sumBusyMillis(machines),
+              usage.statementCount(),
+              usage.transferredRowCount());
+    }
+    return new Measurement(rate, records, usage.divideBy(records.size()), machines);
   }
 
   LatencySummary summarizeLatency() {
     return LatencySummary.summarizeRecords(records);
+  }
+
+  List<Object> listCountResults() {
+    return List.of(
+        "rate",
+        Math.round(rate),
+        "queries",
+        records.size(),
+        "errors",
+        summarizeLatency().errorCount());
+  }
+
+  List<Object> listLatencyResults() {
+    LatencySummary summary = summarizeLatency();
+    return List.of(
+        "mean_ms", summary.meanMillis(),
+        "p50_ms", summary.p50Millis(),
+        "p99_ms", summary.p99Millis(),
+        "p999_ms", summary.p999Millis(),
+        "max_ms", summary.maximumMillis(),
+        "rows_per_query", usage.transferredRowCount());
   }
 
   /** Returns the RESULT keys and values of each query class's latency. */
@@ -75,7 +113,7 @@ record Measurement(double rate, List<QueryRecord> records, ResourceUsage usage) 
                 keyPrefix + "planner_cpu_ms_per_query",
                 usage.cpuMillis().getOrDefault("planners", Double.NaN),
                 keyPrefix + "engine_cpu_ms_per_query",
-                usage.getServerCpuMillis() - usage.cpuMillis().getOrDefault("planners", 0.0)));
+                usage.getEngineCpuMillis()));
     usage
         .cpuMillis()
         .forEach(

@@ -1,5 +1,6 @@
 package dev.shunter.bench.peak;
 
+import dev.shunter.bench.answer.VersionedTables;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.data.Sql;
@@ -8,6 +9,7 @@ import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Starts the PostgreSQL servers that Shunter is compared with, as an administrator would tune them.
@@ -31,15 +33,24 @@ final class PostgresPeers {
 
   private PostgresPeers() {}
 
-  /** Starts a server with all the sandbox's data, and with indexes on the join keys. */
-  static ReferenceDatabase startIndexedServer(BenchEnvironment environment) {
-    ReferenceDatabase server = environment.startDatabase();
+  /**
+   * Returns a server with all the sandbox's data, and with indexes on the join keys: the sandbox's
+   * reference if it has one, and otherwise a new one.
+   */
+  static ReferenceDatabase openIndexedServer(BenchEnvironment environment) {
+    ReferenceDatabase server =
+        Objects.requireNonNullElseGet(
+            environment.getSandbox().findReference(), environment::startDatabase);
+    VersionedTables.removeHistory(server, environment.getDataset().getTables());
     Tasks.runConcurrently(
         "index the join keys",
         JOIN_KEY_INDEXES,
         index -> {
           try (Connection connection = server.openConnection()) {
-            Sql.executeStatement(connection, "CREATE INDEX ON " + index);
+            Sql.executeStatement(
+                connection,
+                "CREATE INDEX IF NOT EXISTS %s ON %s"
+                    .formatted(index.replaceAll("\\W+", "_"), index));
           }
         });
     return server;
@@ -58,12 +69,15 @@ final class PostgresPeers {
             connection,
             """
             CREATE SERVER %1$s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (
-                host '127.0.0.1', port '%2$d', dbname 'postgres', use_remote_estimate 'true', fetch_size '10000');
+                host %3$s, port '%2$d', dbname 'postgres', use_remote_estimate 'true', fetch_size '10000');
             CREATE USER MAPPING FOR postgres SERVER %1$s OPTIONS (user 'postgres');
             CREATE SCHEMA %1$s;
             IMPORT FOREIGN SCHEMA %1$s FROM SERVER %1$s INTO %1$s
             """
-                .formatted(Sql.quoteIdentifier(backend), remote.getPort()));
+                .formatted(
+                    Sql.quoteIdentifier(backend),
+                    remote.getPort(),
+                    Sql.quoteLiteral(remote.getHost())));
       }
       for (TableDefinition table : environment.getDataset().getTables()) {
         Sql.executeStatement(connection, "ANALYZE " + table.getQuotedName());

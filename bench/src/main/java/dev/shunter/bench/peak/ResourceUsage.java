@@ -4,6 +4,7 @@ import dev.shunter.bench.environment.CpuMeter;
 import dev.shunter.bench.load.Answer;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LoadDriver;
+import dev.shunter.sandbox.machine.Machine;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -64,6 +65,18 @@ public record ResourceUsage(
         .filter(entry -> !entry.getKey().equals(CpuMeter.DRIVER_GROUP))
         .mapToDouble(Map.Entry::getValue)
         .sum();
+  }
+
+  /** Returns the CPU time of the servers' groups that include no planner, or NaN without one. */
+  double getEngineCpuMillis() {
+    return cpuMillis.entrySet().stream()
+        .filter(
+            entry ->
+                !entry.getKey().equals(CpuMeter.DRIVER_GROUP)
+                    && !entry.getKey().contains(Machine.PLANNERS))
+        .mapToDouble(Map.Entry::getValue)
+        .reduce(Double::sum)
+        .orElse(Double.NaN);
   }
 
   public List<String> getHeadings() {

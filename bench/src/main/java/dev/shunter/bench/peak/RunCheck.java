@@ -3,12 +3,16 @@ package dev.shunter.bench.peak;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.bench.answer.AnswerCheck;
+import dev.shunter.bench.answer.ReferenceEngine;
+import dev.shunter.bench.answer.VersionedFiles;
 import dev.shunter.bench.answer.VersionedTables;
 import dev.shunter.bench.answer.WriteHistory;
 import dev.shunter.bench.environment.BenchEnvironment;
 import dev.shunter.bench.load.LatencySummary;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.sandbox.ReferenceDatabase;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +20,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
 
 /**
  * The result of checking a run's answers and its writers.
@@ -34,7 +40,20 @@ record RunCheck(
       List<QueryRecord> records,
       List<QueryRecord> ledgerRecords,
       WriteHistory history,
-      Duration searchTimeout) {
+      Duration searchTimeout)
+      throws SQLException {
+    return checkRun(
+        environment, ReferenceEngine.POSTGRESQL, records, ledgerRecords, history, searchTimeout);
+  }
+
+  static RunCheck checkRun(
+      BenchEnvironment environment,
+      ReferenceEngine engine,
+      List<QueryRecord> records,
+      List<QueryRecord> ledgerRecords,
+      WriteHistory history,
+      Duration searchTimeout)
+      throws SQLException {
     Map<String, String> writerFailures = new TreeMap<>();
     history
         .getFailedCommits()
@@ -45,15 +64,22 @@ record RunCheck(
     ledgerRecords.stream()
         .filter(record -> record.error() == null)
         .forEach(record -> unreadLedgers.remove(record.query().templateName()));
-    try (ReferenceDatabase reference = PostgresPeers.startIndexedServer(environment)) {
+    Function<Callable<Connection>, RunCheck> check =
+        reference ->
+            new RunCheck(
+                AnswerCheck.checkAnswers(records, reference, engine, history, searchTimeout),
+                AnswerCheck.checkAnswers(ledgerRecords, reference, engine, history, searchTimeout),
+                LatencySummary.summarizeRecords(ledgerRecords).errorCount(),
+                writerFailures,
+                unreadLedgers);
+    if (engine == ReferenceEngine.DUCKDB) {
+      try (var files = new VersionedFiles(environment.getDataset(), history)) {
+        return check.apply(files::openConnection);
+      }
+    }
+    try (ReferenceDatabase reference = PostgresPeers.openIndexedServer(environment)) {
       VersionedTables.loadHistory(reference, history);
-      return new RunCheck(
-          AnswerCheck.checkAnswers(records, reference::openConnection, history, searchTimeout),
-          AnswerCheck.checkAnswers(
-              ledgerRecords, reference::openConnection, history, searchTimeout),
-          LatencySummary.summarizeRecords(ledgerRecords).errorCount(),
-          writerFailures,
-          unreadLedgers);
+      return check.apply(reference::openConnection);
     }
   }
 

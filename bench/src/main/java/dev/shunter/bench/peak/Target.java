@@ -47,7 +47,7 @@ public record Target(
    */
   static Target createPostgres(BenchEnvironment environment, boolean isForeign)
       throws SQLException {
-    ReferenceDatabase storage = PostgresPeers.startIndexedServer(environment);
+    ReferenceDatabase storage = PostgresPeers.openIndexedServer(environment);
     ReferenceDatabase front =
         isForeign ? PostgresPeers.startForeignDataServer(environment, storage) : storage;
     Map<String, List<Long>> groups = new TreeMap<>(Map.of("postgresql", List.of(storage.getPid())));

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The writers of a run, and the ledger queries that read their newest rows through the target. */
 final class WriteLoad implements AutoCloseable {
@@ -77,16 +78,19 @@ final class WriteLoad implements AutoCloseable {
 
   /** Returns the longest time from a commit's scheduled time to its end, during {@code load}. */
   double computeWriteLagMillis(List<QueryRecord> load) {
+    return streamCommitsDuring(load)
+        .mapToDouble(commit -> (commit.endNanos() - commit.scheduledNanos()) / 1e6)
+        .max()
+        .orElse(Double.NaN);
+  }
+
+  /** Returns the commits per second of all writers during {@code load}. */
+  double computeCommitRate(List<QueryRecord> load) {
     return load.isEmpty()
         ? Double.NaN
-        : commits.stream()
-            .filter(
-                commit ->
-                    commit.endNanos() >= load.getFirst().scheduledNanos()
-                        && commit.startNanos() <= load.getLast().scheduledNanos())
-            .mapToDouble(commit -> (commit.endNanos() - commit.scheduledNanos()) / 1e6)
-            .max()
-            .orElse(Double.NaN);
+        : streamCommitsDuring(load).count()
+            * 1e9
+            / (load.getLast().scheduledNanos() - load.getFirst().scheduledNanos());
   }
 
   void printCommitTimes() {
@@ -119,6 +123,15 @@ final class WriteLoad implements AutoCloseable {
     try (writers) {
       records.join();
     }
+  }
+
+  private Stream<Commit> streamCommitsDuring(List<QueryRecord> load) {
+    return commits.stream()
+        .filter(
+            commit ->
+                !load.isEmpty()
+                    && commit.endNanos() >= load.getFirst().scheduledNanos()
+                    && commit.startNanos() <= load.getLast().scheduledNanos());
   }
 
   private List<QueryRecord> readLedgers(Target target) {

@@ -46,6 +46,12 @@ public final class ClientPrograms {
         INSTALLER.installPostgres().resolve("psql"), url, "--no-psqlrc", "--command", command);
   }
 
+  public static String dumpSchema(String url, String... options) {
+    Path program = INSTALLER.installPostgres().resolve("pg_dump");
+    return runProgram(
+        Stream.concat(Stream.of(program, "--schema-only", url), Stream.of(options)).toArray());
+  }
+
   /** Returns the prefix of a conda environment with Python's clients and psqlODBC. */
   public static Path installPythonClients() {
     return installCondaPackages(PYTHON_PACKAGES);

@@ -69,6 +69,23 @@ class ClientTest {
   }
 
   @Test
+  void dumpsTheSchema() {
+    runPsql(planner.psqlUrl(), "CREATE VIEW dumped.v AS SELECT name FROM sales.carriers LIMIT 13");
+    runPsql(planner.psqlUrl(), "CREATE ROLE dumpers; GRANT SELECT ON dumped.v TO dumpers");
+    try {
+      assertThat(runPsql(planner.psqlUrl(), "\\dp dumped.v")).contains("dumpers=r/");
+      assertThat(ClientPrograms.dumpSchema(planner.psqlUrl()))
+          .containsIgnoringWhitespaces(
+              "CREATE TABLE sales.orders (order_id bigint NOT NULL,",
+              "ADD CONSTRAINT orders_pkey PRIMARY KEY (order_id);",
+              "CREATE VIEW dumped.v AS SELECT name FROM sales.carriers LIMIT 13;",
+              "GRANT SELECT ON TABLE dumped.v TO dumpers;");
+    } finally {
+      runPsql(planner.psqlUrl(), "DROP VIEW dumped.v; DROP ROLE dumpers");
+    }
+  }
+
+  @Test
   void servesNodePostgres() {
     assertThat(runNodeScript("node-client.cjs", planner.psqlUrl())).contains("# pass 3");
   }

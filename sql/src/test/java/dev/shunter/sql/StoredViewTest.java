@@ -50,7 +50,7 @@ class StoredViewTest {
     var dependency = new View.Dependency("sales", sourceName, List.of(sourceColumnName));
     var creation =
         new View.Creation(
-            "owner", List.of(columnName), List.of("sales"), List.of(dependency), "UTC", 0);
+            "owner", List.of(columnName), List.of("sales"), List.of(dependency), "UTC", 0, false);
     database.defineView(new View("sales", name, text, creation));
   }
 
@@ -58,7 +58,8 @@ class StoredViewTest {
     database.defineView("source", "SELECT " + sourceColumns + " FROM sales.orders");
     var dependency = new View.Dependency("sales", "source", storedNames);
     var creation =
-        new View.Creation("owner", storedNames, List.of("sales"), List.of(dependency), "UTC", 0);
+        new View.Creation(
+            "owner", storedNames, List.of("sales"), List.of(dependency), "UTC", 0, false);
     database.defineView(new View("sales", "stored", "SELECT * FROM sales.source", creation));
   }
 }

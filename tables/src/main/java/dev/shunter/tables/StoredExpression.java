@@ -11,7 +11,12 @@ import java.util.List;
  * @param tableName the name with which {@code text} can qualify a column
  */
 record StoredExpression(
-    String text, String tableName, List<String> searchPath, String timeZone, long timeMicros) {
+    String text,
+    String tableName,
+    List<String> searchPath,
+    String timeZone,
+    long timeMicros,
+    boolean isDayFirst) {
   static StoredExpression create(String text, TableDefinition table, TableSession session) {
     EvaluationContext context = session.getEvaluationContext();
     return new StoredExpression(
@@ -19,11 +24,13 @@ record StoredExpression(
         table.name().name(),
         session.getSearchPath(),
         context.timeZone().getId(),
-        context.transactionTimestamp());
+        context.transactionTimestamp(),
+        context.isDayFirst());
   }
 
   /** Returns the context that converts the literals of {@code text}. */
   EvaluationContext createLiteralContext(TableSession session) {
-    return new EvaluationContext(List.of(), ZoneId.of(timeZone), timeMicros, session);
+    return new EvaluationContext(List.of(), ZoneId.of(timeZone), timeMicros, session)
+        .withDayFirst(isDayFirst);
   }
 }

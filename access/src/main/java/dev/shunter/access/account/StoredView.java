@@ -79,6 +79,9 @@ public record StoredView(
     if (comments != null && !comments.isEmpty()) {
       features.add(new CatalogFeature("comments on views", Protocol.SAVED_TABLES));
     }
+    if (creation.isDayFirst()) {
+      features.add(new CatalogFeature("views with DateStyle DMY", Protocol.SAVED_TABLES));
+    }
     return features;
   }
 

@@ -30,6 +30,7 @@ public record View(
    *
    * @param owner the user whose grants the definition uses
    * @param timeMicros the instant of literals such as {@code 'today'}
+   * @param isDayFirst whether DateStyle was DMY
    */
   public record Creation(
       String owner,
@@ -37,13 +38,30 @@ public record View(
       List<String> searchPath,
       List<Dependency> dependencies,
       String timeZone,
-      long timeMicros) {
+      long timeMicros,
+      boolean isDayFirst) {
+    /** Part of a template's fingerprint, so it prints as in earlier releases. */
+    @Override
+    public String toString() {
+      return "Creation[owner=%s, columnNames=%s, searchPath=%s, dependencies=%s, timeZone=%s, timeMicros=%s%s]"
+          .formatted(
+              owner,
+              columnNames,
+              searchPath,
+              dependencies,
+              timeZone,
+              timeMicros,
+              isDayFirst ? ", DMY" : "");
+    }
+
     public Creation withOwner(String newOwner) {
-      return new Creation(newOwner, columnNames, searchPath, dependencies, timeZone, timeMicros);
+      return new Creation(
+          newOwner, columnNames, searchPath, dependencies, timeZone, timeMicros, isDayFirst);
     }
 
     public Creation withDependencies(List<Dependency> newDependencies) {
-      return new Creation(owner, columnNames, searchPath, newDependencies, timeZone, timeMicros);
+      return new Creation(
+          owner, columnNames, searchPath, newDependencies, timeZone, timeMicros, isDayFirst);
     }
 
     public @Nullable Dependency findDependency(String schema, String name) {

@@ -29,6 +29,7 @@ import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Conversions between types, with the semantics of an explicit cast. */
@@ -142,22 +143,22 @@ public final class Casts {
       return namedType == null ? value.toString() : namedType.toString();
     }
     if (containsObjectAlias(type)) {
-      Type namedType = replaceObjectAliases(type);
+      Type namedType = replaceWithText(type, Casts::isObjectAlias);
       return TextCodec.format(
           namedType, castComponents((List<?>) value, type, namedType, context), context.timeZone());
     }
     return TextCodec.format(type, value, context.timeZone());
   }
 
-  /** Returns an array or record type with text in place of each OID alias type. */
-  private static Type replaceObjectAliases(Type type) {
-    return isObjectAlias(type)
+  /** Returns an array or record type with text in place of each type that {@code isReplaced}. */
+  private static Type replaceWithText(Type type, Predicate<Type> isReplaced) {
+    return isReplaced.test(type)
         ? Type.TEXT
         : new Type(
             type.kind(),
             type.precision(),
             type.scale(),
-            type.components().stream().map(Casts::replaceObjectAliases).toList(),
+            type.components().stream().map(each -> replaceWithText(each, isReplaced)).toList(),
             type.fieldNames(),
             type.definition());
   }
@@ -171,8 +172,9 @@ public final class Casts {
         && context.session() instanceof ObjectNameResolver resolver) {
       return resolver.resolveName(type.kind(), text);
     }
-    if (!isObjectAlias(type) && containsObjectAlias(type)) {
-      Type namedType = replaceObjectAliases(type);
+    if (!type.components().isEmpty()
+        && (containsObjectAlias(type) || (context.isDayFirst() && containsDateTime(type)))) {
+      Type namedType = replaceWithText(type, each -> isObjectAlias(each) || isDateTime(each));
       return castComponents(
           (List<?>) TextCodec.parse(namedType, text, context.timeZone()), namedType, type, context);
     }
@@ -182,9 +184,20 @@ public final class Casts {
               type, text, bound -> parseText(bound, type.getBoundType(), context)));
     }
     if (TypeCategory.classify(type) == TypeCategory.DATETIME) {
-      return DateTimeParser.parse(type, text, context.timeZone(), context::transactionTimestamp);
+      return DateTimeParser.parse(
+          type, text, context.timeZone(), context.isDayFirst(), context::transactionTimestamp);
     }
     return TextCodec.parse(type, text, context.timeZone());
+  }
+
+  /** Tests whether the text of {@code type} has a date or a time, also as a bound or an element. */
+  public static boolean containsDateTime(Type type) {
+    return isDateTime(type) || type.components().stream().anyMatch(Casts::containsDateTime);
+  }
+
+  private static boolean isDateTime(Type type) {
+    return TypeCategory.classify(type.kind().isRange() ? type.getBoundType() : type)
+        == TypeCategory.DATETIME;
   }
 
   /** Tests for the OID types whose text is a catalog name. */

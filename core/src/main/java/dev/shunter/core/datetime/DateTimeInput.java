@@ -11,6 +11,7 @@ import dev.shunter.core.type.TypeKind;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Set;
 
@@ -34,6 +35,7 @@ final class DateTimeInput {
 
   final Type type;
   final String text;
+  final boolean isDayFirst;
   final Set<Part> parts = EnumSet.noneOf(Part.class);
   long year;
   long month;
@@ -48,7 +50,8 @@ final class DateTimeInput {
   boolean isBeforeCommonEra;
   boolean isAfternoon;
 
-  DateTimeInput(Type type, String text) {
+  DateTimeInput(Type type, String text, boolean isDayFirst) {
+    this.isDayFirst = isDayFirst;
     this.type = type;
     this.text = text;
   }
@@ -62,7 +65,7 @@ final class DateTimeInput {
   }
 
   boolean hasDatePart() {
-    return parts.contains(Part.YEAR) || parts.contains(Part.MONTH);
+    return !Collections.disjoint(parts, DATE_PARTS);
   }
 
   void setDate(long date) {

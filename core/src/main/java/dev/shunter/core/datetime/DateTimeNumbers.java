@@ -137,6 +137,10 @@ record DateTimeNumbers(DateTimeInput input) {
       setMonth(1);
       setDay(1);
       input.daysAfterNewYear = value - 1;
+    } else if (input.isDayFirst && !input.hasDatePart() && !isLong) {
+      setDay(value);
+    } else if (input.isDayFirst && !hasMonth && input.parts.contains(Part.DAY)) {
+      setMonth(value);
     } else if (!hasYear
         && (input.parts.contains(Part.DAY) || (isLong && (!hasMonth || hasMonthName)))) {
       setYear(value, !isLong);

@@ -43,16 +43,18 @@ public final class DateTimeParser {
   }
 
   public static long parse(Type type, String text, ZoneId timeZone) {
-    return parse(type, text, timeZone, DateTimes::readClock);
+    return parse(type, text, timeZone, false, DateTimes::readClock);
   }
 
   /** Parses {@code text}; {@code clock} supplies the instant for words such as {@code today}. */
-  public static long parse(Type type, String text, ZoneId timeZone, LongSupplier clock) {
+  public static long parse(
+      Type type, String text, ZoneId timeZone, boolean isDayFirst, LongSupplier clock) {
     long isoValue = IsoDateTimes.parse(type.kind(), text, timeZone);
     if (isoValue != IsoDateTimes.NO_MATCH) {
       return isoValue;
     }
-    DateTimeParser parser = new DateTimeParser(new DateTimeInput(type, text), timeZone, clock);
+    DateTimeParser parser =
+        new DateTimeParser(new DateTimeInput(type, text, isDayFirst), timeZone, clock);
     List<Token> tokens = DateTimeLexer.splitTokens(parser.input);
     if (parser.isTimeOnly && startsWithDate(tokens)) {
       parser.numbers.readDate(tokens.removeFirst().text());
@@ -131,7 +133,9 @@ public final class DateTimeParser {
       setZone(numbers.parseOffset(text.substring(Texts.skipDigits(text, 0))));
       setJulianDay(julianDay);
       input.setTime(0);
-    } else if (!isTimeOnly && label == null && !input.parts.contains(Part.DAY)) {
+    } else if (!isTimeOnly
+        && label == null
+        && !(input.parts.contains(Part.MONTH) && input.parts.contains(Part.DAY))) {
       numbers.readDate(text);
     } else if ((!isTimeOnly && takeTimeLabel()) || Texts.isDigit(text.charAt(0))) {
       readTimeWithOffset(text);

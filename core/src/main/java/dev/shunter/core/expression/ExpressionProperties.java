@@ -210,16 +210,19 @@ public final class ExpressionProperties {
         : FailureMode.OVERFLOW;
   }
 
-  /** Tests whether a cast reads the time zone, the clock or the catalog. */
+  /** Tests whether a cast reads the time zone, DateStyle, the clock or the catalog. */
   private static boolean isContextDependent(Type from, Type to) {
     if (from.withoutModifiers().equals(to.withoutModifiers())) {
       return false;
     }
-    boolean parsesDateTime =
-        TypeCategory.classify(to.kind().isRange() ? to.getBoundType() : to) == TypeCategory.DATETIME
-            && (TypeCategory.classify(from) == TypeCategory.STRING
-                || from.kind() == TypeKind.UNKNOWN);
+    boolean parsesDateTime = Casts.containsDateTime(to) && containsString(from);
     return parsesDateTime || hasContextDependentText(from) || hasContextDependentText(to);
+  }
+
+  private static boolean containsString(Type type) {
+    return TypeCategory.classify(type) == TypeCategory.STRING
+        || type.kind() == TypeKind.UNKNOWN
+        || type.components().stream().anyMatch(ExpressionProperties::containsString);
   }
 
   private static boolean hasContextDependentText(Type type) {

@@ -9,7 +9,9 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.FragmentDistributor;
 import dev.shunter.core.connector.SplittingConnector;
+import dev.shunter.core.expression.ExpressionProperties;
 import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.function.Volatility;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.BatchSink;
@@ -18,6 +20,7 @@ import dev.shunter.engine.execution.UserSession;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.peers.PeerCalls;
 import dev.shunter.peers.RecordCodec;
+import dev.shunter.sql.algebra.PlanExpressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -99,8 +102,16 @@ public final class ClusterDistributor implements FragmentDistributor {
 
     private SplitScheduler createScheduler(
         BackendSession session, FragmentArguments arguments, NestedExecution execution) {
+      // A job does not carry DateStyle, which only a stable expression can read.
+      boolean isLocal =
+          arguments.context().isDayFirst()
+              && PlanExpressions.getAll(plan.partial()).stream()
+                  .anyMatch(
+                      each -> ExpressionProperties.getVolatility(each) != Volatility.IMMUTABLE);
       List<String> members =
-          Stream.concat(Stream.of(localMember), cluster.listReachablePeers().stream())
+          Stream.concat(
+                  Stream.of(localMember),
+                  isLocal ? Stream.empty() : cluster.listReachablePeers().stream())
               .sorted()
               .toList();
       List<byte[]> splits = new ArrayList<>();

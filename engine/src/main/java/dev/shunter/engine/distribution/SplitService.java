@@ -62,7 +62,12 @@ record SplitService(BackendRegistry backends, QueryExecutor executor) {
     Job job = RecordCodec.decodeRecord(request.job(), Job.class, this::findTable);
     EvaluationContext context =
         new EvaluationContext(
-            List.of(), ZoneId.of(job.timeZone()), job.transactionTimestamp(), null, cancellation);
+            List.of(),
+            ZoneId.of(job.timeZone()),
+            job.transactionTimestamp(),
+            false,
+            null,
+            cancellation);
     NestedExecution execution =
         new NestedExecution(
             executor, context, job.user(), System.nanoTime() + request.timeoutNanos());

@@ -67,7 +67,10 @@ public final class SessionSettings {
   public synchronized void setValue(
       String name, @Nullable String value, boolean isLocal, User user) {
     String newValue;
-    if (value != null) {
+    if (name.equalsIgnoreCase(SettingDefinitions.DATE_STYLE) && "iso".equalsIgnoreCase(value)) {
+      // Drivers set the output style alone, which keeps the order of day and month.
+      newValue = getValues().getValue(name);
+    } else if (value != null) {
       newValue = normalizeValue(name, value, user);
     } else if (getValues().findValue(name) != null || CUSTOM_NAME.matcher(name).matches()) {
       newValue = Objects.requireNonNullElse(initialValues.findValue(name), "");

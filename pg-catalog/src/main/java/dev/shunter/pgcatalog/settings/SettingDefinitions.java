@@ -37,6 +37,7 @@ public final class SettingDefinitions {
   public static final String APPLICATION_NAME = "application_name";
   public static final String CLIENT_ENCODING = "client_encoding";
   public static final String SEARCH_PATH = "search_path";
+  public static final String DATE_STYLE = "DateStyle";
   public static final String TIME_ZONE = "TimeZone";
   public static final String STATEMENT_TIMEOUT = "statement_timeout";
   public static final String IDLE_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
@@ -71,7 +72,12 @@ public final class SettingDefinitions {
     defineConstant(LAST_OBSERVATION_ID, "", false);
     defineConstant(NODE, "", false);
 
-    defineFixed("DateStyle", "ISO, MDY", true, "iso(, *(mdy|us))?|mdy(, *iso)?");
+    define(
+        DATE_STYLE,
+        "ISO, MDY",
+        true,
+        SettingDefinitions::normalizeDateStyle,
+        "The order of day and month in input. Output is always ISO.");
     defineFixed("IntervalStyle", "postgres", true, "postgres");
     defineFixed("standard_conforming_strings", "on", true, "on|true|yes|1");
     defineFixed("bytea_output", "hex", false, "hex");
@@ -222,6 +228,17 @@ public final class SettingDefinitions {
             () ->
                 SqlException.createUnsupported("client_encoding \"" + value + "\"")
                     .withHint("Use UTF8, for example by setting PGCLIENTENCODING=UTF8."));
+  }
+
+  private static String normalizeDateStyle(String value) {
+    String order = value.strip().toLowerCase(Locale.ROOT).replaceAll("^iso *, *| *, *iso$", "");
+    return switch (order) {
+      case "iso", "mdy", "us", "noneuro", "noneuropean" -> "ISO, MDY";
+      case "dmy", "euro", "european" -> "ISO, DMY";
+      default ->
+          throw SqlException.createUnsupported("DateStyle \"" + value + "\"")
+              .withHint("The supported values are \"ISO, MDY\" and \"ISO, DMY\".");
+    };
   }
 
   private static String normalizeTimeZone(String value) {

@@ -36,6 +36,7 @@ public final class SettingValues {
   private final Duration statementTimeout;
   private final Duration queueTimeout;
   private final Policy policy;
+  private final boolean isDayFirst;
   private final @Nullable String role;
   private final ClientEncoding clientEncoding;
 
@@ -64,6 +65,11 @@ public final class SettingValues {
     clientEncoding = ClientEncoding.valueOf(getValue(SettingDefinitions.CLIENT_ENCODING));
     queueTimeout = Durations.parse(getValue(SettingDefinitions.QUEUE_TIMEOUT));
     policy = Policy.parse(getValue(POLICY));
+    isDayFirst = getValue(SettingDefinitions.DATE_STYLE).endsWith("DMY");
+  }
+
+  public boolean isDayFirst() {
+    return isDayFirst;
   }
 
   /** Returns the name of SET ROLE, or null if there is none. */

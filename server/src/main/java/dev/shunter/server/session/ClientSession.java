@@ -467,8 +467,14 @@ final class ClientSession implements Session, TableSession {
 
   @Override
   public EvaluationContext getEvaluationContext() {
+    SettingValues values = settings.getValues();
     return new EvaluationContext(
-        List.of(), settings.getValues().getTimeZone(), transaction.getStartMicros(), this);
+        List.of(),
+        values.getTimeZone(),
+        transaction.getStartMicros(),
+        values.isDayFirst(),
+        this,
+        new CancellationToken());
   }
 
   @Override

@@ -88,6 +88,8 @@ record MaterializedViewRunner(ClientSession session, CancellationToken token) {
           SettingDefinitions.TIME_ZONE,
           zone instanceof ZoneOffset offset ? TimeZones.formatPosixName(offset) : zone.getId(),
           true);
+      session.setSetting(
+          SettingDefinitions.DATE_STYLE, view.creation().isDayFirst() ? "DMY" : "MDY", true);
       session.views.changeView(
           new RelationName(view.schema(), view.name()), view, session.views.listViews());
       return session.prepareQuery(formatQuery(view)).execute(List.of(), token);

@@ -152,6 +152,7 @@ final class QueryHandle {
     }
     session.recordResult(result);
     if (isRepeatable
+        && !literalContext.isDayFirst()
         && result.observationId() != null
         && session.getRecorder().progress.isPlanVisible()) {
       session

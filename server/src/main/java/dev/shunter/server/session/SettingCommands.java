@@ -72,7 +72,7 @@ final class SettingCommands {
     List<String> values = set.values();
     if (set.name().equalsIgnoreCase(SettingDefinitions.SEARCH_PATH)) {
       values = values.stream().map(Quoting::quoteIdentifier).toList();
-    } else if (values.size() > 1 && !set.name().equalsIgnoreCase("DateStyle")) {
+    } else if (values.size() > 1 && !set.name().equalsIgnoreCase(SettingDefinitions.DATE_STYLE)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "SET " + set.name() + " takes only one argument");
     }

@@ -90,7 +90,8 @@ public final class ViewCommands {
                     .map(this::createDependency)
                     .toList(),
                 context.timeZone().getId(),
-                context.transactionTimestamp()),
+                context.transactionTimestamp(),
+                context.isDayFirst()),
             command.isSecurityBarrier(),
             comments);
     views.changeView(name, view, seenViews);

@@ -30,7 +30,6 @@ import dev.shunter.sql.parameter.Constants;
 import dev.shunter.sql.syntax.TypeName;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class Coercer {
 
   /** The types whose input depends on the clock or the time zone. */
-  private static final Set<TypeKind> TEMPORAL_KINDS =
-      Set.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
-
   private final BindingContext context;
 
   Coercer(BindingContext context) {
@@ -116,14 +112,15 @@ public final class Coercer {
       case Parameter parameter -> context.getParameters().resolveUnknown(parameter, type);
       case Literal(String text, _)
           when context.findViewCreation() instanceof Creation creation
-              && TEMPORAL_KINDS.stream().anyMatch(type::containsKind) ->
+              && Casts.containsDateTime(type) ->
           new Literal(
               Casts.cast(
                   text,
                   Type.TEXT,
                   type,
                   new EvaluationContext(
-                      List.of(), ZoneId.of(creation.timeZone()), creation.timeMicros(), null)),
+                          List.of(), ZoneId.of(creation.timeZone()), creation.timeMicros(), null)
+                      .withDayFirst(creation.isDayFirst())),
               type);
       case Literal(String text, _)
           when type.kind() == TypeKind.REGCLASS && context.findViewCreation() != null ->

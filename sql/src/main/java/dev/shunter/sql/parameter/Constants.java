@@ -32,10 +32,11 @@ public final class Constants {
 
   private static final Set<String> ARITHMETIC_OPERATORS = Set.of("+", "-", "*", "/");
 
-  /** Differs from {@link #EMPTY_CONTEXT} in its time zone and its date. */
+  /** Differs from {@link #EMPTY_CONTEXT} in its time zone, its date and its DateStyle. */
   private static final EvaluationContext SHIFTED_CONTEXT =
       new EvaluationContext(
-          List.of(), ZoneOffset.ofHoursMinutes(1, 1), TimeUnit.DAYS.toMicros(7), null);
+              List.of(), ZoneOffset.ofHoursMinutes(1, 1), TimeUnit.DAYS.toMicros(7), null)
+          .withDayFirst(true);
 
   private Constants() {}
 
@@ -83,7 +84,10 @@ public final class Constants {
         : node instanceof Cast && type.kind() == TypeKind.BPCHAR;
   }
 
-  /** Tests whether two texts are one number or time of {@code type}, in any zone and on any day. */
+  /**
+   * Tests whether two texts are one number or time of {@code type}, in any zone and DateStyle, and
+   * on any day.
+   */
   static boolean haveSameValue(String first, String second, Type type) {
     if (!Types.isInteger(type)
         && type.kind() != TypeKind.NUMERIC

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * KA30. Compares the value or the SQLSTATE of random date and time input with PostgreSQL's. The
@@ -58,8 +58,14 @@ class DateTimeInputTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"UTC", "America/New_York", "Asia/Jakarta", "Europe/Dublin"})
-  void readsRandomInputAsPostgresql(String zoneName) throws SQLException {
+  @CsvSource({
+    "UTC, MDY",
+    "America/New_York, MDY",
+    "Asia/Jakarta, MDY",
+    "Europe/Dublin, MDY",
+    "Europe/Berlin, DMY"
+  })
+  void readsRandomInputAsPostgresql(String zoneName, String order) throws SQLException {
     Random random = new Random(SEED + zoneName.hashCode());
     String[] texts =
         Stream.generate(() -> createText(random))
@@ -70,6 +76,7 @@ class DateTimeInputTest {
     try (Connection connection = reference.openConnection()) {
       connection.setAutoCommit(false);
       Sql.executeStatement(connection, "SET TimeZone = " + Sql.quoteLiteral(zoneName));
+      Sql.executeStatement(connection, "SET DateStyle = ISO, " + order);
       long now =
           Long.parseLong(
               Queries.readValue(connection, "SELECT (extract(epoch FROM now()) * 1e6)::int8"));
@@ -82,7 +89,8 @@ class DateTimeInputTest {
             .filteredOn(row -> !row.getLast().matches("22..."))
             .hasSizeGreaterThan(TEXT_COUNT / 50);
         for (List<String> row : rows) {
-          String actual = parseText(type, row.getFirst(), ZoneId.of(zoneName), now);
+          String actual =
+              parseText(type, row.getFirst(), ZoneId.of(zoneName), order.equals("DMY"), now);
           if (!actual.equals(row.getLast())
               && !isDocumentedRefusal(actual)
               && !isWrappedYear(row, actual)) {
@@ -107,9 +115,11 @@ class DateTimeInputTest {
         && row.getFirst().matches(".*(\\d{14}|\\d{8}\\D+\\d{3}).*");
   }
 
-  private static String parseText(Type type, String text, ZoneId zone, long now) {
+  private static String parseText(
+      Type type, String text, ZoneId zone, boolean isDayFirst, long now) {
     try {
-      return TextCodec.format(type, DateTimeParser.parse(type, text, zone, () -> now), zone);
+      return TextCodec.format(
+          type, DateTimeParser.parse(type, text, zone, isDayFirst, () -> now), zone);
     } catch (SqlException error) {
       String code = error.getState().getCode();
       return code.equals("0A000") ? error.getMessage() : code;

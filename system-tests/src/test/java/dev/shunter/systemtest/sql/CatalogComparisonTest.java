@@ -252,7 +252,7 @@ class CatalogComparisonTest {
   @Test
   void givesAdbcTheSameArrowTables() {
     assertThat(runComparison(ClientPrograms.installAdbc(), "adbc_client.py"))
-        .contains("Ran 3 tests", "OK");
+        .contains("Ran 4 tests", "OK");
   }
 
   /** Includes USER75. */

@@ -15,6 +15,7 @@ import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.ComparisonOperator;
@@ -219,6 +220,9 @@ final class PostgresDialect extends SqlDialect {
         "a cast of text that can name a time zone");
     if (type.kind() == TypeKind.ARRAY && operand.getKind() != TypeKind.ARRAY) {
       requirements.requireArrayInput();
+    }
+    if (isCollatable(operand.type()) && Casts.containsDateTime(type)) {
+      requirements.recordDateInput();
     }
     for (Type castType : List.of(operand.type(), type)) {
       requirements.recordOperand(castType);

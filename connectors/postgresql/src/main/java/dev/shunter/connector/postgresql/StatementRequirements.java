@@ -37,6 +37,7 @@ final class StatementRequirements {
   private final Set<Pattern> versionErrors = new HashSet<>();
   private boolean isTimeZoneDependent;
   private boolean usesSessionZoneRules;
+  private boolean parsesDates;
 
   StatementRequirements(DatabaseProfile profile) {
     this.profile = profile;
@@ -103,6 +104,11 @@ final class StatementRequirements {
     }
   }
 
+  /** Records a cast of text to a date, which the backend reads with the month first. */
+  void recordDateInput() {
+    parsesDates = true;
+  }
+
   /** Records a cast of text to an array, or throws if the backend would read NULL as a word. */
   void requireArrayInput() {
     requireSetting("array_nulls");
@@ -122,8 +128,12 @@ final class StatementRequirements {
     }
   }
 
-  /** Throws {@link PushdownRejectedException} unless each parameter meets its condition. */
+  /** Throws {@link PushdownRejectedException} unless each parameter and DateStyle are supported. */
   void checkParameters(FragmentArguments arguments, String backendName) {
+    if (parsesDates && arguments.context().isDayFirst()) {
+      throw new PushdownRejectedException(
+          backendName, "a cast of text to a date under DateStyle DMY");
+    }
     for (ParameterCondition required : parameterConditions) {
       if (arguments.context().parameters().get(required.parameterIndex()) instanceof String text
           && !required.condition().test(text)) {

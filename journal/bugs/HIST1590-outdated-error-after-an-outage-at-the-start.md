@@ -13,4 +13,10 @@ Reproduced with a blocked link at the start: 47 errors in the 10.7 s after the h
 
 **Test.** `BackendReloadTest.delaysAQueryUntilTheDiscoveryAfterAnOutageAtTheStart`.
 
-**Partly open** since [HIST1600](HIST1600-refusal-waited-for-another-discovery.md). `BackendReloadTest.delaysAQueryWhoseTextContainsTheNameOfADeadBackend` is an expected failure.
+**Second fix.** The fix of [HIST1600](HIST1600-refusal-waited-for-another-discovery.md) ended the wait once a mentioned backend was unavailable, and then threw the outdated error.
+So a query of Neo4j and a paused PostgreSQL blamed Neo4j for 6 s or more after its return. Now the wait throws the other backend's outage.
+Only a qualified name or a known table counts as a mention, and the query reads its own tables instead of waiting for all.
+
+An unqualified name in a dead backend that was never listed is still refused only after that read.
+
+**Tests.** `BackendReloadTest.namesTheBackendThatIsUnreachableNow`, `delaysAQueryWhoseTextContainsTheNameOfADeadBackend` and `delaysAQueryWhoseSearchPathHasADeadBackend`.

@@ -6,9 +6,7 @@
 
 **Cause.** `TemplateEnvironment` contains the version of the whole catalog, and `Planner` keys its plans by the template's identity.
 
-**Fix.** A template records its look-ups in the catalog, as a view's cached columns do. After a change, `TemplateCache` reuses it if they all have the same results,
-and if its tables are the same instances. Cached plans hold the fragments of one connector, so an equal table of a replaced connector must not count.
+**Fix.** A template records its look-ups in the catalog, as a view's cached columns do, and serves every catalog in which they have equal results.
+Cached plans hold the fragments of one connector, so replacing a connector still discards all templates. See [definitions per table](../catalog-per-table.md#templates).
 
-**Open.** A discovery that changes any table of a backend creates all of that backend's tables anew, so their templates are still compiled again.
-
-**Tests.** `TemplateCacheTest.keepsATemplateAfterAnUnrelatedChangeOfTheCatalog`. `CatalogReuseTest` is an expected failure.
+**Tests.** `TemplateCacheTest.keepsATemplateAfterAnUnrelatedChangeOfTheCatalog` and `CatalogReuseTest`.

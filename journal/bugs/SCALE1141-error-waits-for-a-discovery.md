@@ -1,4 +1,4 @@
-# SCALE1141: an error of the analysis waits for a discovery of the whole backend (open)
+# SCALE1141: an error of the analysis waits for a discovery of the whole backend
 
 **Found by.** Independent testing, as a wait of 10 s for an error in `GROUP BY` beside 1,000 MongoDB collections.
 
@@ -7,6 +7,6 @@
 **Cause.** A new column, type or primary key can make such a query valid, so `SessionAnalysis` requests a discovery first ([SCALE3](SCALE3-slow-discovery.md), [SCALE4](SCALE4-slow-sampling.md)).
 A discovery reads every table of the backend. The statement waits for all of it, or for up to 10 s if the schema is inferred.
 
-**Not fixed.** Without the wait, a valid query would get the error once after such a change. The exact fix is a discovery of only the named tables, which no connector has.
+**Fix.** The statement [reads only the tables that it names](../catalog-per-table.md). In a lake it still waits for a discovery.
 
-**Test.** `StaleCatalogTest.reportsAGroupingErrorDuringADiscovery` is an expected failure.
+**Test.** `StaleCatalogTest.reportsAGroupingErrorDuringADiscovery`.

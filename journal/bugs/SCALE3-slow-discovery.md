@@ -11,4 +11,6 @@ For an unknown table, it asks the backend for the name after the 3 s, and gets 4
 
 **Cost.** An error that a schema change could explain, such as a misspelled column, is reported only after up to two discoveries. Reading only the named tables would shorten that, and was not built.
 
+**Later.** A statement now [reads only the tables that it names](../catalog-per-table.md), which removes that cost.
+
 **Tests.** `StaleCatalogTest.waitsForASlowDiscovery*`, `reportsAnAbsentTableDuringADiscoveryAndTimesOutForANewOne` and `reportsTheOutageInsteadOfAnUnknownTable`.

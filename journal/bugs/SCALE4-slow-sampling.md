@@ -10,4 +10,6 @@
 
 **Cost.** Such a query waits for up to two discoveries instead of failing, and so does one that ends in HV004 or 40001.
 
+**Later.** A statement now [reads only the tables that it names](../catalog-per-table.md), which removes that cost.
+
 **Test.** `MongoInferredScopeTest.waitsForASlowDiscoveryOfANewCollection`.

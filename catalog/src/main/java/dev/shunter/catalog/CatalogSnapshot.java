@@ -424,6 +424,11 @@ public final class CatalogSnapshot implements Catalog {
         loadDefinitions(streamPlaceholders(entries).toList()));
   }
 
+  /** Tests, without any read, whether a foreign key may start or end in {@code table}. */
+  public boolean mayHaveForeignKey(Relation table) {
+    return !table.isPlaceholder() || loader.getIndex().hasForeignKey(getEntry(table));
+  }
+
   /** Returns the table of each column whose type or element type is the enum with {@code oid}. */
   public List<Relation> getTablesWithEnum(long oid) {
     return Collections.unmodifiableList(getTypeSource().tablesByEnumOid.get(oid));
@@ -476,6 +481,12 @@ public final class CatalogSnapshot implements Catalog {
     return findUndiscoveredBackend(schema) != null;
   }
 
+  /** Returns the backend that makes {@code schema} {@linkplain #isUndiscovered undiscovered}. */
+  public @Nullable String findUndiscoveredOwner(String schema) {
+    Map.Entry<String, Supplier<String>> backend = findUndiscoveredBackend(schema);
+    return backend == null ? null : backend.getKey();
+  }
+
   public Map<String, Long> getSchemaOids() {
     return Collections.unmodifiableMap(schemaOids);
   }
@@ -526,11 +537,19 @@ public final class CatalogSnapshot implements Catalog {
   private Map.@Nullable Entry<String, Supplier<String>> findUndiscoveredBackend(String schema) {
     for (Map.Entry<String, Supplier<String>> backend : undiscoveredBackends.entrySet()) {
       if (schema.equals(backend.getKey())
-          || (schema.startsWith(backend.getKey() + "_") && !schemaOids.containsKey(schema))) {
+          || (schema.startsWith(backend.getKey() + "_")
+              && (!schemaOids.containsKey(schema) || hasLoadedTable(backend.getKey(), schema)))) {
         return backend;
       }
     }
     return null;
+  }
+
+  private boolean hasLoadedTable(String backend, String schema) {
+    return base == null
+        ? relationsBySchema.getOrDefault(schema, Map.of()).values().stream()
+            .anyMatch(one -> one.table() instanceof Table table && table.backend().equals(backend))
+        : base.hasLoadedTable(backend, schema);
   }
 
   private long addSchema(String schema) {

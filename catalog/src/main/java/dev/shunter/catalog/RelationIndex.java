@@ -92,6 +92,11 @@ public final class RelationIndex {
     return Collections.unmodifiableList(referencingEntries.get(target));
   }
 
+  boolean hasForeignKey(Entry entry) {
+    return referencingEntries.containsKey(entry.getName())
+        || entry.relation().constraints().stream().anyMatch(one -> one.referencedTable() != null);
+  }
+
   private void addEntry(String backend, ListedRelation relation) {
     ExposedName name = relation.name();
     if (entriesByName.containsKey(name)) {

@@ -7,6 +7,8 @@ import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.ExposedName;
+import dev.shunter.core.connector.RelationListing;
+import dev.shunter.core.connector.RelationListing.ListedRelation;
 import dev.shunter.sql.RelationName;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * the replicated catalog holds.
  */
 public final class SchemaOwners {
+  /** The owned part of a listing, and the unserved relations and warnings for the rest. */
+  public record RestrictedListing(RelationListing listing, Discovery conflicts) {}
+
   private final Map<String, BackendConfiguration> backends;
   private final Set<RelationName> viewNames;
   private final Set<String> viewSchemas;
@@ -44,15 +50,12 @@ public final class SchemaOwners {
    * Returns the configured schemas whose names a backend could derive later. A schema of views
    * counts only while its backend is known to lack it, since the tables may have come first.
    */
-  public List<String> listDerivableSchemas(Function<String, @Nullable Discovery> findDiscovery) {
+  public List<String> listDerivableSchemas(BiPredicate<String, String> lacksSchema) {
     return Stream.concat(backends.keySet().stream(), viewSchemas.stream())
         .filter(
             schema ->
                 findDerivingBackend(schema).orElse(null) instanceof String backend
-                    && (backends.containsKey(schema)
-                        || (findDiscovery.apply(backend) instanceof Discovery discovery
-                            && discovery.tables().stream()
-                                .noneMatch(table -> table.schema().equals(schema)))))
+                    && (backends.containsKey(schema) || lacksSchema.test(backend, schema)))
         .toList();
   }
 
@@ -61,31 +64,54 @@ public final class SchemaOwners {
    * becomes an unserved relation, or a warning if queries of its name belong to another owner.
    */
   public Discovery restrictDiscovery(String backend, Discovery discovery) {
-    Map<String, Optional<String>> ownersBySchema = new HashMap<>();
-    List<Table> tables = new ArrayList<>();
     List<UnservedRelation> unserved = new ArrayList<>();
     Set<String> warnings = new LinkedHashSet<>(discovery.warnings());
     discovery.unservedRelations().stream()
         .filter(relation -> !isForeign(backend, relation.schema()))
         .forEach(unserved::add);
-    for (Table table : discovery.tables()) {
-      String schema = table.schema();
+    List<Table> tables =
+        selectOwned(backend, discovery.tables(), ExposedName::getFrom, unserved, warnings);
+    return new Discovery(tables, unserved, discovery.objectNames(), List.copyOf(warnings));
+  }
+
+  /** As {@link #restrictDiscovery}. */
+  public RestrictedListing restrictListing(String backend, RelationListing listing) {
+    List<UnservedRelation> unserved = new ArrayList<>();
+    Set<String> warnings = new LinkedHashSet<>();
+    List<ListedRelation> relations =
+        selectOwned(backend, listing.relations(), ListedRelation::name, unserved, warnings);
+    return new RestrictedListing(
+        new RelationListing(relations, listing.objectNames()),
+        new Discovery(List.of(), unserved, Set.of(), List.copyOf(warnings)));
+  }
+
+  private <T> List<T> selectOwned(
+      String backend,
+      List<T> relations,
+      Function<T, ExposedName> getName,
+      List<UnservedRelation> unserved,
+      Set<String> warnings) {
+    Map<String, Optional<String>> ownersBySchema = new HashMap<>();
+    List<T> owned = new ArrayList<>();
+    for (T relation : relations) {
+      ExposedName name = getName.apply(relation);
+      String schema = name.schema();
       Optional<String> owner =
           ownersBySchema.computeIfAbsent(
               schema, _ -> Optional.ofNullable(describeOtherOwner(backend, schema)));
       if (owner.isPresent() && isForeign(backend, schema)) {
         warnings.add("no table is served in " + formatConflict(backend, schema, owner.get()));
       } else if (owner.isPresent()) {
-        unserved.add(createUnservedRelation(backend, ExposedName.getFrom(table), owner.get()));
-      } else if (viewNames.contains(new RelationName(schema, table.name()))) {
+        unserved.add(createUnservedRelation(backend, name, owner.get()));
+      } else if (viewNames.contains(new RelationName(schema, name.name()))) {
         unserved.add(
             new UnservedRelation(
-                schema, table.name(), "a configured view has the table's name; rename the view"));
+                schema, name.name(), "a configured view has the table's name; rename the view"));
       } else {
-        tables.add(table);
+        owned.add(relation);
       }
     }
-    return new Discovery(tables, unserved, discovery.objectNames(), List.copyOf(warnings));
+    return owned;
   }
 
   /** Describes a table in a schema that belongs to {@code owner}. */

@@ -1,5 +1,6 @@
 package dev.shunter.pgcatalog;
 
+import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.View;
 import dev.shunter.pgcatalog.SystemTable.RowSource;
@@ -87,7 +88,8 @@ final class RelationTables {
 
   /** psql looks for a table's foreign keys only if the table has triggers, which enforce them. */
   private static boolean hasTriggers(SessionContext session, Relation listed) {
-    Relation table = session.getCatalog().loadDefinition(listed);
+    CatalogSnapshot catalog = session.getCatalog();
+    Relation table = catalog.mayHaveForeignKey(listed) ? catalog.loadDefinition(listed) : null;
     if (table == null) {
       return false;
     }

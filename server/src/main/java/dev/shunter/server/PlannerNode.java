@@ -232,6 +232,7 @@ public final class PlannerNode implements AutoCloseable {
     ClusterState clusterState =
         new ClusterState(
             () -> cluster.findConnectionRefusal().isEmpty(),
+            cluster::isLeader,
             backend -> cluster.getCurrentModel().model().schemaFacts().getFacts(backend));
     BackendRegistry backends =
         own(new BackendRegistry(new SystemConnector(), functions, clusterState, catalogStore));

@@ -11,9 +11,12 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.RelationListing;
+import dev.shunter.core.connector.RelationListing.ListedRelation;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -66,6 +69,18 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
   public final AtomicInteger nameSearchCount = new AtomicInteger();
   public final AtomicInteger definitionCheckCount = new AtomicInteger();
   public final AtomicInteger discoveryCount = new AtomicInteger();
+
+  public final AtomicInteger listingCount = new AtomicInteger();
+  public final AtomicInteger readByNameCount = new AtomicInteger();
+
+  /** The existing tables that reads by name have returned. */
+  public final Multiset<String> readTableNames = ConcurrentHashMultiset.create();
+
+  /** Whether the connector lists its tables and reads them by name, without a discovery. */
+  public volatile boolean readsByName;
+
+  /** The names of further backends that are down. */
+  public volatile Set<String> downNames = Set.of();
 
   /** The number of further statements that end with a preemption. */
   public final AtomicInteger preemptionCount = new AtomicInteger();
@@ -145,6 +160,35 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
           : new Discovery(discovery.tables(), unservedRelations);
     }
 
+    @Override
+    public @Nullable Discovery readRelations(RelationFilter filter, Set<ExposedName> names) {
+      if (!readsByName) {
+        return null;
+      }
+      readByNameCount.incrementAndGet();
+      checkHealth();
+      List<Table> tables =
+          createDiscovery().tables().stream()
+              .filter(table -> names.contains(ExposedName.getFrom(table)))
+              .toList();
+      tables.forEach(table -> readTableNames.add(table.name()));
+      return new Discovery(tables, unservedRelations);
+    }
+
+    @Override
+    public @Nullable RelationListing listRelations(RelationFilter filter) {
+      if (!readsByName) {
+        return null;
+      }
+      listingCount.incrementAndGet();
+      checkHealth();
+      return new RelationListing(
+          createDiscovery().tables().stream()
+              .map(table -> new ListedRelation(ExposedName.getFrom(table), 0, true))
+              .toList(),
+          Set.of());
+    }
+
     private Discovery createDiscovery() {
       List<TableColumn> columns =
           List.of(
@@ -207,7 +251,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
       if ("wrong".equals(keys.password())) {
         throw new BackendUnavailableException(name, "authentication failed", null);
       }
-      if (isDown) {
+      if (isDown || downNames.contains(name)) {
         throw new BackendUnavailableException(name, "stopped by the test", null);
       }
     }
@@ -228,7 +272,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
         throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied");
       }
       PlanNode.Scan scan = ((Scan) fragment).scan();
-      if (!discoverTables().contains(scan.table())) {
+      if (!(readsByName ? createDiscovery().tables() : discoverTables()).contains(scan.table())) {
         throw new SnapshotChangedException(name);
       }
       BatchWriter writer =

@@ -11,9 +11,9 @@ public interface BackendDirectory {
 
   Backend getBackend(String name);
 
-  /** Returns the discovered tables of all backends but {@link #SYSTEM_BACKEND}. */
+  /** Returns the loaded tables of all backends but {@link #SYSTEM_BACKEND}. */
   List<Table> listTables();
 
-  /** Asks, without waiting, for a backend's tables to be discovered again. */
-  void requestDiscovery(String backend);
+  /** Asks, without waiting, for those of {@code tables} in {@code backend} to be read again. */
+  void requestRefresh(String backend, List<Table> tables);
 }

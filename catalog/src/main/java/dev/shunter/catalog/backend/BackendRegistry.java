@@ -3,10 +3,7 @@ package dev.shunter.catalog.backend;
 import static dev.shunter.catalog.backend.StatementWaits.waitForRuns;
 import static dev.shunter.catalog.backend.StatementWaits.waitInStatement;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Multimap;
-import com.google.common.collect.Multimaps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.DeclaredSchemas;
@@ -19,6 +16,7 @@ import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.FragmentDistributor;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
@@ -29,11 +27,8 @@ import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.executor.Backend;
 import dev.shunter.segments.table.TableCopy;
 import dev.shunter.sql.QueryTemplate;
-import dev.shunter.sql.RelationName;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +39,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,9 +47,6 @@ import org.slf4j.LoggerFactory;
 public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackendRegistry.class);
   private static final Duration FIRST_DISCOVERY_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration SAMPLING_REFRESH_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration COLUMN_SEARCH_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SCHEMA_COMMIT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RESUMPTION_DURATION = Duration.ofSeconds(1);
   private static final int SYSTEM_CONNECTION_LIMIT = 4096;
@@ -74,11 +65,12 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private final List<ManagedBackend> candidates = new CopyOnWriteArrayList<>();
 
   private volatile Map<String, ManagedBackend> backends = Map.of();
+  private final TableRefresher refresher = new TableRefresher(() -> backends);
+  private SnapshotBuilder snapshots;
   private volatile CatalogSnapshot catalog;
   private @Nullable FragmentDistributor distributor;
   private @Nullable PeerHostCheck hostCheck;
   private List<View> views = List.of();
-  private volatile long connectorGeneration;
 
   /** Whether a configuration is in service, so that the next one can be rejected. */
   private volatile boolean isConfigured;
@@ -98,7 +90,8 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     systemBackend = new Backend(SYSTEM_BACKEND, systemConnector);
     systemBackend.setConnectionLimit(SYSTEM_CONNECTION_LIMIT);
     systemTables = new Discovery(systemConnector.discoverTables());
-    catalog = new CatalogSnapshot(0, List.of(), List.of(systemTables), views, Map.of());
+    snapshots = new SnapshotBuilder(systemTables, backends, views, schemaOwners, 0);
+    catalog = snapshots.updateSnapshot();
     scheduler.start(
         HealthMonitor.UPDATE_INTERVAL,
         () -> {
@@ -136,15 +129,19 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     configurations.forEach((name, keys) -> next.put(name, obtainBackend(name, keys)));
     SchemaOwners newOwners = new SchemaOwners(configurations, newViews);
     waitForRuns(
-        next.values().stream().map(managed -> managed.discovery.getFirstRun()),
+        next.values().stream().map(managed -> managed.discovery.poller.getFirstPoll()),
         FIRST_DISCOVERY_TIMEOUT);
+    long connectorGeneration =
+        catalog.getConnectorGeneration() + (next.values().containsAll(previous.values()) ? 0 : 1);
+    SnapshotBuilder newSnapshots =
+        new SnapshotBuilder(systemTables, next, newViews, newOwners, connectorGeneration);
     try {
-      rejectRegressions(next, newViews, newOwners);
+      rejectRegressions(next, newViews, newSnapshots);
       commitDeclaredSchemas();
     } catch (RuntimeException exception) {
       closeCandidates(
           candidate ->
-              candidate.discovery.getFirstRun().isDone() || !next.containsValue(candidate));
+              candidate.discovery.poller.getFirstPoll().isDone() || !next.containsValue(candidate));
       throw exception;
     }
     next.values().forEach(ManagedBackend::commitStagedWrites);
@@ -155,14 +152,12 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
       boolean isChanged = !next.equals(previous) || !newViews.equals(views);
       configurations.forEach(
           (name, keys) -> Objects.requireNonNull(next.get(name)).adoptConfiguration(keys));
-      if (!next.values().containsAll(previous.values())) {
-        connectorGeneration++;
-      }
       backends = next;
       views = newViews;
       schemaOwners = newOwners;
       if (isChanged) {
-        catalog = createCatalog(next, newViews, newOwners);
+        snapshots = newSnapshots;
+        catalog = snapshots.updateSnapshot();
       }
     }
     previous.values().stream()
@@ -195,23 +190,15 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     createdViews = source;
   }
 
-  /**
-   * Waits for the first run of each reachable one of {@code names}. Then waits for a later run of
-   * those whose tables are still unknown, but only while all of {@code names} are available.
-   */
-  public void waitForFirstDiscoveries(List<String> names) {
-    List<TableDiscovery> discoveries = names.stream().flatMap(this::findDiscovery).toList();
-    discoveries.forEach(
-        one -> waitInStatement(one.getFirstRunUntilOutage().exceptionally(_ -> null)));
-    CompletableFuture<?> results =
-        CompletableFuture.allOf(
-            discoveries.stream()
-                .map(TableDiscovery::requestFirstResult)
-                .toArray(CompletableFuture<?>[]::new));
-    names.stream()
-        .flatMap(name -> Stream.ofNullable(backends.get(name)))
-        .forEach(managed -> managed.backend.failOnOutage(results));
-    waitInStatement(results.exceptionally(_ -> null));
+  public TableRefresher getRefresher() {
+    return refresher;
+  }
+
+  /** Records that a query reads {@code table}, so that its definition is kept up to date. */
+  public void recordUse(Table table) {
+    if (backends.get(table.backend()) instanceof ManagedBackend managed) {
+      managed.discovery.poller.recordUse(ExposedName.getFrom(table));
+    }
   }
 
   public CatalogSnapshot getCatalog() {
@@ -262,144 +249,6 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
         : null;
   }
 
-  /**
-   * Reads the tables of the reachable ones among {@code names} again, and waits until that ends,
-   * the backend becomes unavailable, or this thread's statement ends.
-   */
-  public void refreshTables(List<String> names) {
-    startRefreshes(names).forEach(Refresh::waitForCompletion);
-  }
-
-  /**
-   * As {@link #refreshTables}, for a caller that has seen no change. Sampling all inferred tables
-   * can take minutes, so it is awaited in full only if a search or a query has found other columns.
-   */
-  public void refreshTablesSpeculatively(List<String> names) {
-    List<Refresh> refreshes = startRefreshes(names);
-    waitBriefly(refreshes);
-    refreshes.stream().filter(Refresh::mayChangeColumns).forEach(Refresh::waitForCompletion);
-  }
-
-  /**
-   * As {@link #refreshTables}, but awaits a slow discovery only if it may find one of {@code
-   * missingNames}.
-   *
-   * @throws BackendUnavailableException if a backend may have one, and its tables cannot be read
-   */
-  public void refreshMissingTables(List<String> names, List<RelationName> missingNames) {
-    List<Refresh> refreshes = startRefreshes(names);
-    waitBriefly(refreshes);
-    for (Refresh refresh : refreshes) {
-      for (RelationName name : missingNames) {
-        if (!refresh.hasSucceeded()
-            && mayOwnSchema(refresh.managed().backend.getName(), name.schema())
-            && refresh.mayFindRelation(name)) {
-          refresh.requireSuccess();
-        }
-      }
-    }
-  }
-
-  private List<Refresh> startRefreshes(List<String> names) {
-    return names.stream()
-        .flatMap(name -> Stream.ofNullable(backends.get(name)))
-        .map(Refresh::startRefresh)
-        .toList();
-  }
-
-  private static void waitBriefly(List<Refresh> refreshes) {
-    waitForRuns(
-        refreshes.stream().map(Refresh::ignoreOutage),
-        refreshes.stream().anyMatch(refresh -> refresh.managed().discovery.infersSchema())
-            ? SAMPLING_REFRESH_TIMEOUT
-            : REFRESH_TIMEOUT);
-  }
-
-  /**
-   * As {@link #refreshTables}, but requires the tables of each backend with a declared schema.
-   *
-   * @throws BackendUnavailableException if the tables of such a backend cannot be read
-   */
-  public void requireCurrentTables(List<String> names) {
-    for (String name : names) {
-      ManagedBackend managed = backends.get(name);
-      if (managed == null || managed.discovery.infersSchema()) {
-        refreshTablesSpeculatively(List.of(name));
-      } else {
-        requireDiscovery(managed);
-      }
-    }
-  }
-
-  /** As {@link #refreshTables}, for the backends in which one of {@code tables} has changed. */
-  public void refreshChangedTables(List<Table> tables) {
-    var tablesByBackend = Multimaps.index(tables, Table::backend);
-    tablesByBackend.keySet().stream()
-        .flatMap(
-            name ->
-                findDiscovery(name)
-                    .map(discovery -> discovery.startDefinitionCheck(tablesByBackend.get(name))))
-        .toList()
-        .forEach(StatementWaits::waitInStatement);
-  }
-
-  /**
-   * Discovers the tables of the backend {@code name}; one that is not configured has none.
-   *
-   * @throws BackendUnavailableException if they cannot be read
-   */
-  List<Table> readCurrentTables(String name) {
-    if (!(backends.get(name) instanceof ManagedBackend managed)) {
-      return List.of();
-    }
-    requireDiscovery(managed);
-    return managed.getRelations().tables();
-  }
-
-  private static void requireDiscovery(ManagedBackend managed) {
-    Refresh.startRefresh(managed).requireSuccess();
-  }
-
-  /**
-   * Discovers those of {@code names}, which the catalog lacks, that a backend has gained.
-   *
-   * @throws BackendUnavailableException if a backend that may have one does not respond
-   */
-  public void discoverRelations(List<RelationName> names) {
-    Multimap<ManagedBackend, CompletableFuture<Boolean>> searches = ArrayListMultimap.create();
-    for (RelationName name : names) {
-      backends.forEach(
-          (backend, managed) -> {
-            if (mayOwnSchema(backend, name.schema())) {
-              searches.put(managed, managed.discovery.startRelationSearch(name));
-            }
-          });
-    }
-    if (searches.isEmpty()) {
-      return;
-    }
-    waitInStatement(
-        CompletableFuture.allOf(searches.values().toArray(CompletableFuture<?>[]::new)));
-    Multimaps.filterValues(searches, CompletableFuture::join)
-        .keySet()
-        .forEach(BackendRegistry::requireDiscovery);
-  }
-
-  /** A backend with several schemas exposes them as {@code BACKEND_SCHEMA}. */
-  private boolean mayOwnSchema(String backend, String schema) {
-    return schema.equals(backend)
-        || (schema.startsWith(backend + "_") && !backends.containsKey(schema));
-  }
-
-  /** Searches those of {@code tables} whose columns are inferred; a refresh shows the result. */
-  public void searchColumn(List<Table> tables, String columnName) {
-    long deadlineNanos = System.nanoTime() + COLUMN_SEARCH_TIMEOUT.toNanos();
-    for (Table table : tables) {
-      findDiscovery(table.backend())
-          .forEach(one -> waitInStatement(one.startColumnSearch(table, columnName, deadlineNanos)));
-    }
-  }
-
   /** Waits briefly for the first discoveries that began only once the cluster was ready. */
   public void loadInferredSchemas() {
     if (cluster.readiness().getAsBoolean()) {
@@ -407,7 +256,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
           backends.values().stream()
               .map(managed -> managed.discovery)
               .filter(TableDiscovery::infersSchema)
-              .map(TableDiscovery::getFirstRun),
+              .map(discovery -> discovery.poller.getFirstPoll()),
           FIRST_DISCOVERY_TIMEOUT);
     }
   }
@@ -432,10 +281,13 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   }
 
   @Override
-  public void requestDiscovery(String backend) {
-    ManagedBackend managed = backends.get(backend);
-    if (managed != null) {
-      managed.discovery.requestRun();
+  public void requestRefresh(String backend, List<Table> tables) {
+    if (backends.get(backend) instanceof ManagedBackend managed) {
+      managed.discovery.poller.recordSuspects(
+          tables.stream()
+              .filter(table -> table.backend().equals(backend))
+              .map(ExposedName::getFrom)
+              .toList());
     }
   }
 
@@ -452,18 +304,10 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
       new DeclaredSchemas(catalogStore)
           .commitSchemas(
               schemaOwners.listDerivableSchemas(
-                  name ->
+                  (name, schema) ->
                       backends.get(name) instanceof ManagedBackend managed
-                          ? managed.discovery.getResult()
-                          : null));
+                          && managed.discovery.getState().lacksSchema(schema)));
     }
-  }
-
-  /** Returns nothing for a backend that is unknown or unreachable. */
-  private Stream<TableDiscovery> findDiscovery(String name) {
-    return Stream.ofNullable(backends.get(name))
-        .filter(managed -> managed.backend.isAvailable())
-        .map(managed -> managed.discovery);
   }
 
   private ManagedBackend obtainBackend(String name, BackendConfiguration configuration) {
@@ -494,7 +338,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   }
 
   private void rejectRegressions(
-      Map<String, ManagedBackend> next, List<View> newViews, SchemaOwners newOwners) {
+      Map<String, ManagedBackend> next, List<View> newViews, SnapshotBuilder newSnapshots) {
     next.forEach(
         (name, replacement) -> {
           ManagedBackend current = backends.get(name);
@@ -511,7 +355,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
             functions,
             declared.restrictCatalog(catalog, created, Set.of()).withCreatedViews(created),
             declared
-                .restrictCatalog(createCatalog(next, newViews, newOwners), created, Set.of())
+                .restrictCatalog(newSnapshots.updateSnapshot(), created, Set.of())
                 .withCreatedViews(created),
             name ->
                 backends.get(name) instanceof ManagedBackend current
@@ -520,30 +364,10 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
         .rejectRegressions(created, newViews);
   }
 
-  /** A candidate's discovery changes nothing, and a new catalog would discard all cached plans. */
+  /** A candidate's discovery changes nothing. */
   private synchronized void publishTables(ManagedBackend source) {
     if (backends.containsValue(source)) {
-      catalog = createCatalog(backends, views, schemaOwners);
+      catalog = snapshots.updateSnapshot();
     }
-  }
-
-  private CatalogSnapshot createCatalog(
-      Map<String, ManagedBackend> sources, List<View> newViews, SchemaOwners owners) {
-    Map<String, Supplier<String>> undiscovered = new HashMap<>();
-    List<Discovery> discoveries = new ArrayList<>(List.of(systemTables));
-    sources.forEach(
-        (name, managed) -> {
-          if (managed.discovery.getResult() instanceof Discovery discovery) {
-            Discovery restricted = owners.restrictDiscovery(name, discovery);
-            restricted.warnings().stream()
-                .filter(warning -> !discovery.warnings().contains(warning))
-                .forEach(warning -> LOGGER.warn("Backend {}: {}", name, warning));
-            discoveries.add(restricted);
-          } else {
-            undiscovered.put(name, managed::describeUnavailability);
-          }
-        });
-    return new CatalogSnapshot(
-        connectorGeneration, List.copyOf(sources.keySet()), discoveries, newViews, undiscovered);
   }
 }

@@ -2,6 +2,7 @@ package dev.shunter.catalog.backend;
 
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -19,8 +20,8 @@ public record InferredNameCommands(BackendRegistry backends, CatalogStore store)
   /** Gives the column {@code name} of the table {@code schema.tableName} a dormant or new name. */
   public void renameColumn(String schema, String tableName, String name, String newName) {
     store.requireWritable(CatalogTableStore.SECTION);
-    // The schema of an inferred table is its backend's name. The table may have been replaced.
-    backends.refreshTables(List.of(schema));
+    // The table may have been replaced.
+    backends.getRefresher().refreshRelations(List.of(new ExposedName(schema, tableName)));
     if (!(backends.getCatalog().findTable(schema, tableName) instanceof Table table
         && InferredSchema.findColumns(table) instanceof InferredColumns columns)) {
       throw new SqlException(
@@ -31,7 +32,7 @@ public record InferredNameCommands(BackendRegistry backends, CatalogStore store)
     new CatalogTableStore(store, table.backend())
         .updateTables(
             Map.of(key.table(), entry -> entry.renameColumn(key.identity(), name, newName)));
-    backends.refreshTables(List.of(table.backend()));
+    backends.getRefresher().refreshTables(List.of(table));
   }
 
   /**
@@ -48,7 +49,8 @@ public record InferredNameCommands(BackendRegistry backends, CatalogStore store)
     }
     boolean isConfigured = backends.getCatalog().getBackendNames().contains(backendName);
     Map<String, String> identities = new HashMap<>();
-    for (Table table : backends.readCurrentTables(backendName)) {
+    List<Table> currentTables = backends.getRefresher().readAllTables(backendName);
+    for (Table table : currentTables) {
       if (InferredSchema.findColumns(table) instanceof InferredColumns columns) {
         identities.put(columns.key().table(), columns.key().identity());
       }
@@ -69,6 +71,6 @@ public record InferredNameCommands(BackendRegistry backends, CatalogStore store)
                   : InferredTable.EMPTY);
     }
     tables.updateTables(updates);
-    backends.refreshTables(List.of(backendName));
+    backends.getRefresher().refreshTables(currentTables);
   }
 }

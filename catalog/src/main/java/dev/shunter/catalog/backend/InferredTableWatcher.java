@@ -1,6 +1,7 @@
 package dev.shunter.catalog.backend;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.inference.InferredCatalog;
 import dev.shunter.core.inference.InferredColumns;
@@ -50,9 +51,13 @@ final class InferredTableWatcher {
   }
 
   /**
-   * Tests whether another planner has committed a table, or changed one of {@code servedTables}.
+   * Adds those of {@code servedTables} that another planner has changed to {@code outdatedNames}.
+   * Returns whether all tables must be discovered again.
+   *
+   * @param servesAll whether a table that another planner has committed must be served too
    */
-  boolean needsDiscovery(List<Table> servedTables) {
+  boolean compareTables(
+      List<Table> servedTables, boolean servesAll, Set<ExposedName> outdatedNames) {
     if (wasWritable != store.isWritable() || !knownFacts.equals(store.getReleasedFacts())) {
       return true;
     }
@@ -66,11 +71,11 @@ final class InferredTableWatcher {
     for (Table table : servedTables) {
       if (InferredSchema.findColumns(table) instanceof InferredColumns served) {
         if (!served.equals(catalog.getColumns(served.key()))) {
-          return true;
+          outdatedNames.add(ExposedName.getFrom(table));
         }
         newNames.remove(served.key().table());
       }
     }
-    return !newNames.isEmpty();
+    return servesAll && !newNames.isEmpty();
   }
 }

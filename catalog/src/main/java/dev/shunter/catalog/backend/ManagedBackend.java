@@ -4,18 +4,23 @@ import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.configuration.BackendConfiguration;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.PeriodicTask;
+import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.FactRecordingConnector;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
+import dev.shunter.core.connector.RelationListing;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.Backend;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,9 +85,13 @@ final class ManagedBackend implements AutoCloseable {
             backend,
             configuration.commonKeys().createFilter(),
             this::getRefreshInterval,
+            new SharedRevision(
+                catalogStore,
+                name,
+                () -> stores.isCommitted() && cluster.leadership().getAsBoolean()),
             watcher,
             () -> onTablesChanged.accept(this));
-    health = new HealthMonitor(backend, discovery::requestRun);
+    health = new HealthMonitor(backend, discovery.poller::requestPoll);
   }
 
   /** Returns the reason of a connector's failure, without a prefix that names the backend. */
@@ -106,6 +115,19 @@ final class ManagedBackend implements AutoCloseable {
     if (!getStatus().isAvailable()) {
       return describeUnavailability();
     }
+    if (discovery.getState().listing() instanceof RelationListing listing) {
+      Set<ExposedName> names =
+          listing.relations().stream()
+              .filter(relation -> !relation.isHidden())
+              .limit(TestQuery.MAXIMUM_TABLE_COUNT)
+              .map(RelationListing.ListedRelation::name)
+              .collect(Collectors.toSet());
+      try {
+        TableRefresher.requireRead(this, discovery.startLoad(names));
+      } catch (BackendUnavailableException failure) {
+        return failure.getReason();
+      }
+    }
     List<Table> tables = getRelations().tables();
     return tables.isEmpty()
         ? "it serves no table"
@@ -123,7 +145,7 @@ final class ManagedBackend implements AutoCloseable {
     } catch (SqlException failure) {
       LOGGER.warn(
           "Cannot commit the discovery of backend {}: {}", backend.getName(), failure.getMessage());
-      discovery.requestRun();
+      discovery.poller.requestPoll();
     }
   }
 
@@ -142,15 +164,16 @@ final class ManagedBackend implements AutoCloseable {
     if (configuration.commonKeys().concurrency() instanceof Integer declared) {
       return declared;
     }
-    OptionalInt coreCount = discovery.getCoreCount();
+    OptionalInt coreCount = discovery.poller.getCoreCount();
     // A statement also spends time in the network, on disk and in this planner.
     return coreCount.isPresent()
         ? Math.ceilDiv(4 * coreCount.getAsInt(), 3)
         : Math.ceilDiv(getMaxConnections(), 2);
   }
 
+  /** Returns the relations whose definitions have been read. */
   Discovery getRelations() {
-    return Objects.requireNonNullElse(discovery.getResult(), new Discovery(List.of()));
+    return discovery.getState().definitions();
   }
 
   BackendStatus getStatus() {
@@ -158,9 +181,9 @@ final class ManagedBackend implements AutoCloseable {
     return new BackendStatus(
         backend.getName(),
         configuration.commonKeys().type(),
-        outageReason == null && discovery.getResult() != null,
-        outageReason != null ? outageReason : discovery.getFailureReason(),
-        getRelations().tables().size(),
+        outageReason == null && discovery.getState().isComplete(),
+        outageReason != null ? outageReason : discovery.poller.getFailureReason(),
+        discovery.getState().countTables(),
         backend.getConnectionLimit(),
         backend.getActiveCount(),
         backend.getQueuedCount(),

@@ -34,6 +34,10 @@ final class StagedStores {
     }
   }
 
+  boolean isCommitted() {
+    return isCommitted;
+  }
+
   /** Returns false, and runs neither argument, if the caller must write to its store. */
   private synchronized boolean tryStageWrite(Runnable localWrite, Runnable storeWrite) {
     if (!isCommitted) {

@@ -13,10 +13,18 @@ final class StatementWaits {
 
   private StatementWaits() {}
 
+  static void waitForAll(Stream<? extends CompletableFuture<?>> tasks) {
+    waitInStatement(combineTasks(tasks));
+  }
+
+  /** As {@link #waitForAll}, but returns normally after {@code timeout}. */
   static void waitForRuns(Stream<CompletableFuture<?>> runs, Duration timeout) {
     waitInStatement(
-        CompletableFuture.allOf(runs.toArray(CompletableFuture<?>[]::new))
-            .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
+        combineTasks(runs).completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  private static CompletableFuture<?> combineTasks(Stream<? extends CompletableFuture<?>> tasks) {
+    return CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
   }
 
   /** Throws if this thread's statement, if it has one, is cancelled or times out meanwhile. */

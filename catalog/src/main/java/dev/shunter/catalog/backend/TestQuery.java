@@ -28,7 +28,7 @@ public final class TestQuery {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /** Several tables are tried, so that one defective table does not fail its backend. */
-  private static final int MAXIMUM_TABLE_COUNT = 3;
+  static final int MAXIMUM_TABLE_COUNT = 3;
 
   private TestQuery() {}
 

@@ -184,8 +184,9 @@ public final class InferredColumnCheck {
   }
 
   private void refreshIfOutdated(BackendRegistry backends, InferredSchema schema) {
-    if (!listOutdatedTables(schema).isEmpty()) {
-      backends.refreshTables(List.of(getBackendName()));
+    List<Table> outdatedTables = listOutdatedTables(schema);
+    if (!outdatedTables.isEmpty()) {
+      backends.getRefresher().refreshTables(outdatedTables);
       if (listOutdatedTables(schema).stream().anyMatch(backends.listTables()::contains)) {
         throw new SnapshotChangedException(getBackendName());
       }

@@ -36,14 +36,15 @@ public interface Connector extends AutoCloseable {
   /**
    * As {@link #discoverRelations}, but needs to return only the existing ones among {@code names},
    * at a cost that does not grow with the others. Several reads and a discovery can run at once.
+   * Returns null if only a discovery can tell, which the server then runs instead.
    */
-  default Discovery readRelations(RelationFilter filter, Set<ExposedName> names) {
-    return discoverRelations(filter);
+  default @Nullable Discovery readRelations(RelationFilter filter, Set<ExposedName> names) {
+    return null;
   }
 
   /**
    * Lists the relations that {@code filter} includes, so that a large catalog can be read table by
-   * table. Returns null if the names cost as much as the definitions.
+   * table with {@link #readRelations}. Returns null if the names cost as much as the definitions.
    */
   default @Nullable RelationListing listRelations(RelationFilter filter) {
     return null;

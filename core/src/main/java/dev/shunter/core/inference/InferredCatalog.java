@@ -10,6 +10,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +36,17 @@ public final class InferredCatalog {
   }
 
   /**
-   * Returns the entries whose tables the latest discovery has not found. Views and grants can use
+   * Returns the entries whose tables the latest listing has not found. Views and grants can use
    * their names, so only an administrator removes them.
    */
   public Set<String> listDroppedTables() {
     return droppedTables;
+  }
+
+  /** Sets {@link #listDroppedTables}, and discards the proposals of {@code tableNames}. */
+  public synchronized void recordDroppedTables(Set<String> tableNames) {
+    droppedTables = tableNames;
+    proposals.keySet().removeIf(key -> tableNames.contains(key.table()));
   }
 
   /** Derives the entry of {@code table} from an earlier release's facts, unless it has one. */
@@ -79,23 +86,23 @@ public final class InferredCatalog {
   }
 
   /**
-   * Commits the proposals of {@code keys} in batches, and discards all others. A table that cannot
-   * be committed keeps its proposals, and gets a {@linkplain #findRefusalReason reason}.
-   *
-   * @param droppedTables the entries without a table, for {@link #listDroppedTables}
+   * Commits the proposals of {@code keys} in batches, and discards those of the same tables' other
+   * identities. A table that cannot be committed keeps its proposals, and gets a {@linkplain
+   * #findRefusalReason reason}.
    */
-  public void commitProposals(
-      Collection<SchemaKey> keys, PathSyntax syntax, Set<String> droppedTables) {
+  public void commitProposals(Collection<SchemaKey> keys, PathSyntax syntax) {
+    Set<String> tableNames = keys.stream().map(SchemaKey::table).collect(Collectors.toSet());
     Map<SchemaKey, Proposal> submitted = new LinkedHashMap<>();
     synchronized (this) {
       keys.forEach(
           key -> submitted.put(key, proposals.getOrDefault(key, Proposal.EMPTY).copyTypes()));
-      proposals.keySet().retainAll(submitted.keySet());
+      proposals
+          .keySet()
+          .removeIf(key -> tableNames.contains(key.table()) && !submitted.containsKey(key));
     }
     Map<String, UnaryOperator<InferredTable>> updates = new LinkedHashMap<>();
     submitted.forEach(
         (key, proposal) -> updates.put(key.table(), createUpdate(key, proposal, syntax, Set.of())));
-    this.droppedTables = droppedTables;
     tables.commitUpdates(updates);
     submitted.forEach(this::removeCommittedTypes);
   }

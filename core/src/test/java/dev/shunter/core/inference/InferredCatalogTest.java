@@ -125,8 +125,8 @@ final class InferredCatalogTest {
       IntStream.range(0, 10).forEach(index -> first.proposeType(key, "field" + index, "text"));
     }
 
-    first.commitProposals(keys, SYNTAX, Set.of());
-    second.commitProposals(keys, SYNTAX, Set.of());
+    first.commitProposals(keys, SYNTAX);
+    second.commitProposals(keys, SYNTAX);
 
     assertThat(store.getTables()).hasSameSizeAs(keys);
     assertThat(store.commitCount).isEqualTo(3);
@@ -140,7 +140,8 @@ final class InferredCatalogTest {
     SchemaKey key = new SchemaKey("second", "");
     first.proposeType(key, "n", "text");
 
-    first.commitProposals(List.of(key), SYNTAX, Set.of("events"));
+    first.recordDroppedTables(Set.of("events"));
+    first.commitProposals(List.of(key), SYNTAX);
 
     assertThat(store.getTables()).containsOnlyKeys("events");
     assertThat(first.findUnservedReason(key)).contains("the store is full", "remove_dormant_names");
@@ -176,7 +177,7 @@ final class InferredCatalogTest {
 
   private static void commitPaths(InferredCatalog catalog, SchemaKey key, String... paths) {
     List.of(paths).forEach(path -> catalog.proposeType(key, path, "text"));
-    catalog.commitProposals(List.of(key), SYNTAX, Set.of());
+    catalog.commitProposals(List.of(key), SYNTAX);
   }
 
   private List<String> formatColumns(SchemaKey key) {

@@ -368,7 +368,7 @@ public final class Attempt {
       retainedSnapshots.put(change.getBackend(), snapshot);
       return;
     }
-    runner.getBackends().requestDiscovery(change.getBackend());
+    runner.getBackends().requestRefresh(change.getBackend(), subject.query().tables());
     if (isPlanFixed() || restrictions.unstableBackends().contains(change.getBackend())) {
       long delayNanos =
           ThreadLocalRandom.current().nextLong(snapshotRetryCount * SNAPSHOT_BACKOFF_NANOS);

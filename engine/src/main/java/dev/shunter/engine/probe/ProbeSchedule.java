@@ -1,6 +1,8 @@
 package dev.shunter.engine.probe;
 
+import dev.shunter.core.catalog.ProbeLimited;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.SiteCosts;
@@ -41,6 +43,9 @@ final class ProbeSchedule {
   /** In a larger catalog, a table is probed only once a query has read it. */
   private static final int MAXIMUM_UNUSED_TABLE_COUNT = 200;
 
+  /** In a larger catalog, the schedule's work does not grow with the tables that nobody reads. */
+  private static final int MAXIMUM_INSPECTED_TABLE_COUNT = 2000;
+
   private static final long SHORTEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(5).toMillis();
   private static final long LONGEST_COST_INTERVAL_MILLIS = Duration.ofMinutes(15).toMillis();
 
@@ -55,6 +60,8 @@ final class ProbeSchedule {
   /** The first use of each table since its last probe. */
   private final Map<Table, Long> useTimes = new HashMap<>();
 
+  private final Set<ExposedName> usedNames = ConcurrentHashMap.newKeySet();
+
   private final Map<String, CostProbeRun> costProbes = new ConcurrentHashMap<>();
 
   ProbeSchedule(long followerDelayMillis) {
@@ -68,8 +75,18 @@ final class ProbeSchedule {
   void markUsed(Table table) {
     // A write to the set would make all queries of a table contend for one lock.
     if (!newlyUsedTables.contains(table)) {
+      usedNames.add(ExposedName.getFrom(table));
       newlyUsedTables.add(table);
     }
+  }
+
+  /** Returns those of {@code tables} that can be due. */
+  List<Table> selectCandidates(List<Table> tables) {
+    boolean inspectsAll = tables.size() <= MAXIMUM_INSPECTED_TABLE_COUNT;
+    return tables.stream()
+        .filter(table -> inspectsAll || usedNames.contains(ExposedName.getFrom(table)))
+        .filter(table -> !(table.handle() instanceof ProbeLimited handle) || handle.allowsProbes())
+        .toList();
   }
 
   synchronized List<Table> listDueTables(

@@ -91,12 +91,16 @@ public final class ProbeScheduler implements AutoCloseable {
       return;
     }
     Model model = cluster.getCurrentModel().model();
-    List<Table> tables = runner.getBackends().listTables();
+    List<Table> tables = schedule.selectCandidates(runner.getBackends().listTables());
     List<Table> dueTables =
         new ArrayList<>(schedule.listDueTables(tables, model, cluster.isLeader(), getModelTime()));
     tables.stream().filter(runner.getTableSamples()::isRequested).forEach(dueTables::add);
     // Tables whose probes keep failing must not starve the others.
     Collections.shuffle(dueTables);
+    // Nor must the repeated probes of thousands of tables in use delay the first one of another.
+    if (ThreadLocalRandom.current().nextBoolean()) {
+      dueTables.sort(Comparator.comparing(table -> findStatistics(model, table) != null));
+    }
     for (Table table : dueTables) {
       startProbe(
           table,

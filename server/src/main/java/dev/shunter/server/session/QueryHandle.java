@@ -105,6 +105,7 @@ final class QueryHandle {
             session
                 .getServices()
                 .backends()
+                .getRefresher()
                 .refreshChangedTables(DefinitionChecks.listDescribedTables(query.getTemplate()));
             updateQuery();
           }
@@ -122,6 +123,7 @@ final class QueryHandle {
     session.analysis.updateViews();
     times.finishMajorityWait();
     wasExecuted = true;
+    session.analysis.refreshListings(query.getTemplate());
     long startNanos = System.nanoTime();
     long viewRevision = session.getViewRevision();
     updateQuery();
@@ -498,16 +500,14 @@ final class QueryHandle {
     for (Table table : query.getTemplate().getTables()) {
       if (!table.backend().equals(BackendDirectory.SYSTEM_BACKEND)) {
         backends.add(table.backend());
+        session.getServices().backends().recordUse(table);
       }
     }
     session.transaction.registerReads(backends);
   }
 
   boolean hasSchemaChanged() {
-    session
-        .getServices()
-        .backends()
-        .refreshTables(SessionAnalysis.listBackends(query.getTemplate()));
+    session.analysis.refreshTables(query.getTemplate(), text);
     return session.views.getCatalog().getVersion() != catalogVersion;
   }
 

@@ -115,6 +115,7 @@ final class QueryRetries implements RequestSource {
       session
           .getServices()
           .backends()
+          .getRefresher()
           .refreshChangedTables(DefinitionChecks.listUnscannedTables(query.getTemplate()));
       restartWithCurrentQuery();
       return createRequest();

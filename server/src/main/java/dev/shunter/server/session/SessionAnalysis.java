@@ -2,14 +2,18 @@ package dev.shunter.server.session;
 
 import com.google.common.base.Suppliers;
 import dev.shunter.access.UserDirectory;
+import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.Relation;
+import dev.shunter.catalog.backend.TableRefresher;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelationException;
-import dev.shunter.core.catalog.View;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.type.Type;
+import dev.shunter.pgcatalog.CatalogCompleteness;
 import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.pgwire.Session.TransactionStatus;
 import dev.shunter.sql.QueryTemplate;
@@ -21,15 +25,11 @@ import dev.shunter.sql.UndefinedColumnException;
 import dev.shunter.sql.UndefinedRelationException;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Analyzes a session's statements, and updates the catalog where it may be outdated. */
 final class SessionAnalysis {
@@ -101,13 +101,18 @@ final class SessionAnalysis {
       try {
         return action.get();
       } catch (SqlException error) {
-        if (!errorKeys.add(createErrorKey(error)) || !updateViewsAfter(error)) {
+        boolean isRepeated = !errorKeys.add(createErrorKey(error));
+        if (!updateViewsAfter(error)) {
+          throw addPermittedReason(error);
+        }
+        if (error instanceof BackendUnavailableException outage && waitForFirstRead(text, outage)) {
+          continue;
+        }
+        if (isRepeated) {
           throw addPermittedReason(error);
         }
         if (STALE_CATALOG_STATES.contains(error.getState())) {
           discoverNames(text, error);
-        } else if (error instanceof BackendUnavailableException) {
-          services.backends().waitForFirstDiscoveries(findMentionedBackends(text));
         }
         if (session.views.getCatalog().getVersion() == catalogVersion
             && users.equals(services.accounts().getUsers())) {
@@ -115,6 +120,13 @@ final class SessionAnalysis {
         }
       }
     }
+  }
+
+  private boolean waitForFirstRead(String text, BackendUnavailableException outage) {
+    MentionedRelations mentions = findMentions(text);
+    return getRefresher()
+        .waitForFirstRead(
+            outage.getBackend(), mentions.getNames(), mentions.findRequiredBackends());
   }
 
   /** Adds the reason why a relation is not served, if the user may read that relation. */
@@ -151,14 +163,46 @@ final class SessionAnalysis {
                           || session.getUser().canReadRelation(table.schema(), table.name()))
               .distinct()
               .toList();
-      services.backends().searchColumn(readableTables, undefined.getColumnName());
+      getRefresher().searchColumn(readableTables, undefined.getColumnName());
     }
-    List<String> backends = findMentionedBackends(text);
+    Set<ExposedName> names = new HashSet<>(findMentions(text).getNames());
     if (error instanceof UndefinedRelationException undefined) {
-      services.backends().refreshMissingTables(backends, undefined.getCandidateNames());
+      List<ExposedName> missingNames =
+          undefined.getCandidateNames().stream()
+              .map(name -> new ExposedName(name.schema(), name.name()))
+              .toList();
+      names.addAll(missingNames);
+      getRefresher().refreshMissingRelations(names, missingNames);
     } else {
-      services.backends().refreshTablesSpeculatively(backends);
+      getRefresher().refreshRelations(names);
     }
+    if (error.getState() == SqlState.UNDEFINED_OBJECT) {
+      getRefresher().pollBackends(names);
+    }
+  }
+
+  /** Before a query lists tables, waits for the listings that are known to be outdated. */
+  void refreshListings(QueryTemplate template) {
+    for (Table table : template.getTables()) {
+      if (CatalogCompleteness.isListing(table)) {
+        getRefresher().refreshListings();
+        return;
+      }
+    }
+  }
+
+  /** Reads the tables of a failed query again, and those of its enums and its name literals. */
+  void refreshTables(QueryTemplate template, String text) {
+    CatalogSnapshot catalog = session.views.getCatalog();
+    Set<ExposedName> names = new HashSet<>();
+    template.getTables().forEach(table -> names.add(ExposedName.getFrom(table)));
+    for (Type type : template.getClientParameterTypes()) {
+      MentionedRelations.streamEnumTables(type, catalog).forEach(names::add);
+    }
+    if (MentionedRelations.NAME_TYPES.matcher(text).find()) {
+      names.addAll(findMentions(text).getNames());
+    }
+    getRefresher().refreshRelations(names);
   }
 
   /**
@@ -167,20 +211,20 @@ final class SessionAnalysis {
    */
   boolean discoverShadowingTables(QueryTemplate template) {
     List<String> searchPath = session.getSearchPath();
-    List<RelationName> skippedNames = new ArrayList<>(0);
+    List<ExposedName> skippedNames = new ArrayList<>(0);
     for (RelationUse use : template.getRelationUses()) {
       String name = use.relation().name();
       int schemaIndex = searchPath.indexOf(use.relation().schema());
       if (schemaIndex > 0 && use.viewOwner() == null && hasUnqualifiedName(template, name)) {
         searchPath
             .subList(0, schemaIndex)
-            .forEach(schema -> skippedNames.add(new RelationName(schema, name)));
+            .forEach(schema -> skippedNames.add(new ExposedName(schema, name)));
       }
     }
     if (skippedNames.isEmpty()) {
       return false;
     }
-    services.backends().discoverRelations(skippedNames);
+    getRefresher().discoverRelations(skippedNames);
     return true;
   }
 
@@ -197,10 +241,10 @@ final class SessionAnalysis {
     updateViews();
     discoverShadowingTables(analyzeTemplate(text));
     QueryTemplate cached = analyzeTemplate(text);
-    if (dependsOnAllColumns(cached, text.getText())) {
-      services.backends().requireCurrentTables(listBackends(cached));
+    if (dependsOnAllColumns(cached)) {
+      getRefresher().requireCurrentTables(cached.getTables());
     } else {
-      services.backends().refreshTablesSpeculatively(listBackends(cached));
+      getRefresher().refreshTables(cached.getTables());
     }
   }
 
@@ -219,8 +263,8 @@ final class SessionAnalysis {
   }
 
   /** Over-approximates whether a query has a {@code *}, a whole row or a natural join. */
-  private boolean dependsOnAllColumns(QueryTemplate template, String text) {
-    return text.toLowerCase(Locale.ROOT).contains("natural")
+  private boolean dependsOnAllColumns(QueryTemplate template) {
+    return template.hasNaturalJoin()
         || template.getRelationUses().stream()
             .anyMatch(
                 use ->
@@ -230,30 +274,11 @@ final class SessionAnalysis {
                         && use.columnNames().size() == session.listColumns(relation).size());
   }
 
-  /**
-   * Over-approximates the backends that a text names, also through views; an excess costs only a
-   * discovery run.
-   */
-  private List<String> findMentionedBackends(String text) {
-    List<View> otherViews =
-        session.views.getCatalog().getRelations().stream()
-            .flatMap(relation -> Stream.ofNullable(relation.view()))
-            .collect(Collectors.toCollection(ArrayList::new));
-    List<String> texts =
-        new ArrayList<>(List.of(text.toLowerCase(Locale.ROOT) + session.getSearchPath()));
-    for (int index = 0; index < texts.size(); index++) {
-      String names = texts.get(index);
-      for (Iterator<View> iterator = otherViews.iterator(); iterator.hasNext(); ) {
-        View view = iterator.next();
-        WorkMeter.chargeLoop(names.length());
-        if (names.contains(view.name().toLowerCase(Locale.ROOT))) {
-          iterator.remove();
-          texts.add(view.toString().toLowerCase(Locale.ROOT));
-        }
-      }
-    }
-    return session.views.getCatalog().getBackendNames().stream()
-        .filter(backend -> texts.stream().anyMatch(names -> names.contains(backend)))
-        .toList();
+  private MentionedRelations findMentions(String text) {
+    return MentionedRelations.parseText(text, session.getSearchPath(), session.views.getCatalog());
+  }
+
+  private TableRefresher getRefresher() {
+    return services.backends().getRefresher();
   }
 }

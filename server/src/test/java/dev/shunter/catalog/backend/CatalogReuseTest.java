@@ -8,7 +8,6 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import dev.shunter.server.store.InMemoryDefinitionStore;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -16,10 +15,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A cached template, and so its plans, is reused only while its tables are the same instances. */
+/** REV4. A cached template, and so its plans, is reused while its tables are unchanged. */
 class CatalogReuseTest {
   @Test
-  @KnownBug(id = "REV4", symptom = "the table after the discovery of another table")
   void keepsAnUnchangedTableInADiscoveryOfANewTable(@TempDir Path directory) throws Exception {
     MemoryBackend engine = new MemoryBackend();
     Path file = Files.writeString(directory.resolve("shunter.yaml"), TestNode.BASE_CONFIGURATION);
@@ -28,17 +26,17 @@ class CatalogReuseTest {
         new ManagedBackend(
             "sales",
             configuration.backends().get("sales"),
-            new ClusterState(() -> true, _ -> Collections.emptySortedSet()),
+            new ClusterState(() -> true, () -> true, _ -> Collections.emptySortedSet()),
             new CatalogStore(new InMemoryDefinitionStore()),
             false,
             _ -> {})) {
-      managed.discovery.getFirstRun().join();
+      managed.discovery.poller.getFirstPoll().join();
       Table orders = managed.getRelations().tables().getFirst();
-      managed.discovery.requestRun().join();
+      managed.discovery.poller.requestPoll().join();
       assertThat(managed.getRelations().tables().getFirst()).isSameAs(orders);
 
       engine.tableNames = List.of("orders", "salaries", "prices");
-      managed.discovery.requestRun().join();
+      managed.discovery.poller.requestPoll().join();
 
       assertThat(managed.getRelations().tables()).hasSize(3);
       assertThat(managed.getRelations().tables().getFirst())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.configuration.ConfigurationLoader;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
@@ -46,7 +47,7 @@ class ManagedBackendTest {
           () -> {
             managed.health.updateAvailability();
             assertThat(managed.health.getOutageReason()).contains("StackOverflowError");
-            assertThat(managed.discovery.getFailureReason()).contains("StackOverflowError");
+            assertThat(managed.discovery.poller.getFailureReason()).contains("StackOverflowError");
           });
       engine.healthError = null;
       waitUntil(
@@ -68,8 +69,8 @@ class ManagedBackendTest {
                 throw new IllegalStateException("the first publication fails");
               }
             })) {
-      managed.discovery.getFirstRun().join();
-      managed.discovery.requestRun().join();
+      managed.discovery.poller.getFirstPoll().join();
+      managed.discovery.poller.requestPoll().join();
       assertThat(publicationCount).hasValue(2);
     }
   }
@@ -85,16 +86,55 @@ class ManagedBackendTest {
     }
   }
 
+  @Test
+  void pollsOnlyFromTheLeaderUntilItFindsAChange() throws Exception {
+    String configuration =
+        TestNode.BASE_CONFIGURATION.replace("type: memory", "type: memory, refresh_interval: 1s");
+    MemoryBackend followerEngine = new MemoryBackend();
+    followerEngine.readsByName = true;
+    try (ManagedBackend leader = createBackend(engine, configuration, true, _ -> {})) {
+      // The revision is stored between the second poll and the third.
+      waitUntil(() -> assertThat(engine.discoveryCount).hasValueGreaterThan(2));
+      try (ManagedBackend follower = createBackend(followerEngine, configuration, false, _ -> {})) {
+        follower.discovery.poller.getFirstPoll().join();
+        follower.discovery.poller.recordUse(new ExposedName("sales", "orders"));
+        waitUntil(() -> assertThat(followerEngine.readTableNames).containsExactly("orders"));
+        int leaderCount = engine.discoveryCount.get();
+        waitUntil(() -> assertThat(engine.discoveryCount).hasValueGreaterThan(leaderCount + 1));
+        assertThat(followerEngine.listingCount).hasValue(1);
+
+        followerEngine.tableNames = List.of("orders", "staging");
+        engine.tableNames = followerEngine.tableNames;
+        waitUntil(
+            () ->
+                assertThat(follower.getRelations())
+                    .isEqualTo(leader.getRelations())
+                    .asString()
+                    .contains("staging"));
+        assertThat(followerEngine.listingCount).hasValue(2);
+      }
+    }
+  }
+
   private ManagedBackend createBackend() throws Exception {
     return createBackend(_ -> {});
   }
 
   private ManagedBackend createBackend(Consumer<ManagedBackend> onTablesChanged) throws Exception {
-    Path file = Files.writeString(directory.resolve("shunter.yaml"), TestNode.BASE_CONFIGURATION);
+    return createBackend(engine, TestNode.BASE_CONFIGURATION, true, onTablesChanged);
+  }
+
+  private ManagedBackend createBackend(
+      MemoryBackend source,
+      String configuration,
+      boolean isLeader,
+      Consumer<ManagedBackend> onTablesChanged)
+      throws Exception {
+    Path file = Files.writeString(directory.resolve("shunter.yaml"), configuration);
     return new ManagedBackend(
         "sales",
-        new ConfigurationLoader(file, List.of(engine)).loadConfiguration().backends().get("sales"),
-        new ClusterState(() -> true, _ -> Collections.emptySortedSet()),
+        new ConfigurationLoader(file, List.of(source)).loadConfiguration().backends().get("sales"),
+        new ClusterState(() -> true, () -> isLeader, _ -> Collections.emptySortedSet()),
         catalogStore,
         false,
         onTablesChanged);

@@ -19,7 +19,8 @@ final class ObsoletePrimaryTest {
     CatalogStore catalog = new CatalogStore(new InMemoryDefinitionStore());
     PrimaryStore store = new CatalogPrimaryStore(catalog, "sales", () -> true);
     store.replacePrimaries(List.of(), List.of(new Primary("first:5432", 7, 1, 10)));
-    ClusterState cluster = new ClusterState(() -> true, _ -> Collections.emptySortedSet());
+    ClusterState cluster =
+        new ClusterState(() -> true, () -> true, _ -> Collections.emptySortedSet());
     try (var registry =
         new BackendRegistry(
             new SystemConnector(), SystemFunctions.createRegistry(), cluster, catalog)) {

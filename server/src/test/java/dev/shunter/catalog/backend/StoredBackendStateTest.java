@@ -27,7 +27,7 @@ class StoredBackendStateTest {
     catalog.proposeType(key, "b", "text");
     catalog.proposeType(key, "a", "bigint");
 
-    catalog.commitProposals(List.of(key), path -> path, Set.of());
+    catalog.commitProposals(List.of(key), path -> path);
 
     assertThat(definitions.getDefinitions().values().get("/inferred tables/shop/db.items"))
         .asString(UTF_8)
@@ -43,7 +43,7 @@ class StoredBackendStateTest {
   @Test
   void recordsNoPrimaryBeforeThePlannerHasRecovered() {
     AtomicBoolean isReady = new AtomicBoolean();
-    var cluster = new ClusterState(isReady::get, _ -> new TreeSet<>());
+    var cluster = new ClusterState(isReady::get, () -> true, _ -> new TreeSet<>());
     var primaries = new CatalogPrimaryStore(store, "sales", cluster.createRecoveryTest());
     assertThat(primaries.isWritable()).isFalse();
 
@@ -56,7 +56,8 @@ class StoredBackendStateTest {
 
   @Test
   void findsTheFactsOfOtherPlannersAndOfAnEarlierRelease() throws Exception {
-    var cluster = new ClusterState(() -> true, _ -> new TreeSet<>(Set.of("old\0\0separate")));
+    var cluster =
+        new ClusterState(() -> true, () -> true, _ -> new TreeSet<>(Set.of("old\0\0separate")));
     BackendFacts facts = new BackendFacts("lake", store, cluster);
 
     new BackendFacts("lake", store, cluster).offerFact("new", "separate");

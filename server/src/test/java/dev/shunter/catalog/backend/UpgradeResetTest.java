@@ -84,7 +84,7 @@ final class UpgradeResetTest {
         new BackendRegistry(
             new SystemConnector(),
             SystemFunctions.createRegistry(),
-            new ClusterState(() -> true, _ -> Collections.emptySortedSet()),
+            new ClusterState(() -> true, () -> true, _ -> Collections.emptySortedSet()),
             new CatalogStore(store));
     registries.add(registry);
     registry.applyConfiguration(

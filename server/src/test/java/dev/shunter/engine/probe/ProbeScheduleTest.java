@@ -2,6 +2,7 @@ package dev.shunter.engine.probe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunter.core.catalog.ProbeLimited;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
@@ -34,6 +35,18 @@ class ProbeScheduleTest {
     schedule.markUsed(USED);
     assertThat(schedule.listDueTables(TABLES, createModel(1_000), false, 2_000)).isEmpty();
     assertThat(schedule.listDueTables(TABLES, createModel(11_000), false, 60_000)).isEmpty();
+  }
+
+  @Test
+  void inspectsOnlyTheUsedTablesOfALargeCatalogThatAllowProbes() {
+    Table limited = TABLES.getLast().withHandle((ProbeLimited) () -> false);
+    List<Table> tables =
+        IntStream.range(0, 5000)
+            .mapToObj(index -> index == 299 ? limited : SequenceBackend.createTable("t" + index))
+            .toList();
+    schedule.markUsed(USED);
+    schedule.markUsed(limited);
+    assertThat(schedule.selectCandidates(tables)).containsExactly(USED);
   }
 
   @Test

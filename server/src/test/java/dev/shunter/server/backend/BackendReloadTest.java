@@ -13,13 +13,13 @@ import dev.shunter.core.connector.ConnectorFactory;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.PlannerNode;
 import dev.shunter.server.TestNode;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -179,9 +179,10 @@ class BackendReloadTest {
     }
   }
 
-  /** The query names the dead backend only in a literal, so it should wait for {@code sales}. */
+  /**
+   * HIST1590. The query names the dead backend only in a literal, so it waits for {@code sales}.
+   */
   @Test
-  @KnownBug(id = "HIST1590", symptom = "(?s)the outcome during the discovery.*HV00N")
   void delaysAQueryWhoseTextContainsTheNameOfADeadBackend() throws Exception {
     MemoryBackend backend = new MemoryBackend();
     backend.isDown = true;
@@ -199,11 +200,67 @@ class BackendReloadTest {
     }
   }
 
+  /** The search path's backend is not needed, although it could have a table named as a column. */
+  @Test
+  void delaysAQueryWhoseSearchPathHasADeadBackend() throws Exception {
+    MemoryBackend backend = new MemoryBackend();
+    backend.isDown = true;
+    String configuration = BASE_CONFIGURATION + "  archive: {type: memory, password: wrong}\n";
+    try (TestNode node = new TestNode(directory, configuration, backend);
+        Connection connection = node.connect("admin")) {
+      recoverWithBlockedDiscovery(backend, connection);
+      runSql(connection, "SET search_path = archive", "SET statement_timeout = '1s'");
+      assertThat(catchState(connection, "SELECT id FROM sales.orders")).isEqualTo("57014");
+    } finally {
+      backend.discoveryStart.complete(true);
+    }
+  }
+
+  /** {@code sales} has returned, and its discovery lasts until the end of the test. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesTheBackendThatIsUnreachableNow(boolean wasArchiveDiscovered) throws Exception {
+    MemoryBackend backend = new MemoryBackend();
+    backend.downNames = wasArchiveDiscovered ? Set.of("sales") : Set.of("sales", "archive");
+    String configuration = BASE_CONFIGURATION + "  archive: {type: memory}\n";
+    try (TestNode node = new TestNode(directory, configuration, backend);
+        Connection connection = node.connect("admin")) {
+      backend.discoveryStart = new CompletableFuture<>();
+      backend.downNames = Set.of("archive");
+      waitForBlockedQuery(connection);
+      runSql(connection, "RESET statement_timeout");
+      assertThatThrownBy(() -> runSql(connection, "SELECT 1 FROM sales.orders, archive.orders a"))
+          .hasMessageContaining("backend \"archive\" is unreachable");
+    } finally {
+      backend.discoveryStart.complete(true);
+    }
+  }
+
+  @Test
+  void readsTheTablesOfAQueryAheadOfTheFirstDiscovery() throws Exception {
+    MemoryBackend backend = new MemoryBackend();
+    backend.isDown = true;
+    try (TestNode node = new TestNode(directory, BASE_CONFIGURATION, backend);
+        Connection connection = node.connect("admin")) {
+      recoverWithBlockedDiscovery(backend, connection);
+      backend.readsByName = true;
+      runSql(connection, "RESET statement_timeout");
+      assertThat(runSql(connection, "TABLE reports.total_pay")).hasSize(1);
+      assertThat(backend.readTableNames).containsExactly("salaries");
+    } finally {
+      backend.discoveryStart.complete(true);
+    }
+  }
+
   private static void recoverWithBlockedDiscovery(MemoryBackend backend, Connection connection)
       throws Exception {
     assertThat(catchState(connection, "TABLE sales.orders")).isEqualTo("HV00N");
     backend.discoveryStart = new CompletableFuture<>();
     backend.isDown = false;
+    waitForBlockedQuery(connection);
+  }
+
+  private static void waitForBlockedQuery(Connection connection) {
     TestNode.waitUntil(
         () ->
             assertThat(catchState(connection, "SET statement_timeout = 500", "TABLE sales.orders"))

@@ -90,7 +90,7 @@ class DivisionBesideNewFieldsTest {
     @Override
     public Discovery discoverRelations(RelationFilter filter) {
       schema.getCatalog().proposeType(KEY, "n", "bigint");
-      schema.getCatalog().commitProposals(List.of(KEY), path -> path, Set.of());
+      schema.getCatalog().commitProposals(List.of(KEY), path -> path);
       InferredColumns inferred = schema.getCatalog().getColumns(KEY);
       List<TableColumn> columns =
           inferred.columns().stream()

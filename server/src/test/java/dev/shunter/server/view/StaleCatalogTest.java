@@ -151,12 +151,12 @@ class StaleCatalogTest {
     }
   }
 
-  /** The table of the query is unchanged, so the discovery of the others cannot avoid the error. */
+  /** SCALE1141. The table of the query is unchanged, so the discovery cannot avoid the error. */
   @Test
-  @KnownBug(id = "SCALE1141", symptom = "the error during a discovery.*but was: \"57014\"")
   void reportsAGroupingErrorDuringADiscovery() throws SQLException {
     runSql(connection, "TABLE sales.orders");
     blockDiscovery();
+    node.backend.readsByName = true;
     try {
       assertThat(
               catchState(

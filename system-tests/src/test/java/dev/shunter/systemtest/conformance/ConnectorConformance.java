@@ -7,8 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
+import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.RelationListing;
+import dev.shunter.core.connector.RelationListing.ListedRelation;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -256,6 +263,28 @@ public abstract class ConnectorConformance extends SemanticsConformance {
       sandbox.resume(BACKEND);
     }
     waitUntilAnswering(harness);
+  }
+
+  /** A difference would discard a table's plans whenever the two kinds of read alternate. */
+  @Test
+  void readsEachTableByNameAsADiscoveryDoes() {
+    Connector connector = harness.getConnector();
+    List<Table> tables = connector.discoverTables();
+    RelationListing listing = connector.listRelations(RelationFilter.ALL);
+    for (Table table : tables) {
+      ExposedName name = ExposedName.getFrom(table);
+      Discovery read =
+          connector.readRelations(
+              RelationFilter.ALL, Set.of(name, new ExposedName(name.schema(), "it's absent")));
+      if (read != null) {
+        assertThat(read.tables()).contains(table);
+      }
+      if (listing != null) {
+        assertThat(read).isNotNull();
+        assertThat(listing.relations()).extracting(ListedRelation::name).contains(name);
+      }
+    }
+    assertThat(tables).isNotEmpty();
   }
 
   @Test

@@ -219,18 +219,21 @@ final class PostgresDefinitionTest {
       @_view | 1 | ALTER TABLE @_rest ATTACH PARTITION @_spare FOR VALUES IN (2)  | 2
       @_root | 0 | ALTER TABLE @_spare INHERIT @_root                             | 1
       @      | 1 | ALTER TABLE @_rest DETACH PARTITION @_one                      | 0
+      @      | 1 | DROP TABLE @_one                                               | 0
+      @      | 1 | ALTER TABLE @ DETACH PARTITION @_rest                          | 0
       @      | 1 | BEGIN; SAVEPOINT s; TRUNCATE @_one; COMMIT                     | 0
       @_view | 1 | CREATE OR REPLACE VIEW @_view AS SELECT id FROM @ WHERE id > 1 | 0
       """)
   void detectsDdlAfterTheSnapshot(
       String relation, String earlierCount, String change, String laterCount) throws SQLException {
-    String name = createHierarchy();
-    try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
-      BoundFragment count =
-          harness.prepareQuery("SELECT count(*) FROM " + relation.replace("@", name));
-      readRepeatedly(harness, count, true, earlierCount);
-      assertChangeIsDetected(harness, count, change.replace("@", name));
-      readRepeatedly(harness, count, true, laterCount);
+    for (String name : List.of(createHierarchy(), createWideHierarchy())) {
+      try (ConnectorHarness harness = server.createHarness(Map.of()).discoverTables()) {
+        BoundFragment count =
+            harness.prepareQuery("SELECT count(*) FROM " + relation.replace("@", name));
+        readRepeatedly(harness, count, true, earlierCount);
+        assertChangeIsDetected(harness, count, change.replace("@", name));
+        readRepeatedly(harness, count, true, laterCount);
+      }
     }
   }
 
@@ -449,6 +452,22 @@ final class PostgresDefinitionTest {
         CREATE TABLE @_spare AS SELECT 2 AS id
         """
             .replace("@", name));
+    return name;
+  }
+
+  /** Gives each parent of a hierarchy more children than a statement's checks name. */
+  private static String createWideHierarchy() throws SQLException {
+    String name = createHierarchy();
+    for (int index = 100; index < 140; index++) {
+      server.executeStatement(
+          """
+          CREATE TABLE @_top# PARTITION OF @ FOR VALUES IN (#);
+          CREATE TABLE @_inner# PARTITION OF @_rest FOR VALUES IN (-#);
+          CREATE TABLE @_child# () INHERITS (@_root)
+          """
+              .replace("@", name)
+              .replace("#", String.valueOf(index)));
+    }
     return name;
   }
 

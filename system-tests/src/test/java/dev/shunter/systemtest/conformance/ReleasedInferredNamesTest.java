@@ -117,7 +117,8 @@ final class ReleasedInferredNamesTest {
     sampler.getSchema().getCatalog().setStore(store);
 
     Discovery discovery =
-        new SchemaReader("graph", queries, sampler).readRelations(Map.of(), RelationFilter.ALL);
+        new SchemaReader("graph", queries, sampler)
+            .readRelations(Map.of(), RelationFilter.ALL, _ -> true);
 
     assertThat(discovery.tables())
         .map(ReleasedInferredNamesTest::formatTable)

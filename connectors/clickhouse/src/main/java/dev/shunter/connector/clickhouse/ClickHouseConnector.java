@@ -19,6 +19,7 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.RelationListing;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.plan.PlanNode;
@@ -57,7 +58,19 @@ final class ClickHouseConnector implements Connector {
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
     client.loadSettings();
-    return catalog.readRelations(filter);
+    return catalog.discoverRelations(filter);
+  }
+
+  @Override
+  public Discovery readRelations(RelationFilter filter, Set<ExposedName> names) {
+    client.loadSettings();
+    return catalog.readRelations(filter, ExposedName.selectNames(names, client.getBackendName()));
+  }
+
+  @Override
+  public RelationListing listRelations(RelationFilter filter) {
+    client.loadSettings();
+    return catalog.listRelations(filter);
   }
 
   @Override

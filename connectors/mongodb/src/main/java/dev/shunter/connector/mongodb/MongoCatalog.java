@@ -1,5 +1,7 @@
 package dev.shunter.connector.mongodb;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Maps;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoExecutionTimeoutException;
@@ -16,7 +18,10 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.RelationListing;
+import dev.shunter.core.connector.RelationListing.ListedRelation;
 import dev.shunter.core.inference.InferredCatalog;
 import dev.shunter.core.inference.InferredColumns;
 import dev.shunter.core.inference.SchemaKey;
@@ -39,10 +44,13 @@ import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
-/** One discovery of the tables of a database. */
+/** One read of all or some of the tables of a database. */
 final class MongoCatalog {
   /** Queries wait for discoveries, so after this time new documents are left to the next one. */
   private static final long NEW_DOCUMENTS_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
+
+  /** A shorter table name is not the truncated name of a collection, even with a suffix. */
+  private static final int SHORTEST_TRUNCATED_BYTE_COUNT = 50;
 
   private final String backend;
   private final MongoDatabase database;
@@ -51,7 +59,6 @@ final class MongoCatalog {
   private final Runnable healthCheck;
   private final InferredCatalog inferredCatalog;
   private final SchemaKeys schemaKeys;
-  private final Set<String> droppedEntryNames;
   private final Map<String, SchemaKey> sampledKeysByTable = new TreeMap<>();
   private final long startNanos = System.nanoTime();
   private final Map<String, BsonDocument> descriptions = new TreeMap<>();
@@ -76,27 +83,89 @@ final class MongoCatalog {
     supportsSnapshots = isSharded || hello.containsKey("setName");
     inferredCatalog = sampler.getSchema().getCatalog();
     schemaKeys = new SchemaKeys(inferredCatalog, database.getName(), descriptions);
-    // A collection whose entry is committed after the listing may be missing from it.
-    Set<String> entryNames = inferredCatalog.listTables();
-    CollectionDescriptions.listCollections(database, new BsonDocument())
-        .forEach(one -> descriptions.put(one.getString("name").getValue(), one));
-    droppedEntryNames = schemaKeys.selectDroppedEntries(entryNames);
   }
 
   Discovery discoverRelations(RelationFilter filter) {
+    return readTables(nameAllCollections(filter));
+  }
+
+  Discovery readRelations(RelationFilter filter, Set<String> tableNames) {
+    Map<String, String> collectionNames =
+        describeOnly(tableNames) ? nameCollections(filter) : nameAllCollections(filter);
+    collectionNames.keySet().retainAll(tableNames);
+    return readTables(collectionNames);
+  }
+
+  RelationListing listRelations(RelationFilter filter) {
+    List<ListedRelation> relations = new ArrayList<>();
+    nameAllCollections(filter)
+        .forEach(
+            (name, collectionName) -> {
+              if (descriptions.get(collectionName) instanceof BsonDocument description) {
+                relations.add(
+                    new ListedRelation(
+                        new ExposedName(backend, name),
+                        CollectionDescriptions.getIdentity(description).toString().hashCode(),
+                        !isSharded && !isView(description)));
+              }
+            });
+    return new RelationListing(relations, Set.of());
+  }
+
+  /**
+   * Describes the collections of {@code tableNames}. Returns false if that is not enough: a view
+   * has sources, and a truncated name depends on all others.
+   */
+  private boolean describeOnly(Set<String> tableNames) {
+    BsonArray collectionNames = new BsonArray();
+    for (String name : tableNames) {
+      if (name.getBytes(UTF_8).length >= SHORTEST_TRUNCATED_BYTE_COUNT
+          || schemaKeys.needsTableName(name)) {
+        return false;
+      }
+      collectionNames.add(new BsonString(getCollectionName(name)));
+    }
+    describeCollections(new BsonDocument("name", new BsonDocument("$in", collectionNames)));
+    return descriptions.values().stream().noneMatch(MongoCatalog::isView);
+  }
+
+  private void describeCollections(BsonDocument condition) {
+    descriptions.clear();
+    CollectionDescriptions.listCollections(database, condition)
+        .forEach(one -> descriptions.put(one.getString("name").getValue(), one));
+  }
+
+  private Map<String, String> nameAllCollections(RelationFilter filter) {
+    // A collection whose entry is committed after the listing may be missing from it.
+    Set<String> entryNames = inferredCatalog.listTables();
+    describeCollections(new BsonDocument());
+    inferredCatalog.recordDroppedTables(schemaKeys.selectDroppedEntries(entryNames));
+    Map<String, String> collectionNames = nameCollections(filter);
+    truncateNames(collectionNames);
+    return collectionNames;
+  }
+
+  /** Returns the described and the declared collections, by their untruncated table names. */
+  private Map<String, String> nameCollections(RelationFilter filter) {
     Map<String, String> collectionNames = new TreeMap<>();
     descriptions.keySet().stream()
         .filter(name -> !name.startsWith("system."))
         .forEach(name -> collectionNames.put(name, name));
-    declarations.forEach(
-        (name, declaration) ->
-            collectionNames.put(name, Objects.requireNonNullElse(declaration.collection(), name)));
+    declarations.keySet().forEach(name -> collectionNames.put(name, getCollectionName(name)));
     collectionNames.keySet().removeIf(name -> !filter.isIncluded(backend, name));
-    truncateNames(collectionNames);
+    return collectionNames;
+  }
+
+  private String getCollectionName(String tableName) {
+    return declarations.get(tableName) instanceof TableDeclaration declaration
+        ? Objects.requireNonNullElse(declaration.collection(), tableName)
+        : tableName;
+  }
+
+  private Discovery readTables(Map<String, String> collectionNames) {
     collectionNames.forEach(
         (name, collectionName) -> readRelation(name, () -> addRelation(name, collectionName)));
-    inferredCatalog.commitProposals(
-        sampledKeysByTable.values(), DocumentPaths.SYNTAX, droppedEntryNames);
+    inferredCatalog.commitProposals(sampledKeysByTable.values(), DocumentPaths.SYNTAX);
     collectionNames.forEach(
         (name, collectionName) -> {
           if (sampledKeysByTable.get(name) instanceof SchemaKey key) {

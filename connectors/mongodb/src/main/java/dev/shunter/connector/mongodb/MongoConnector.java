@@ -21,6 +21,7 @@ import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.RelationListing;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.plan.PlanNode;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import org.bson.Document;
 import org.jspecify.annotations.Nullable;
 
@@ -123,16 +125,31 @@ final class MongoConnector implements Connector {
 
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
+    return readCatalog(catalog -> catalog.discoverRelations(filter));
+  }
+
+  @Override
+  public Discovery readRelations(RelationFilter filter, Set<ExposedName> names) {
+    return readCatalog(
+        catalog -> catalog.readRelations(filter, ExposedName.selectNames(names, backend)));
+  }
+
+  @Override
+  public RelationListing listRelations(RelationFilter filter) {
+    return readCatalog(catalog -> catalog.listRelations(filter));
+  }
+
+  private <T> T readCatalog(Function<MongoCatalog, T> reader) {
     checkHealth();
     try {
       requireSupportedVersion();
-      return new MongoCatalog(
+      return reader.apply(
+          new MongoCatalog(
               backend,
               client.getDatabase(DISCOVERY_TIMEOUT),
               declarations,
               sampler,
-              this::checkHealth)
-          .discoverRelations(filter);
+              this::checkHealth));
     } catch (MongoException exception) {
       throw new BackendUnavailableException(backend, MongoErrors.describe(exception), exception);
     }

@@ -15,6 +15,7 @@ import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.RelationListing;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +50,27 @@ final class Neo4jConnector implements Connector {
 
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
+    return readTables(filter, _ -> true);
+  }
+
+  @Override
+  public Discovery readRelations(RelationFilter filter, Set<ExposedName> names) {
+    return readTables(filter, ExposedName.selectNames(names, backend.getName())::contains);
+  }
+
+  @Override
+  public RelationListing listRelations(RelationFilter filter) {
+    return createSchemaReader().listRelations(declarations, filter);
+  }
+
+  private SchemaReader createSchemaReader() {
     checkHealth();
     backend.getPlugin().detectIfRequested(backend::queryRows);
-    Discovery discovery =
-        new SchemaReader(backend.getName(), backend::queryRows, backend.getSampler())
-            .readRelations(declarations, filter);
+    return new SchemaReader(backend.getName(), backend::queryRows, backend.getSampler());
+  }
+
+  private Discovery readTables(RelationFilter filter, Predicate<String> isSelected) {
+    Discovery discovery = createSchemaReader().readRelations(declarations, filter, isSelected);
     backend
         .getTableSizes()
         .countElements(

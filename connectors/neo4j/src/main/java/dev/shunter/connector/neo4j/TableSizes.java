@@ -2,9 +2,9 @@ package dev.shunter.connector.neo4j;
 
 import dev.shunter.connector.neo4j.schema.GraphQueries;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -18,12 +18,10 @@ final class TableSizes {
   /** Concurrent parts read them in about 20 ms. */
   private static final int SHORT_SCAN_ELEMENT_COUNT = 50_000;
 
-  private volatile Map<TableDeclaration, Long> elementCounts = Map.of();
+  private final Map<TableDeclaration, Long> elementCounts = new ConcurrentHashMap<>();
 
   void countElements(List<TableDeclaration> tables, GraphQueries queries) {
-    Map<TableDeclaration, Long> counts = new HashMap<>();
-    tables.forEach(table -> counts.put(table, queries.countElements(table)));
-    elementCounts = counts;
+    tables.forEach(table -> elementCounts.put(table, queries.countElements(table)));
   }
 
   /** Tests whether scans of all {@code tables} together are a short read. */

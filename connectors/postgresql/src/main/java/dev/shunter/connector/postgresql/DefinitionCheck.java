@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * table's version changed. PostgreSQL analyzes a prepared statement again after any DDL on a
  * relation that it names, and it evaluates the literal {@code 'now'} during the analysis. That
  * literal is the version (journal/postgresql-definitions.md).
+ *
+ * <p>A {@linkplain TableDefinition#isWide wide} table's version names only its partitioned tables.
+ * Each statement checks the relations that it has locked, so the cost does not grow with the
+ * others.
  */
 final class DefinitionCheck implements StatementCheck {
   /** The version cannot tell two analyses in one transaction apart, so it is NULL after either. */
@@ -44,7 +48,8 @@ final class DefinitionCheck implements StatementCheck {
   /**
    * Returns a row for each locked relation that the snapshot does not see, or sees with a catalog
    * row that a committed transaction has replaced, or sees detached from a locked parent.
-   * Statements always use the latest catalog.
+   * Statements always use the latest catalog. Takes the condition under which the children of
+   * {@code l.relation} may have changed. For a leaf, a search for children could scan all rows.
    */
   private static final String CHANGED_RELATIONS =
       """
@@ -57,7 +62,8 @@ final class DefinitionCheck implements StatementCheck {
           SELECT FROM (
             SELECT xmax FROM pg_catalog.pg_class WHERE oid = l.relation
             UNION ALL SELECT xmax FROM pg_catalog.pg_attribute WHERE attrelid = l.relation AND attnum > 0
-            UNION ALL SELECT xmax FROM pg_catalog.pg_inherits WHERE inhparent = l.relation
+            UNION ALL SELECT xmax FROM pg_catalog.pg_inherits WHERE inhparent = l.relation AND %%s
+              AND (SELECT relhassubclass FROM pg_catalog.pg_class WHERE oid = l.relation)
             UNION ALL SELECT xmax FROM pg_catalog.pg_rewrite WHERE ev_class = l.relation
             UNION ALL SELECT xmax FROM pg_catalog.pg_policy WHERE polrelid = l.relation OFFSET 0) v(writer)
           WHERE %s = 'committed'))
@@ -65,11 +71,11 @@ final class DefinitionCheck implements StatementCheck {
           .formatted(HORIZON, WRITER_STATUS);
 
   /**
-   * Waits for the transactions that attached a source of relation {@code %3$s}, and that have
-   * committed but still hold their locks. They send their invalidations between those two moments,
-   * and their lock on the parent blocks no reader, so a statement could miss a partition that its
-   * snapshot sees. A standby does not show whose locks it replays, but replays all three steps as
-   * one record, so there the query waits for the end of the current record, if there may be one.
+   * Waits for the transactions that attached a source of relation $1, and that have committed but
+   * still hold their locks. They send their invalidations between those two moments, and their lock
+   * on the parent blocks no reader, so a statement could miss a partition that its snapshot sees. A
+   * standby does not show whose locks it replays, but replays all three steps as one record, so
+   * there the query waits for the end of the current record, if there may be one.
    */
   private static final String AWAIT_ATTACHMENTS =
       """
@@ -89,27 +95,31 @@ final class DefinitionCheck implements StatementCheck {
                        WHERE virtualtransaction = l.virtualtransaction) v(writer)
           WHERE %2$s = 'in progress')
         AND l.relation IN (
-          WITH RECURSIVE r(oid) AS (SELECT %3$s::oid UNION SELECT source FROM r JOIN %4$s ON reader = r.oid)
+          WITH RECURSIVE r(oid) AS (SELECT $1::regclass::oid UNION SELECT source FROM r JOIN %3$s ON reader = r.oid)
           TABLE r) END
-      """;
+      """
+          .formatted(HORIZON, WRITER_STATUS, TableDefinition.SOURCE_EDGES);
 
   private static final WireStatement CHANGED_RELATIONS_QUERY =
-      WireStatement.createPrepared(CHANGED_RELATIONS);
+      WireStatement.createPrepared(CHANGED_RELATIONS.formatted("true"));
 
   /**
    * The statements for one table.
    *
    * @param definition returns whether the definition is unchanged, and whether {@code version}
-   *     names all of the table's sources
+   *     names all of the sources that it must
    * @param changedRelations {@link #CHANGED_RELATIONS}, skipped if the version precedes the
-   *     transaction and names all sources
+   *     transaction and names all sources. A wide table skips only the lists of partitions, since
+   *     attaching, detaching or dropping one invalidates its parent.
    * @param awaitAttachments null for a table without sources
+   * @param isWide whether a verified version replaces only {@code definition}
    */
   private record TableQueries(
       WireStatement version,
       WireStatement definition,
       WireStatement changedRelations,
-      @Nullable WireStatement awaitAttachments) {}
+      @Nullable WireStatement awaitAttachments,
+      boolean isWide) {}
 
   private final String backendName;
   private final List<TableQueries> tables;
@@ -135,7 +145,7 @@ final class DefinitionCheck implements StatementCheck {
   public void queueEarlyChecks(CheckQueue queue) {
     for (TableQueries table : tables) {
       if (table.awaitAttachments() instanceof WireStatement statement
-          && findVerifiedVersion(table, queue) == null) {
+          && (table.isWide() || findVerifiedVersion(table, queue) == null)) {
         queue.queueCheck(statement, _ -> {});
       }
     }
@@ -168,7 +178,7 @@ final class DefinitionCheck implements StatementCheck {
     return queue.keepsPreparedStatements() && !queue.isSnapshotImported();
   }
 
-  /** Returns null unless comparing the version can replace all other checks. */
+  /** Returns null unless comparing the version can replace the check of the definition. */
   private static @Nullable Object findVerifiedVersion(TableQueries table, CheckQueue queue) {
     return usesVersions(queue) && queue.isRepetitionAllowed()
         ? queue.getVerifiedVersions().get(table.definition().text())
@@ -184,6 +194,9 @@ final class DefinitionCheck implements StatementCheck {
               queue.requestRepetition();
             }
           });
+      if (table.isWide()) {
+        queueLockCheck(table, queue);
+      }
       return;
     }
     Map<String, Object> verifiedVersions = queue.getVerifiedVersions();
@@ -191,9 +204,7 @@ final class DefinitionCheck implements StatementCheck {
     verifiedVersions.remove(key);
     AtomicReference<@Nullable Object> version = new AtomicReference<>();
     queue.queueCheck(table.version(), batch -> version.set(readVersion(batch)));
-    if (queue.isSnapshotOlderThanLocks()) {
-      queue.queueCheck(table.changedRelations(), _ -> throwChanged());
-    }
+    queueLockCheck(table, queue);
     queue.queueCheck(
         table.definition(),
         batch -> {
@@ -203,6 +214,12 @@ final class DefinitionCheck implements StatementCheck {
             verifiedVersions.put(key, currentVersion);
           }
         });
+  }
+
+  private void queueLockCheck(TableQueries table, CheckQueue queue) {
+    if (queue.isSnapshotOlderThanLocks()) {
+      queue.queueCheck(table.changedRelations(), _ -> throwChanged());
+    }
   }
 
   private static @Nullable Object readVersion(Batch batch) {
@@ -236,20 +253,32 @@ final class DefinitionCheck implements StatementCheck {
                 Stream.concat(
                     table.sourceOids().stream(), table.compositeDigests().keySet().stream()))
             + " IS NOT NULL";
+    boolean namesSources = !table.isSelfContained() && !table.isWide();
     String isCovered =
-        table.isSelfContained()
-            ? "true"
-            : """
+        namesSources
+            ? """
               NOT EXISTS (SELECT FROM %1$s WHERE reader = ANY (%2$s::oid[]) AND source <> ALL (%2$s::oid[]))
               AND NOT EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhparent = ANY (%2$s::oid[]) AND inhdetachpending)
               """
-                .formatted(TableDefinition.SOURCE_EDGES, sources);
+                .formatted(TableDefinition.SOURCE_EDGES, sources)
+            : "true";
     // A snapshot can see an attached partition before the invalidation arrives.
     String inheritanceVersion =
-        table.isSelfContained()
-            ? "NULL::int8"
-            : "pg_catalog.hashtextextended(ARRAY(SELECT xmin FROM pg_catalog.pg_inherits WHERE inhparent = ANY (%s::oid[]))::text, 0)"
-                .formatted(sources);
+        namesSources
+            ? "pg_catalog.hashtextextended(ARRAY(SELECT xmin FROM pg_catalog.pg_inherits WHERE inhparent = ANY (%s::oid[]))::text, 0)"
+                .formatted(sources)
+            : "NULL::int8";
+    String changedRelations =
+        table.isWide()
+            ? CHANGED_RELATIONS.formatted(
+                "(%s IS NULL OR l.relation <> ALL ('{%s}'::oid[]))"
+                    .formatted(
+                        VERSION,
+                        table.sourceOids().stream()
+                            .map(String::valueOf)
+                            .collect(Collectors.joining(","))))
+            : "%s AND (%s IS NULL OR NOT (%s))"
+                .formatted(CHANGED_RELATIONS_QUERY.text(), VERSION, isCovered);
     StringJoiner isUnchanged = new StringJoiner(" AND ");
     isUnchanged.add(formatRelationTest(relation, table.digest()));
     table
@@ -271,15 +300,16 @@ final class DefinitionCheck implements StatementCheck {
             Type.BIGINT),
         WireStatement.createPrepared(
             "SELECT " + isUnchanged + ", " + isCovered, Type.BOOLEAN, Type.BOOLEAN),
-        WireStatement.createPrepared(
-            "%s AND (%s IS NULL OR NOT (%s)) AND %s"
-                .formatted(CHANGED_RELATIONS, VERSION, isCovered, dependencies)),
+        WireStatement.createPrepared(changedRelations + " AND " + dependencies),
         table.isSelfContained()
             ? null
-            : WireStatement.createPrepared(
-                AWAIT_ATTACHMENTS.formatted(
-                    HORIZON, WRITER_STATUS, relation, TableDefinition.SOURCE_EDGES),
-                Type.BIGINT));
+            : new WireStatement(
+                AWAIT_ATTACHMENTS,
+                List.of(Type.TEXT),
+                List.of(table.sqlName()),
+                List.of(Type.BIGINT),
+                true),
+        table.isWide());
   }
 
   /**

@@ -86,10 +86,11 @@ record DetailCatalog(
   static final String FOREIGN_KEY_QUERY =
       """
       SELECT r.oid::int8, c.conname::text, %s, c.condeferrable, c.condeferred,
-             t.nspname::text, t.relname::text, x.relname::text, %s,
+             n.nspname::text, t.relname::text, x.relname::text, %s,
              c.confmatchtype::text, c.confupdtype::text, c.confdeltype::text, %s, c.convalidated
       FROM relations r JOIN pg_catalog.pg_constraint c ON c.conrelid = r.oid AND c.contype = 'f'
-      JOIN relations t ON t.oid = c.confrelid AND NOT t.relispartition
+      JOIN pg_catalog.pg_class t ON t.oid = c.confrelid AND NOT t.relispartition
+      JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace AND %s
       JOIN pg_catalog.pg_class x ON x.oid = c.conindid
       WHERE r.is_constrained ORDER BY 1, 2
       """
@@ -97,7 +98,8 @@ record DetailCatalog(
               COLUMN_NAMES.formatted("c.conkey", "r.oid"),
               COLUMN_NAMES.formatted("c.confkey", "t.oid"),
               COLUMN_NAMES.formatted(
-                  "translate(to_jsonb(c) ->> 'confdelsetcols', '[]', '{}')::int2[]", "r.oid"));
+                  "translate(to_jsonb(c) ->> 'confdelsetcols', '[]', '{}')::int2[]", "r.oid"),
+              SchemaMapping.CONDITION);
 
   static final List<Type> FOREIGN_KEY_TYPES =
       List.of(

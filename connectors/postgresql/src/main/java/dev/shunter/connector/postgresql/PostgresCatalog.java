@@ -16,6 +16,7 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -23,40 +24,43 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** One consistent reading of the relations, columns and indexes that the configured role sees. */
+/** One consistent reading of some relations, with the columns and indexes that the role sees. */
 final class PostgresCatalog {
   private static final int MINIMUM_SERVER_VERSION = 14;
   private static final long DEFAULT_COLLATION_OID = 100;
   private static final long C_COLLATION_OID = 950;
 
-  private static final String COLLATION_WARNING =
-      "the database's default collation is not known to order by code point, as Shunter does; <, >, BETWEEN, min, max and ORDER BY"
-          + " on text can give other results than in the database (see docs/sql.md#text-order)";
-
-  /** The start of each query. */
+  /**
+   * The start of each query, which takes the served schema and the relations' schemas and names.
+   */
   private static final String RELATIONS =
       """
       WITH RECURSIVE relations AS (
-        SELECT c.oid, n.nspname, c.relname, c.relkind, c.relrowsecurity, c.relhassubclass, c.relispartition,
+        SELECT DISTINCT c.oid, n.nspname, c.relname, c.relkind, c.relrowsecurity, c.relhassubclass, c.relispartition,
                c.relkind = 'p' OR c.relkind = 'r' AND NOT c.relhassubclass AS is_constrained,
                has_schema_privilege(n.oid, 'USAGE') IS TRUE AS has_usage
-        FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-        WHERE c.relkind IN ('r', 'p', 'v', 'm', 'f')
-          AND coalesce(n.nspname = $1, n.nspname !~ '^(pg_|information_schema$)'))
-      """;
+        FROM ROWS FROM (pg_catalog.unnest($2::name[]), pg_catalog.unnest($3::name[])) w(schema_name, name)
+        JOIN pg_catalog.pg_namespace n ON n.nspname = w.schema_name,
+        LATERAL (SELECT * FROM pg_catalog.pg_class WHERE relname = w.name AND relnamespace = n.oid OFFSET 0) c
+        WHERE c.relkind IN ('r', 'p', 'v', 'm', 'f') AND %s)
+      """
+          .formatted(SchemaMapping.CONDITION);
 
   private static final String RELATION_QUERY =
       """
       SELECT oid::int8, nspname::text, relname::text, relkind::text, %s,
              relrowsecurity OR relhassubclass, relispartition, has_usage, relrowsecurity,
-             coalesce((SELECT array_agg(relid::oid::text) FROM pg_catalog.pg_partition_ancestors(c.oid)
-                       WHERE c.relispartition AND relid <> c.oid), '{}'),
+             ARRAY(SELECT pg_catalog.unnest(ARRAY[n.nspname::text, a.relname::text])
+                   FROM pg_catalog.pg_partition_ancestors(c.oid) JOIN pg_catalog.pg_class a ON a.oid = relid
+                   JOIN pg_catalog.pg_namespace n ON n.oid = a.relnamespace
+                   WHERE c.relispartition AND relid <> c.oid AND %s),
              has_table_privilege(oid, 'SELECT') IS TRUE
       FROM relations c ORDER BY c.nspname, c.relname
       """
-          .formatted(TableDefinition.RELATION_DIGEST);
+          .formatted(TableDefinition.RELATION_DIGEST, SchemaMapping.CONDITION);
 
   private static final String COLUMN_QUERY =
       """
@@ -89,41 +93,38 @@ final class PostgresCatalog {
           ORDER BY i.indisprimary DESC, i.indexrelid
           """;
 
+  /**
+   * Each edge that a scan of one of the relations follows, whether it ends in a foreign table, and
+   * whether it starts in a partitioned one.
+   */
   private static final String SOURCE_QUERY =
-      "SELECT DISTINCT reader::int8, source::int8 FROM " + TableDefinition.SOURCE_EDGES;
-
-  private static final String FOREIGN_TABLE_QUERY =
-      "SELECT ftrelid::int8 FROM pg_catalog.pg_foreign_table";
-
-  /** The functions, operators and types that are not built in, except the row types of tables. */
-  private static final String OBJECT_QUERY =
       """
-      SELECT proname::text FROM pg_catalog.pg_proc WHERE oid >= 16384
-      UNION SELECT oprname::text FROM pg_catalog.pg_operator WHERE oid >= 16384
-      UNION SELECT typname::text FROM pg_catalog.pg_type t WHERE oid >= 16384 AND typelem = 0
-        AND NOT EXISTS (SELECT FROM pg_catalog.pg_class c WHERE c.oid = t.typrelid AND c.relkind <> 'c')
-      """;
+      , edges(reader, source) AS (
+        SELECT 0::oid, oid FROM relations
+        UNION SELECT p.source, s.source
+        FROM edges p, LATERAL (SELECT e.source FROM %s WHERE e.reader = p.source OFFSET 0) s)
+      SELECT reader::int8, source::int8, EXISTS (SELECT FROM pg_catalog.pg_foreign_table WHERE ftrelid = source),
+             EXISTS (SELECT FROM pg_catalog.pg_partitioned_table WHERE partrelid = reader)
+      FROM edges WHERE reader <> 0
+      """
+          .formatted(TableDefinition.SOURCE_EDGES);
 
+  private final SchemaMapping schemas;
   private final String backendName;
-  private final @Nullable String schema;
   private final DatabaseProfile profile;
   private final TypeCatalog types;
   private final DetailCatalog details;
   private final List<Row> relations;
-  private final Set<String> objectNames;
   private final Map<Long, List<Row>> columnsByRelation;
   private final Map<Long, List<Row>> indexesByRelation;
   private final Map<Long, List<Row>> sourcesByRelation;
   private final Set<Long> foreignTableOids;
 
-  /**
-   * Reads the catalog.
-   *
-   * @param schema null for every schema
-   */
-  PostgresCatalog(WireBackend backend, @Nullable String schema) {
+  /** Reads the existing ones among {@code names}. */
+  PostgresCatalog(WireBackend backend, SchemaMapping schemas, Collection<ExposedName> names) {
+    this.schemas = schemas;
     backendName = backend.getName();
-    this.schema = schema;
+    List<@Nullable Object> parameters = createParameters(schemas, names);
     profile = DatabaseProfile.createFromRow(backend.queryRows(DatabaseProfile.QUERY).getFirst());
     if (profile.majorVersion() < MINIMUM_SERVER_VERSION) {
       throw new BackendUnavailableException(
@@ -132,8 +133,9 @@ final class PostgresCatalog {
     List<List<Row>> results =
         backend.queryAll(
             List.of(
-                createQuery(TypeCatalog.QUERY, TypeCatalog.RESULT_TYPES),
+                createQuery(parameters, TypeCatalog.QUERY, TypeCatalog.RESULT_TYPES),
                 createQuery(
+                    parameters,
                     RELATION_QUERY,
                     List.of(
                         Type.BIGINT,
@@ -148,6 +150,7 @@ final class PostgresCatalog {
                         Type.createArray(Type.TEXT),
                         Type.BOOLEAN)),
                 createQuery(
+                    parameters,
                     COLUMN_QUERY,
                     List.of(
                         Type.BIGINT,
@@ -161,45 +164,46 @@ final class PostgresCatalog {
                         Type.BOOLEAN,
                         Type.BOOLEAN)),
                 createQuery(
-                    INDEX_QUERY, List.of(Type.BIGINT, Type.BOOLEAN, Type.createArray(Type.TEXT))),
-                createQuery(SOURCE_QUERY, List.of(Type.BIGINT, Type.BIGINT)),
-                createQuery(OBJECT_QUERY, List.of(Type.TEXT)),
-                createQuery(FOREIGN_TABLE_QUERY, List.of(Type.BIGINT)),
-                createQuery(DetailCatalog.COLUMN_QUERY, DetailCatalog.COLUMN_TYPES),
-                createQuery(DetailCatalog.KEY_QUERY, DetailCatalog.KEY_TYPES),
-                createQuery(DetailCatalog.FOREIGN_KEY_QUERY, DetailCatalog.FOREIGN_KEY_TYPES)));
+                    parameters,
+                    INDEX_QUERY,
+                    List.of(Type.BIGINT, Type.BOOLEAN, Type.createArray(Type.TEXT))),
+                createQuery(
+                    parameters,
+                    SOURCE_QUERY,
+                    List.of(Type.BIGINT, Type.BIGINT, Type.BOOLEAN, Type.BOOLEAN)),
+                createQuery(parameters, DetailCatalog.COLUMN_QUERY, DetailCatalog.COLUMN_TYPES),
+                createQuery(parameters, DetailCatalog.KEY_QUERY, DetailCatalog.KEY_TYPES),
+                createQuery(
+                    parameters, DetailCatalog.FOREIGN_KEY_QUERY, DetailCatalog.FOREIGN_KEY_TYPES)));
     types = new TypeCatalog(results.get(0), profile, backendName);
     relations = results.get(1);
     columnsByRelation = groupByRelation(results.get(2));
     indexesByRelation = groupByRelation(results.get(3));
     sourcesByRelation = groupByRelation(results.get(4));
-    objectNames = results.get(5).stream().map(row -> row.getString(0)).collect(Collectors.toSet());
-    foreignTableOids = groupByRelation(results.get(6)).keySet();
+    foreignTableOids =
+        results.get(4).stream()
+            .filter(row -> row.getBoolean(2))
+            .map(row -> row.getLong(1))
+            .collect(Collectors.toSet());
     details =
         new DetailCatalog(
+            groupByRelation(results.get(5)),
+            groupByRelation(results.get(6)),
             groupByRelation(results.get(7)),
-            groupByRelation(results.get(8)),
-            groupByRelation(results.get(9)),
-            name -> formatExposedSchema(backendName, schema, name));
+            schemas::formatExposedSchema);
   }
 
-  /** Returns the entries of {@code names} that a catalog of {@code schema} would have. */
+  /** Returns the existing ones among {@code names}. */
   static Set<ExposedName> searchRelations(
-      WireBackend backend, @Nullable String schema, Set<ExposedName> names) {
+      WireBackend backend, SchemaMapping schemas, Set<ExposedName> names) {
     WireStatement query =
-        new WireStatement(
-            RELATIONS
-                + "SELECT nspname::text, relname::text FROM relations WHERE relname = ANY ($2::name[])",
-            List.of(Type.TEXT, Type.createArray(Type.TEXT)),
-            Arrays.asList(schema, names.stream().map(ExposedName::name).toList()),
-            List.of(Type.TEXT, Type.TEXT),
-            false);
+        createQuery(
+            createParameters(schemas, names),
+            "SELECT nspname::text, relname::text FROM relations",
+            List.of(Type.TEXT, Type.TEXT));
     return backend.queryRows(query).stream()
         .map(
-            row ->
-                new ExposedName(
-                    formatExposedSchema(backend.getName(), schema, row.getString(0)),
-                    row.getString(1)))
+            row -> new ExposedName(schemas.formatExposedSchema(row.getString(0)), row.getString(1)))
         .filter(names::contains)
         .collect(Collectors.toSet());
   }
@@ -212,18 +216,17 @@ final class PostgresCatalog {
    * Omits the partitions of the tables that {@code filter} excludes, since no listing shows them.
    */
   Discovery createDiscovery(RelationFilter filter) {
-    Set<String> excludedOids =
-        relations.stream()
-            .filter(row -> filter.isExcluded(getExposedSchema(row), row.getString(2)))
-            .map(row -> Long.toString(row.getLong(0)))
-            .collect(Collectors.toSet());
     List<Table> tables = new ArrayList<>();
     List<UnservedRelation> unserved = new ArrayList<>();
     for (Row relation : relations) {
       String backendSchema = relation.getString(1);
-      String exposedSchema = getExposedSchema(relation);
-      if (filter.isIncluded(exposedSchema, relation.getString(2))
-          && !Collections.disjoint(excludedOids, relation.getStrings(9))) {
+      String exposedSchema = schemas.formatExposedSchema(backendSchema);
+      if (relation.getStrings(9).stream()
+          .gather(Gatherers.windowFixed(2))
+          .anyMatch(
+              ancestor ->
+                  filter.isExcluded(
+                      schemas.formatExposedSchema(ancestor.getFirst()), ancestor.getLast()))) {
         continue;
       }
       List<Row> columns = columnsByRelation.get(relation.getLong(0));
@@ -239,22 +242,7 @@ final class PostgresCatalog {
         unserved.add(new UnservedRelation(exposedSchema, relation.getString(2), reason));
       }
     }
-    return new Discovery(
-        tables,
-        unserved,
-        objectNames,
-        profile.isBytewise() ? List.of() : List.of(COLLATION_WARNING));
-  }
-
-  private String getExposedSchema(Row relation) {
-    return formatExposedSchema(backendName, schema, relation.getString(1));
-  }
-
-  private static String formatExposedSchema(
-      String backendName, @Nullable String schema, String backendSchema) {
-    return schema != null || backendSchema.equals("public")
-        ? backendName
-        : backendName + "_" + backendSchema;
+    return new Discovery(tables, unserved);
   }
 
   private Table createTable(Row relation, String exposedSchema, List<Row> columns) {
@@ -278,6 +266,12 @@ final class PostgresCatalog {
         (PostgresTable.HEAP_KINDS.contains(kind) || kind.equals("p"))
             && !relation.getBoolean(8)
             && Collections.disjoint(foreignTableOids, sourceOids);
+    boolean isWide = sourceOids.size() > TableDefinition.MAXIMUM_NAMED_SOURCE_COUNT;
+    boolean fillsLockTable = sourceOids.size() > TableDefinition.MAXIMUM_LOCKED_SOURCE_COUNT;
+    if (isWide) {
+      sourceOids.add(oid);
+      sourceOids.removeIf(source -> !hasManyPartitions(source));
+    }
     TableDefinition definition =
         new TableDefinition(
             sqlName,
@@ -286,6 +280,8 @@ final class PostgresCatalog {
             usage.enumDigests,
             isSelfContained,
             sourceOids,
+            isWide,
+            fillsLockTable,
             isStored,
             relation.getBoolean(10));
     Map<String, ColumnCollation> collationsByColumn = new HashMap<>();
@@ -345,6 +341,12 @@ final class PostgresCatalog {
         (isConverted ? PostgresValues.CONVERSION_PREFIX : "") + storageType);
   }
 
+  private boolean hasManyPartitions(long oid) {
+    List<Row> edges = sourcesByRelation.getOrDefault(oid, List.of());
+    return edges.size() > TableDefinition.MAXIMUM_NAMED_SOURCE_COUNT
+        && edges.getFirst().getBoolean(3);
+  }
+
   private void collectSources(long oid, Set<Long> sourceOids) {
     for (Row edge : sourcesByRelation.getOrDefault(oid, List.of())) {
       if (sourceOids.add(edge.getLong(1))) {
@@ -353,16 +355,27 @@ final class PostgresCatalog {
     }
   }
 
-  private static Map<Long, List<Row>> groupByRelation(List<Row> rows) {
+  static Map<Long, List<Row>> groupByRelation(List<Row> rows) {
     return rows.stream().collect(Collectors.groupingBy(row -> row.getLong(0)));
   }
 
-  private WireStatement createQuery(String text, List<Type> resultTypes) {
+  private static List<@Nullable Object> createParameters(
+      SchemaMapping schemas, Collection<ExposedName> names) {
+    List<String> schemaNames = new ArrayList<>();
+    List<String> relationNames = new ArrayList<>();
+    for (ExposedName name : names) {
+      if (schemas.findBackendSchema(name.schema()) instanceof String schema) {
+        schemaNames.add(schema);
+        relationNames.add(name.name());
+      }
+    }
+    return Arrays.asList(schemas.schema(), schemaNames, relationNames);
+  }
+
+  private static WireStatement createQuery(
+      List<@Nullable Object> parameters, String text, List<Type> resultTypes) {
+    Type textArray = Type.createArray(Type.TEXT);
     return new WireStatement(
-        RELATIONS + text,
-        List.of(Type.TEXT),
-        Collections.singletonList(schema),
-        resultTypes,
-        false);
+        RELATIONS + text, List.of(Type.TEXT, textArray, textArray), parameters, resultTypes, false);
   }
 }

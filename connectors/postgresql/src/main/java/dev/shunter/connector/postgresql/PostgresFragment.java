@@ -139,8 +139,10 @@ final class PostgresFragment implements WireFragment {
     List<TimeZoneCheck.ZoneUse> zoneUses = requirements.listZoneUses(arguments);
     zoneCheck.rejectKnownDifferences(zoneUses);
     boolean needsFirstConnection = false;
+    boolean needsCustomPlan = false;
     for (PostgresTable handle : tables) {
       needsFirstConnection |= !handle.isStored();
+      needsCustomPlan |= handle.definition().hasManyPartitions();
       if (!handle.definition().isSelfContained()) {
         // The check of the partitions needs the statement's snapshot.
         session.requireTransaction();
@@ -187,7 +189,8 @@ final class PostgresFragment implements WireFragment {
     }
     long startNanos = System.nanoTime();
     try {
-      session.runStatement(options.isSlow() ? bound.withoutPreparation() : bound, options, sink);
+      session.runStatement(
+          options.isSlow() || needsCustomPlan ? bound.withoutPreparation() : bound, options, sink);
     } finally {
       wasSlow = detector.recordDuration(System.nanoTime() - startNanos);
     }

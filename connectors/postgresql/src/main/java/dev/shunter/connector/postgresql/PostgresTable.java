@@ -3,6 +3,7 @@ package dev.shunter.connector.postgresql;
 import dev.shunter.connector.sql.SqlTable;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.core.catalog.ColumnCollation;
+import dev.shunter.core.catalog.ProbeLimited;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableDetails;
 import dev.shunter.core.connector.ReadGuarantees;
@@ -35,6 +36,7 @@ record PostgresTable(
     PostgresReadGuarantees guarantees)
     implements ReadGuarantees.Handle,
         TableDetails.Source,
+        ProbeLimited,
         Table.Collated,
         Table.InheritanceMember,
         Table.Indexable,
@@ -58,6 +60,11 @@ record PostgresTable(
           }
         });
     return tables;
+  }
+
+  @Override
+  public boolean allowsProbes() {
+    return !definition.fillsLockTable();
   }
 
   @Override

@@ -6,9 +6,7 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.CopySource;
-import dev.shunter.core.connector.Discovery;
 import dev.shunter.core.connector.PrimaryTrackingConnector;
-import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -113,12 +111,12 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
   }
 
   @Override
-  public Discovery discoverRelations(RelationFilter filter) {
+  protected <T> T readCatalog(Function<Connector, T> reader) {
     if (selectedPrimary == null) {
       readAllRoles();
       selectPrimary();
     }
-    return super.discoverRelations(filter);
+    return super.readCatalog(reader);
   }
 
   @Override

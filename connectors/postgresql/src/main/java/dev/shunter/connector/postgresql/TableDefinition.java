@@ -11,7 +11,10 @@ import java.util.Set;
  * @param compositeDigests that of each composite type of a column, by its OID in {@code pg_class}
  * @param enumDigests the value of {@link #ENUM_DIGEST} for each enum type of a column, by its OID
  * @param isSelfContained whether a scan reads no other relation and evaluates no expression
- * @param sourceOids the relations behind its partitions, children, view definition and policies
+ * @param sourceOids the relations behind its partitions, children, view definition and policies. If
+ *     {@code isWide}, only the partitioned tables with many partitions among them and itself.
+ * @param isWide whether it has too many sources for a statement to name
+ * @param fillsLockTable whether it has over {@link #MAXIMUM_LOCKED_SOURCE_COUNT} sources
  * @param isStored whether a scan evaluates no view definition or policy, and reads no foreign table
  * @param hasSystemColumns whether the user may read {@code ctid} and {@code xmin}, which a grant on
  *     some columns does not allow
@@ -23,8 +26,19 @@ record TableDefinition(
     Map<Long, Long> enumDigests,
     boolean isSelfContained,
     Set<Long> sourceOids,
+    boolean isWide,
+    boolean fillsLockTable,
     boolean isStored,
     boolean hasSystemColumns) {
+
+  /** Above this number of sources, checking the locked ones costs less than naming them all. */
+  static final int MAXIMUM_NAMED_SOURCE_COUNT = 32;
+
+  /**
+   * A scan without a condition locks every partition and its indexes. By default, all sessions of a
+   * server together have room for about 6,400 locks.
+   */
+  static final int MAXIMUM_LOCKED_SOURCE_COUNT = 2000;
 
   /**
    * An expression over the {@code pg_class} row {@code c}. It includes what {@link DatabaseProfile}
@@ -66,4 +80,9 @@ record TableDefinition(
        JOIN pg_catalog.pg_depend d ON d.classid = o.class AND d.objid = o.id
        WHERE d.refclassid = 'pg_catalog.pg_class'::regclass AND d.refobjid <> o.reader) e(reader, source)
       """;
+
+  /** A generic plan of a scan would lock every partition. */
+  boolean hasManyPartitions() {
+    return isWide && !sourceOids.isEmpty();
+  }
 }

@@ -30,13 +30,16 @@ final class TypeCatalog {
            to_jsonb(k) ->> 'colllocale', to_jsonb(k) ->> 'colliculocale', to_jsonb(k) ->> 'collicurules')) END AS name
        FROM pg_catalog.pg_collation k)""";
 
-  /** Continues a recursive WITH clause that defines {@code relations}. */
+  /**
+   * Continues a recursive WITH clause that defines {@code relations}. OFFSET prevents scans of
+   * {@code pg_type}.
+   */
   static final String QUERY =
       """
       , types(oid) AS (
         SELECT atttypid FROM relations r JOIN pg_catalog.pg_attribute ON attrelid = r.oid AND attnum > 0
         UNION
-        SELECT part FROM types JOIN pg_catalog.pg_type t USING (oid), LATERAL (
+        SELECT part FROM types, LATERAL (SELECT * FROM pg_catalog.pg_type WHERE oid = types.oid OFFSET 0) t, LATERAL (
           VALUES (t.typelem), (t.typbasetype) UNION ALL
           SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = t.typrelid AND attnum > 0) p(part))
       SELECT t.oid::int8, t.typname::text,
@@ -51,9 +54,9 @@ final class TypeCatalog {
                                      WHERE enumtypid = t.oid ORDER BY enumsortorder)),
              f.oids, f.modifiers, f.nondeterministic_collations, f.collations,
              t.typnamespace::regnamespace::text
-      FROM types JOIN pg_catalog.pg_type t USING (oid)
+      FROM types CROSS JOIN LATERAL (SELECT * FROM pg_catalog.pg_type WHERE oid = types.oid OFFSET 0) t
       JOIN pg_catalog.pg_proc i ON i.oid = t.typinput
-      LEFT JOIN pg_catalog.pg_type e ON e.oid = t.typelem AND e.typarray = t.oid,
+      LEFT JOIN LATERAL (SELECT oid FROM pg_catalog.pg_type WHERE oid = t.typelem AND typarray = t.oid OFFSET 0) e ON true,
       LATERAL (
         SELECT array_agg(attname::text ORDER BY attnum), array_agg(atttypid::text ORDER BY attnum),
                array_agg(atttypmod::text ORDER BY attnum),

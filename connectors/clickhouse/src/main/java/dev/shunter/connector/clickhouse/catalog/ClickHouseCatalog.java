@@ -17,9 +17,13 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.RelationListing;
+import dev.shunter.core.connector.RelationListing.ListedRelation;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,6 +34,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Reads the tables of a database, with their sort keys and partition keys. */
@@ -45,6 +50,9 @@ public final class ClickHouseCatalog {
   /** The key expressions that keep the order of all values of a date or time column. */
   private static final Pattern ORDER_PRESERVING_KEY =
       Pattern.compile("\\w+|`[^`]*`|to(YYYYMM|YYYYMMDD|Year)\\([^()]*\\)");
+
+  /** Keeps a statement below the default {@code max_query_size}. */
+  private static final int PAGE_SIZE = 500;
 
   private static final int MAXIMUM_PARSED_QUERY_COUNT = 10_000;
 
@@ -63,8 +71,12 @@ public final class ClickHouseCatalog {
   private final ShardTableReader<Boolean> probeReader;
   private final ViewQueryFinder viewQueries;
 
-  /** The names and native types from which the last discovery derived each table's columns. */
-  private volatile Map<String, DiscoveredColumns> discoveredColumns = Map.of();
+  /** The names and native types from which the last read of each table derived its columns. */
+  private final Map<String, DiscoveredColumns> discoveredColumns =
+      Caffeine.newBuilder()
+          .expireAfterAccess(Duration.ofDays(1))
+          .<String, DiscoveredColumns>build()
+          .asMap();
 
   public ClickHouseCatalog(ClickHouseClient client, Declarations declarations) {
     this.client = client;
@@ -78,22 +90,70 @@ public final class ClickHouseCatalog {
             .build(query -> QueryReferences.parseQuery(client, query));
   }
 
-  public Discovery readRelations(RelationFilter filter) {
-    String schema = client.getBackendName();
+  public Discovery discoverRelations(RelationFilter filter) {
+    TableResolver resolver = createResolver();
     String database = declarations.database();
-    TableResolver resolver =
-        new TableResolver(client, referencesByQuery::get, shardReader, probeReader);
+    return createTables(
+        filter, resolver, resolver.readDefinitions(database).values(), readColumns(database));
+  }
+
+  public Discovery readRelations(RelationFilter filter, Set<String> names) {
+    TableResolver resolver = createResolver();
+    List<TableDefinition> definitions = new ArrayList<>();
+    Map<String, List<Row>> columnsByTable = new HashMap<>();
+    for (List<String> page : names.stream().gather(Gatherers.windowFixed(PAGE_SIZE)).toList()) {
+      String list = formatNameList(page);
+      definitions.addAll(resolver.readSomeDefinitions(declarations.database(), "name IN " + list));
+      columnsByTable.putAll(readColumns(declarations.database(), " AND table IN " + list));
+    }
+    return createTables(filter, resolver, definitions, columnsByTable);
+  }
+
+  /** Reads only the names, for which ClickHouse opens no table. */
+  public RelationListing listRelations(RelationFilter filter) {
+    String query =
+        "SELECT name FROM system.tables WHERE database = %s ORDER BY name"
+            .formatted(quoteText(declarations.database()));
+    return new RelationListing(
+        client.queryTexts(query, 1).stream()
+            .map(row -> row.getString(0))
+            .filter(name -> isIncluded(filter, name))
+            .map(
+                name ->
+                    new ListedRelation(
+                        new ExposedName(client.getBackendName(), name),
+                        0,
+                        !declarations.primaryKeys().getOrDefault(name, List.of()).isEmpty()))
+            .toList(),
+        Set.of());
+  }
+
+  private boolean isIncluded(RelationFilter filter, String name) {
+    return filter.isIncluded(client.getBackendName(), name)
+        && !name.startsWith(".inner")
+        && !name.startsWith(".tmp");
+  }
+
+  private static String formatNameList(Collection<String> names) {
+    return names.stream().map(name -> quoteText(name)).collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  private TableResolver createResolver() {
+    return new TableResolver(client, referencesByQuery::get, shardReader, probeReader);
+  }
+
+  private Discovery createTables(
+      RelationFilter filter,
+      TableResolver resolver,
+      Collection<TableDefinition> definitions,
+      Map<String, List<Row>> columnsByTable) {
+    String schema = client.getBackendName();
     SourceResolver sources = new SourceResolver(client, declarations, resolver);
-    Collection<TableDefinition> definitions = resolver.readDefinitions(database).values();
-    Map<String, List<Row>> columnsByTable = readColumns(database);
     List<Table> tables = new ArrayList<>();
-    Map<String, DiscoveredColumns> newColumns = new HashMap<>();
     List<UnservedRelation> unservedRelations = new ArrayList<>();
     for (TableDefinition definition : definitions) {
       String name = definition.name().table();
-      if (!filter.isIncluded(schema, name)
-          || name.startsWith(".inner")
-          || name.startsWith(".tmp")) {
+      if (!isIncluded(filter, name)) {
         continue;
       }
       List<Row> columns = columnsByTable.get(name);
@@ -105,14 +165,13 @@ public final class ClickHouseCatalog {
       }
       try {
         tables.add(createTable(definition, columns, resolver, sources));
-        newColumns.put(name, new DiscoveredColumns(tables.getLast(), columns));
+        discoveredColumns.put(name, new DiscoveredColumns(tables.getLast(), columns));
       } catch (SqlException exception) {
         client.checkHealth();
         unservedRelations.add(
             new UnservedRelation(schema, name, String.valueOf(exception.getMessage())));
       }
     }
-    discoveredColumns = newColumns;
     return new Discovery(tables, unservedRelations, Set.of(), sources.listWarnings());
   }
 
@@ -121,9 +180,7 @@ public final class ClickHouseCatalog {
     Map<String, List<Row>> columnsByTable =
         readColumns(
             declarations.database(),
-            tables.stream()
-                .map(table -> quoteText(table.name()))
-                .collect(Collectors.joining(", ", " AND table IN (", ")")));
+            " AND table IN " + formatNameList(tables.stream().map(Table::name).toList()));
     return tables.stream()
         .filter(
             table ->
@@ -138,10 +195,8 @@ public final class ClickHouseCatalog {
       return Set.of();
     }
     String query =
-        "SELECT name FROM system.tables WHERE database = %s AND name IN (%s)"
-            .formatted(
-                quoteText(declarations.database()),
-                names.stream().map(name -> quoteText(name)).collect(Collectors.joining(", ")));
+        "SELECT name FROM system.tables WHERE database = %s AND name IN %s"
+            .formatted(quoteText(declarations.database()), formatNameList(names));
     return client.queryTexts(query, 1).stream()
         .map(row -> row.getString(0))
         .collect(Collectors.toSet());

@@ -32,7 +32,7 @@ record ExchangeableTables(List<Integer> distinguishingColumnIndexes, List<Source
     Set<Integer> columnIndexes = new TreeSet<>();
     List<SourceAccess> sources = new ArrayList<>();
     for (TableDefinition storage : listStorage(relation, tables)) {
-      for (TableDefinition other : tables.readDefinitions(storage.name().database()).values()) {
+      for (TableDefinition other : tables.listMergingTables(storage.name().database())) {
         if (other.getRowMerging().compareTo(merging) <= 0) {
           continue;
         }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the result of a read
  */
 final class ShardTableReader<T> {
-  /** Shorter than the time for which a query waits for a discovery after a schema change. */
+  /** How long a read waits for the shards if an earlier result can serve instead. */
   private static final long REFRESH_TIMEOUT_MILLIS = 2_000;
 
   /** Without an earlier result, a discovery waits until the shards are silent for this long. */

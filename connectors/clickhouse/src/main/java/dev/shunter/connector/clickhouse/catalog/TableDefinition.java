@@ -93,12 +93,16 @@ record TableDefinition(
   /** Only the arrays of a nested structure whose name ends with "Map" are summed. */
   private static final Pattern NESTED_MAP_COLUMN = Pattern.compile("[^.]*Map\\..+");
 
-  /** Reads the relations of {@code database} that the user may see, by name. */
-  static Map<String, TableDefinition> readDefinitions(ClickHouseClient client, String database) {
+  /**
+   * Reads the relations of {@code database} that the user may see and that pass {@code condition},
+   * by name.
+   */
+  static Map<String, TableDefinition> readDefinitions(
+      ClickHouseClient client, String database, String condition) {
     Map<String, TableDefinition> definitions = new LinkedHashMap<>();
     String query =
-        "SELECT %s FROM system.tables WHERE database = %s ORDER BY name"
-            .formatted(SELECT_LIST, quoteText(database));
+        "SELECT %s FROM system.tables WHERE database = %s AND %s ORDER BY name"
+            .formatted(SELECT_LIST, quoteText(database), condition);
     for (Row row : client.queryTexts(query, COLUMN_COUNT)) {
       definitions.put(row.getString(1), parseRow(row));
     }

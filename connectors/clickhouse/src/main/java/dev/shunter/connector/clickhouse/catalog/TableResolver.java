@@ -12,6 +12,7 @@ import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.error.SqlException;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -53,12 +54,18 @@ final class TableResolver {
           "async_socket_for_remote", "0",
           "async_query_sending_for_remote", "0");
 
+  /** Selects a superset of the tables with a {@link RowMerging}. */
+  private static final String MERGING_ENGINE_CONDITION =
+      "endsWith(engine, 'MergeTree') AND engine NOT IN ('MergeTree', 'ReplicatedMergeTree', 'SharedMergeTree')";
+
   private final ClickHouseClient client;
   private final Function<String, QueryReferences> parser;
   private final ShardTableReader<ShardTables> shardReader;
   private final ShardTableReader<Boolean> probeReader;
   private final Set<String> databases;
-  private final Set<String> outdatedNames;
+  private final Set<String> outdatedNames = new HashSet<>();
+  private final Map<TableName, TableDefinition> definitionsByName = new HashMap<>();
+  private final Map<String, List<TableDefinition>> mergingTablesByDatabase = new HashMap<>();
   private final Map<String, Map<String, TableDefinition>> definitionsByDatabase = new HashMap<>();
   private final Map<String, Map<Set<String>, Long>> tableCountsByDatabase = new HashMap<>();
   private final Map<String, Boolean> isAcceptedByKey = new HashMap<>();
@@ -81,7 +88,6 @@ final class TableResolver {
         client.queryTexts("SELECT name FROM system.databases", 1).stream()
             .map(row -> row.getString(0))
             .collect(Collectors.toSet());
-    outdatedNames = client.takeOutdatedRelations();
     shardReader.startDiscovery();
     probeReader.startDiscovery();
   }
@@ -91,12 +97,45 @@ final class TableResolver {
         database,
         _ ->
             databases.contains(database)
-                ? TableDefinition.readDefinitions(client, database)
+                ? TableDefinition.readDefinitions(client, database, "true")
                 : Map.of());
   }
 
+  /** Reads the relations that pass {@code condition}, so that a look-up of them needs no others. */
+  Collection<TableDefinition> readSomeDefinitions(String database, String condition) {
+    Collection<TableDefinition> definitions =
+        TableDefinition.readDefinitions(client, database, condition).values();
+    definitions.forEach(definition -> definitionsByName.putIfAbsent(definition.name(), definition));
+    return definitions;
+  }
+
+  /**
+   * Returns the tables of {@code database} that have a {@link RowMerging}, in the order of their
+   * names.
+   */
+  List<TableDefinition> listMergingTables(String database) {
+    return mergingTablesByDatabase.computeIfAbsent(
+        database,
+        _ ->
+            (definitionsByDatabase.containsKey(database)
+                    ? readDefinitions(database).values()
+                    : readSomeDefinitions(database, MERGING_ENGINE_CONDITION))
+                .stream().filter(table -> table.getRowMerging() != RowMerging.NONE).toList());
+  }
+
   @Nullable TableDefinition findDefinition(TableName name) {
-    return readDefinitions(name.database()).get(name.table());
+    return definitionsByName.get(name) instanceof TableDefinition definition
+        ? definition
+        : readDefinitions(name.database()).get(name.table());
+  }
+
+  /** Tests whether a query has contradicted what was read about the shards of {@code relation}. */
+  private boolean isOutdated(TableDefinition relation) {
+    String sqlName = relation.name().formatSql();
+    if (client.removeOutdatedRelation(sqlName)) {
+      outdatedNames.add(sqlName);
+    }
+    return outdatedNames.contains(sqlName);
   }
 
   /** Tests whether another MergeTree table of its database has the columns of {@code table}. */
@@ -220,7 +259,7 @@ final class TableResolver {
       return shardReader.readResult(
           key,
           "the cluster " + arguments.getFirst(),
-          outdatedNames.contains(distributed.name().formatSql()),
+          isOutdated(distributed),
           listener -> readFromShards(distributed, localShard, key, listener));
     } catch (BackendUnavailableException exception) {
       if (shardReader.findEarlierResult(key) instanceof ShardTables tables) {
@@ -563,10 +602,7 @@ final class TableResolver {
           try {
             requireRespondingCluster(relation, key);
             return probeReader.readResult(
-                key,
-                relation.name().toString(),
-                outdatedNames.contains(relation.name().formatSql()),
-                _ -> probe.getAsBoolean());
+                key, relation.name().toString(), isOutdated(relation), _ -> probe.getAsBoolean());
           } catch (BackendUnavailableException exception) {
             if (probeReader.findEarlierResult(key) instanceof Boolean isAccepted) {
               return isAccepted;

@@ -100,11 +100,9 @@ public final class ClickHouseClient implements AutoCloseable {
     outdatedRelations.add(sqlName);
   }
 
-  /** Returns the names that were added since the last call. */
-  public Set<String> takeOutdatedRelations() {
-    Set<String> sqlNames = Set.copyOf(outdatedRelations);
-    outdatedRelations.removeAll(sqlNames);
-    return sqlNames;
+  /** Returns whether {@code sqlName} was added since the last call for it. */
+  public boolean removeOutdatedRelation(String sqlName) {
+    return outdatedRelations.remove(sqlName);
   }
 
   public ServerSettings getSettings() {

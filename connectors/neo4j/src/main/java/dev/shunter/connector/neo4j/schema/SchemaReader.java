@@ -9,7 +9,10 @@ import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.UnservedRelation;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.RelationListing;
+import dev.shunter.core.connector.RelationListing.ListedRelation;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -30,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,15 +92,30 @@ public final class SchemaReader {
     startNanos = System.nanoTime();
   }
 
-  public Discovery readRelations(Map<String, TableDeclaration> declared, RelationFilter filter) {
+  public RelationListing listRelations(
+      Map<String, TableDeclaration> declared, RelationFilter filter) {
+    List<ListedRelation> relations = new ArrayList<>();
+    listDeclarations(declared, filter)
+        .forEach(
+            (name, table) ->
+                relations.add(
+                    new ListedRelation(
+                        new ExposedName(backendName, name),
+                        databaseId.hashCode(),
+                        table.columns().isEmpty() || hasKey(table))));
+    return new RelationListing(relations, Set.of());
+  }
+
+  /** Reads the tables that {@code filter} includes, and whose names pass {@code isSelected}. */
+  public Discovery readRelations(
+      Map<String, TableDeclaration> declared, RelationFilter filter, Predicate<String> isSelected) {
     for (List<?> row : queries.queryRows(INDEX_QUERY)) {
       uniquenessByIndex.put(
           new IndexKey((Boolean) row.get(0), (String) row.get(1), (String) row.get(2)),
           (Boolean) row.get(3));
     }
-    Map<String, TableDeclaration> declarations = new TreeMap<>(declared);
-    declarations.putAll(nameUndeclaredTables(declared, filter));
-    declarations.keySet().removeIf(name -> !filter.isIncluded(backendName, name));
+    Map<String, TableDeclaration> declarations = listDeclarations(declared, filter);
+    declarations.keySet().removeIf(isSelected.negate());
     Map<String, SchemaKey> sampledKeys = new TreeMap<>();
     declarations.forEach(
         (name, declaration) -> {
@@ -105,7 +124,7 @@ public final class SchemaReader {
             sampledKeys.put(name, key);
           }
         });
-    inferredCatalog.commitProposals(sampledKeys.values(), GraphPaths::formatName, Set.of());
+    inferredCatalog.commitProposals(sampledKeys.values(), GraphPaths::formatName);
     List<Table> tables = new ArrayList<>();
     declarations.forEach(
         (name, declaration) -> {
@@ -120,6 +139,14 @@ public final class SchemaReader {
           }
         });
     return new Discovery(tables, unservedRelations);
+  }
+
+  private Map<String, TableDeclaration> listDeclarations(
+      Map<String, TableDeclaration> declared, RelationFilter filter) {
+    Map<String, TableDeclaration> declarations = new TreeMap<>(declared);
+    declarations.putAll(nameUndeclaredTables(declared, filter));
+    declarations.keySet().removeIf(name -> !filter.isIncluded(backendName, name));
+    return declarations;
   }
 
   /** Returns the table names of the labels and types that {@code declared} omits. */
@@ -194,9 +221,7 @@ public final class SchemaReader {
       String name, TableDeclaration declaration, @Nullable InferredColumns inferred) {
     SchemaKey schemaKey = inferred == null ? null : inferred.key();
     UniqueKey uniqueKey = findUniqueKey(declaration);
-    boolean hasKey =
-        uniqueKey != null || listKeyProperties(declaration).contains(ColumnDeclaration.ELEMENT_ID);
-    List<String> keyNames = hasKey ? declaration.primaryKey() : List.of();
+    List<String> keyNames = hasKey(declaration) ? declaration.primaryKey() : List.of();
     List<TableColumn> columns = new ArrayList<>();
     List<StoredColumn> storedColumns = new ArrayList<>();
     for (ColumnDeclaration column :
@@ -232,6 +257,11 @@ public final class SchemaReader {
         primaryKey,
         accessPaths,
         new GraphTable(declaration, List.copyOf(storedColumns), inferred, uniqueKey));
+  }
+
+  private boolean hasKey(TableDeclaration table) {
+    return findUniqueKey(table) != null
+        || listKeyProperties(table).contains(ColumnDeclaration.ELEMENT_ID);
   }
 
   /** Returns a constraint that makes the declared primary key unique. */

@@ -13,6 +13,7 @@ import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.MaintenanceTask;
 import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.RelationFilter;
+import dev.shunter.core.connector.RelationListing;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -98,11 +100,28 @@ public abstract class FailoverConnector implements Connector {
 
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
+    return readCatalog(connector -> connector.discoverRelations(filter));
+  }
+
+  @Override
+  public @Nullable Discovery readRelations(RelationFilter filter, Set<ExposedName> names) {
+    return readCatalog(connector -> Optional.ofNullable(connector.readRelations(filter, names)))
+        .orElse(null);
+  }
+
+  @Override
+  public @Nullable RelationListing listRelations(RelationFilter filter) {
+    return readCatalog(connector -> Optional.ofNullable(connector.listRelations(filter)))
+        .orElse(null);
+  }
+
+  /** Runs {@code reader}, which may be the first contact, on a host that responds. */
+  protected <T> T readCatalog(Function<Connector, T> reader) {
     try {
-      return callCurrentHost(connector -> connector.discoverRelations(filter));
+      return callCurrentHost(reader::apply);
     } catch (BackendUnavailableException _) {
       checkNewConnection();
-      return callCurrentHost(connector -> connector.discoverRelations(filter));
+      return callCurrentHost(reader::apply);
     }
   }
 

@@ -10,6 +10,9 @@ import dev.shunter.scheduler.queue.QueueLimits;
 import dev.shunter.scheduler.queue.SiteQueue;
 import dev.shunter.scheduler.queue.Slot;
 import dev.shunter.scheduler.queue.SlotRequest;
+import dev.shunter.segments.load.SegmentStore;
+import dev.shunter.segments.replication.LocalChannel;
+import dev.shunter.segments.replication.Replica;
 import dev.shunter.segments.table.BackendCopies;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +31,7 @@ public final class Backend {
   private final Set<CancellationToken> executions = ConcurrentHashMap.newKeySet();
   private final StatementMerger merger;
   private final BackendCopies copies;
+  private volatile @Nullable Replica replica;
   private volatile boolean isMergingEnabled;
   private volatile @Nullable String unavailabilityReason;
   private volatile long recentRoundTripNanos;
@@ -135,7 +139,6 @@ public final class Backend {
   /** Fails the running, queued and future executions that need this backend with HV00N. */
   public void markUnavailable(String reason) {
     unavailabilityReason = reason;
-    copies.discardCopies();
     for (CancellationToken execution : executions) {
       execution.cancel(new BackendUnavailableException(name, reason, null));
     }
@@ -174,6 +177,18 @@ public final class Backend {
 
   public BackendCopies getCopies() {
     return copies;
+  }
+
+  /** Returns this planner's replica of the copies. The first call starts its publisher. */
+  public Replica getReplica(SegmentStore store) {
+    return replica instanceof Replica existing ? existing : connectReplica(store);
+  }
+
+  private synchronized Replica connectReplica(SegmentStore store) {
+    if (replica == null) {
+      replica = LocalChannel.connectReplica(copies, store);
+    }
+    return replica;
   }
 
   public SiteQueue getQueue() {

@@ -6,6 +6,8 @@ import dev.shunter.executor.ExecutablePlan.BackendWork;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.scheduler.queue.SlotRequest;
+import dev.shunter.segments.read.CopyReads;
+import dev.shunter.segments.read.QueryReads;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -102,6 +104,10 @@ final class BackendLeases {
       failure.throwIfCancelled();
       closeMatching(BackendLease::hasSlots);
     }
+  }
+
+  ExecutionCopies getCopies() {
+    return copies;
   }
 
   void finishAll() {
@@ -219,12 +225,28 @@ final class BackendLeases {
       demand.lease.deferSlots(demand.createHeldRequest(), demand.computeSlotCount());
       return true;
     }
+    waitForReadIndexes(demands);
     for (Demand demand : held) {
       if (!demand.lease.hasSlots() && !holdSlots(demand, !hasEarlierSlots)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** A slot that is held during a barrier serves no one, and may be the one that it needs. */
+  private void waitForReadIndexes(List<Demand> demands) {
+    for (Demand demand : demands) {
+      if (demand.lease.findCopyReads() instanceof CopyReads reads) {
+        var _ = reads.requestReadIndex(request.context());
+      }
+    }
+    for (Demand demand : demands) {
+      if (demand.lease.findCopyReads() instanceof CopyReads reads) {
+        reads.waitForReadIndex(
+            request.context(), !demand.lease.getBackend().getQueue().hasReserve(), failure);
+      }
+    }
   }
 
   private static boolean holdSlots(Demand demand, boolean mayWait) {

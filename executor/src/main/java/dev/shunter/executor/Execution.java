@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import dev.shunter.segments.file.DamagedFileException;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -47,8 +48,8 @@ public final class Execution implements AutoCloseable {
 
   /**
    * Runs a plan and returns its complete result, which the caller closes and which outlives this
-   * execution. When it returns or throws, no statement is running any more. A run that has read
-   * outdated copies is repeated.
+   * execution. When it returns or throws, no statement is running any more. A run whose copies and
+   * statements show different states is repeated.
    *
    * @param controls the control of each fragment, by fragment id
    * @throws CapExceededException if a fragment exceeded a cap; another plan may then be run
@@ -56,34 +57,41 @@ public final class Execution implements AutoCloseable {
    */
   public BatchSource run(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
     while (true) {
-      copies.startRun();
-      BatchSource result;
       try {
-        result = runUntilDeadline(plan, controls);
-      } catch (SqlException error) {
-        if (needsNoProof(error)) {
-          copies.abandonRun();
-          throw error;
+        if (runOnce(plan, controls) instanceof BatchSource result) {
+          return result;
         }
-        if (copies.validateRun()) {
-          throw error;
-        }
-        resetLeases();
-        continue;
-      }
-      boolean isValid = false;
-      try {
-        isValid = copies.validateRun();
       } finally {
-        if (!isValid) {
-          result.close();
-        }
-      }
-      if (isValid) {
-        return result;
+        copies.finishRun();
       }
       resetLeases();
     }
+  }
+
+  /** Returns null if neither the run's rows nor its error may be used. */
+  private @Nullable BatchSource runOnce(
+      ExecutablePlan plan, IntFunction<FragmentControl> controls) {
+    BatchSource result;
+    try {
+      result = runUntilDeadline(plan, controls);
+    } catch (DamagedFileException _) {
+      copies.forbidCopies();
+      return null;
+    } catch (SqlException error) {
+      if (needsNoProof(error) || copies.validateRun()) {
+        throw error;
+      }
+      return null;
+    }
+    boolean isValid = false;
+    try {
+      isValid = copies.validateRun();
+    } finally {
+      if (!isValid) {
+        result.close();
+      }
+    }
+    return isValid ? result : null;
   }
 
   /** Prepares a run that is independent of the sessions, results and error of an earlier one. */

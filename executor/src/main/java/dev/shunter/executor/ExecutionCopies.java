@@ -1,11 +1,12 @@
 package dev.shunter.executor;
 
-import com.google.common.collect.Lists;
 import dev.shunter.segments.load.SegmentStore;
 import dev.shunter.segments.read.CopyReads;
+import dev.shunter.segments.read.QueryReads;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An execution's reads of copies in all backends. Used by the execution's own thread. */
@@ -15,18 +16,38 @@ final class ExecutionCopies {
 
   private final SegmentStore store;
   private final ExecutionRequest request;
-  private final long startNanos = System.nanoTime();
-  private final Map<String, CopyReads> readsByBackend = new HashMap<>();
   private final Map<String, Integer> invalidRunCounts = new HashMap<>(0);
+  private volatile @Nullable QueryReads reads;
 
   ExecutionCopies(SegmentStore store, ExecutionRequest request) {
     this.store = store;
     this.request = request;
   }
 
-  /** Forgets the reads of an earlier run. */
-  void startRun() {
-    readsByBackend.clear();
+  /** Returns the reads of the current run, once {@link #createReads} has returned any. */
+  QueryReads getReads() {
+    return Objects.requireNonNull(reads);
+  }
+
+  /** Returns for how long the current run has waited for copies. Callable from any thread. */
+  long getWaitNanos() {
+    return reads instanceof QueryReads current ? current.getWaitNanos() : 0;
+  }
+
+  /** Makes later runs send statements to all backends whose copies the current one could read. */
+  void forbidCopies() {
+    getReads()
+        .getReadsByBackend()
+        .keySet()
+        .forEach(name -> invalidRunCounts.put(name, MAXIMUM_INVALID_RUN_COUNT));
+  }
+
+  /** Releases the reads of the current run. */
+  void finishRun() {
+    if (reads != null) {
+      reads.close();
+      reads = null;
+    }
   }
 
   /** Returns null unless {@code fragments}, all that the run has in a backend, may read copies. */
@@ -39,33 +60,38 @@ final class ExecutionCopies {
         || invalidRunCounts.getOrDefault(backend.getName(), 0) >= MAXIMUM_INVALID_RUN_COUNT) {
       return null;
     }
-    CopyReads reads =
-        new CopyReads(
-            store,
+    if (reads == null) {
+      reads = new QueryReads(request.tableSizes());
+    }
+    CopyReads backendReads =
+        reads.addBackend(
+            backend.getName(),
             backend.getCopies(),
-            Lists.transform(fragments, fragment -> fragment.getLocalFragment().getScans()),
-            isMultiStatement,
-            request.tableSizes(),
-            startNanos);
-    readsByBackend.put(backend.getName(), reads);
-    return reads;
-  }
-
-  /** Updates, in the background, the copies of a run that has failed without a validation. */
-  void abandonRun() {
-    readsByBackend.values().forEach(CopyReads::abandonReads);
+            backend.getReplica(store),
+            fragments.stream().map(FragmentRun::toPlannedFragment).toList(),
+            isMultiStatement);
+    // The barriers of all backends then run at once, beside any statements.
+    if (fragments.stream().anyMatch(run -> run.getLocalFragment().getScans().expectsHit())) {
+      var _ = backendReads.requestReadIndex(request.context());
+    }
+    return backendReads;
   }
 
   /** Tests whether the run's rows or error may be used. Its sessions must have ended. */
   boolean validateRun() {
+    if (reads == null) {
+      return true;
+    }
     boolean isValid = true;
-    for (Map.Entry<String, CopyReads> entry : readsByBackend.entrySet()) {
-      CopyReads reads = entry.getValue();
-      if (!reads.validateReads(request.cancellation(), request.deadlineNanos())) {
+    for (Map.Entry<String, CopyReads> entry : reads.getReadsByBackend().entrySet()) {
+      CopyReads backendReads = entry.getValue();
+      if (!backendReads.validateReads(request.cancellation(), request.deadlineNanos())) {
         isValid = false;
         // Another session would see yet another state.
         invalidRunCounts.merge(
-            entry.getKey(), reads.hasSession() ? MAXIMUM_INVALID_RUN_COUNT : 1, Integer::sum);
+            entry.getKey(),
+            backendReads.hasSession() ? MAXIMUM_INVALID_RUN_COUNT : 1,
+            Integer::sum);
       }
     }
     return isValid;

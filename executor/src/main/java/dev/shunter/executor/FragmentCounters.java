@@ -47,7 +47,7 @@ final class FragmentCounters {
     return inputCount;
   }
 
-  /** Records an execution on segments, which {@code reads} will validate. */
+  /** Records an execution on segments. */
   synchronized void recordHit(CopyReads reads) {
     hitCount++;
     copyReads = reads;
@@ -55,6 +55,10 @@ final class FragmentCounters {
 
   synchronized long getBackendNanos() {
     return backendNanos;
+  }
+
+  synchronized long getSlotWaitNanos() {
+    return slotWaitNanos;
   }
 
   synchronized void recordCompletion() {

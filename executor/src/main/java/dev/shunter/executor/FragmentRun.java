@@ -12,6 +12,7 @@ import dev.shunter.executor.runtime.StopSignal;
 import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.segments.read.CopyReads;
 import dev.shunter.segments.read.FragmentRead;
+import dev.shunter.segments.read.PlannedFragment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -92,12 +93,22 @@ final class FragmentRun {
     return lease != null && lease.findCopyReads() != null && localFragment.getScans().expectsHit();
   }
 
+  boolean hasReadIndex() {
+    return lease != null && lease.findCopyReads() instanceof CopyReads reads && reads.isAnswered();
+  }
+
+  PlannedFragment toPlannedFragment() {
+    return new PlannedFragment(
+        localFragment.getScans(), !fragment.isRepeated() && fragment.remote().keySets().isEmpty());
+  }
+
   LocalFragment getLocalFragment() {
     return localFragment;
   }
 
   /** Returns false, without producing a row, if the fragment needs {@link #produceRows}. */
-  boolean produceRowsFromCopies(FragmentInputs inputs, Scope scope, BatchSink sink) {
+  boolean produceRowsFromCopies(
+      ExecutionCopies copies, FragmentInputs inputs, Scope scope, BatchSink sink) {
     missedRead = null;
     CopyReads copyReads = Objects.requireNonNull(lease).findCopyReads();
     if (copyReads == null || reusedBatches != null || hasEmptyPartitionableKeys(inputs)) {
@@ -105,12 +116,13 @@ final class FragmentRun {
     }
     Scope boundScope = bindKeys(inputs, scope);
     FragmentRead read =
-        copyReads.readFragment(
-            localFragment.getScans(),
-            boundScope.context(),
-            inputs.tables(),
-            control.estimateNanos(),
-            scope.run()::runIdle);
+        copies.getReads()
+            .readFragment(
+                localFragment.getScans(),
+                boundScope.context(),
+                inputs.tables(),
+                control.estimateNanos(),
+                scope.run()::runIdle);
     if (read == null || !read.isHit()) {
       missedRead = read;
       return false;
@@ -152,10 +164,14 @@ final class FragmentRun {
       runningStatement = statement;
       try {
         long earlierNanos = counters.getBackendNanos();
+        long earlierWaitNanos = counters.getSlotWaitNanos();
         statement.executeAll(createArguments(inputs, scope));
-        if (missedRead instanceof FragmentRead read
-            && currentLease.findCopyReads() instanceof CopyReads copyReads) {
-          copyReads.recordStatement(read, counters.getBackendNanos() - earlierNanos);
+        if (currentLease.findCopyReads() instanceof CopyReads copyReads) {
+          copyReads.recordStatement(
+              localFragment.getScans(),
+              missedRead,
+              counters.getBackendNanos() - earlierNanos,
+              counters.getSlotWaitNanos() - earlierWaitNanos);
         }
       } catch (StopSignal signal) {
         finishFragment(currentLease, scope);

@@ -43,6 +43,7 @@ final class PlanRun implements FragmentRunner {
   private final StopFlag rootFlag = new StopFlag(null);
   private final AtomicReference<@Nullable CapExceededException> exceededCap =
       new AtomicReference<>();
+  private volatile long copyWaitNanos;
   private volatile @Nullable Long endNanos;
 
   PlanRun(
@@ -115,6 +116,7 @@ final class PlanRun implements FragmentRunner {
       if (capException == null || failure.isCancelled()) {
         leases.closeAll();
       }
+      copyWaitNanos = leases.getCopies().getWaitNanos();
       endNanos = System.nanoTime();
     }
     if (capException != null) {
@@ -135,7 +137,7 @@ final class PlanRun implements FragmentRunner {
         node -> findNodeStatistics(counters, nodeIndexes.get(node)),
         context.getBusyNanos(),
         context.getAccount().getDelayNanos()
-            + (endNanos instanceof Long nanos ? System.nanoTime() - nanos : 0),
+            + (endNanos instanceof Long nanos ? copyWaitNanos + System.nanoTime() - nanos : leases.getCopies().getWaitNanos()),
         resources.getPeakMemoryByteCount(),
         resources.getSpilledByteCount());
   }
@@ -148,10 +150,19 @@ final class PlanRun implements FragmentRunner {
   @Override
   public long getLocalFragmentMask() {
     long mask = 0;
+    long answeredMask = 0;
+    boolean expectsStatement = false;
     for (int index = 0; index < fragments.size(); index++) {
-      mask |= fragments.get(index).expectsHit() ? 1L << index : 0;
+      FragmentRun fragment = fragments.get(index);
+      if (fragment.expectsHit()) {
+        mask |= 1L << index;
+        answeredMask |= fragment.hasReadIndex() ? 1L << index : 0;
+      } else {
+        expectsStatement = true;
+      }
     }
-    return mask;
+    // No statement should wait for the read index of another fragment.
+    return expectsStatement ? answeredMask : mask;
   }
 
   @Override
@@ -162,7 +173,7 @@ final class PlanRun implements FragmentRunner {
   @Override
   public boolean runOnCopies(
       int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
-    return fragments.get(fragmentIndex).produceRowsFromCopies(inputs, scope, sink);
+    return fragments.get(fragmentIndex).produceRowsFromCopies(leases.getCopies(), inputs, scope, sink);
   }
 
   @Override

@@ -99,7 +99,8 @@ public interface CopySource {
    *     those may be omitted
    * @param from not after {@code to}
    * @param timeoutNanos how long to wait for the feed to reach {@code to}
-   * @throws dev.shunter.core.error.SqlException on a failure; the store drops the table's copies
+   * @throws dev.shunter.core.error.SqlException on a failure. The store asks again after 57014,
+   *     53000 or HV00N, and otherwise drops the table's copies
    */
   default TableChanges readChanges(
       Table table,
@@ -151,6 +152,17 @@ public interface CopySource {
   default void loadParts(
       PlanNode fragment, Set<?> parts, long deadlineNanos, BiConsumer<Object, Batch> sink) {
     throw new UnsupportedOperationException("the backend has no parts");
+  }
+
+  /** The rows whose integer, date or timestamp column lies in a closed range of stored values. */
+  record KeyRange(int columnIndex, long low, long high) {}
+
+  /**
+   * Returns a range that contains every row of {@code part}, or null if none is known. Queries
+   * outside of it do not wait while the part is loaded. Does no I/O.
+   */
+  default @Nullable KeyRange findKeyRange(Table table, Object part) {
+    return null;
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.shunter.core.connector;
 
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies the committed rows of a table at one instant. Immutable, and holds no connection. No
@@ -9,6 +10,11 @@ import java.util.function.Predicate;
  * recreated table.
  */
 public sealed interface TableState {
+  /** Tests whether the state {@code wholeTable} has the rows of this one, within its scope. */
+  default boolean isShownBy(@Nullable TableState wholeTable) {
+    return equals(wholeTable);
+  }
+
   /**
    * A position in a backend's history, such as a snapshot's visible transactions or a cluster time.
    *
@@ -17,7 +23,12 @@ public sealed interface TableState {
    * the connector first saw each history, and the changes between them are {@link
    * TableChanges.Gap#RESET}.
    */
-  non-sealed interface Position extends TableState, Comparable<Position> {}
+  non-sealed interface Position extends TableState, Comparable<Position> {
+    @Override
+    default boolean isShownBy(@Nullable TableState wholeTable) {
+      return wholeTable instanceof Position other && compareTo(other) == 0;
+    }
+  }
 
   /**
    * The table's rows, within a {@link CopySource.Scope}, are the concatenation of those of {@code
@@ -30,9 +41,31 @@ public sealed interface TableState {
    *     if it existed in this state; always true for a whole table
    */
   record Parts(Set<?> parts, Predicate<Object> isInScope) implements TableState {
+    private static final Predicate<Object> WHOLE_TABLE = _ -> true;
+
     /** Creates the state of a whole table. */
     public Parts(Set<?> parts) {
-      this(parts, _ -> true);
+      this(parts, WHOLE_TABLE);
+    }
+
+    public boolean isWholeTable() {
+      return isInScope.equals(WHOLE_TABLE);
+    }
+
+    @Override
+    public boolean isShownBy(@Nullable TableState wholeTable) {
+      if (!(wholeTable instanceof Parts held)) {
+        return false;
+      }
+      int matchCount = 0;
+      for (Object part : held.parts) {
+        if (parts.contains(part)) {
+          matchCount++;
+        } else if (isInScope.test(part)) {
+          return false;
+        }
+      }
+      return matchCount == parts.size();
     }
   }
 

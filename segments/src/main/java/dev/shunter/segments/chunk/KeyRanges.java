@@ -20,6 +20,11 @@ public final class KeyRanges {
     return low > high ? NONE : new KeyRanges(new long[] {low}, new long[] {high}, 1);
   }
 
+  /** Creates a set of ascending, disjoint ranges, and takes over both arrays. */
+  public static KeyRanges createFromRanges(long[] lows, long[] highs) {
+    return new KeyRanges(lows, highs, lows.length);
+  }
+
   /** Creates the set of the first {@code count} of {@code keys}, and takes over that array. */
   public static KeyRanges createFromKeys(long[] keys, int count) {
     Arrays.sort(keys, 0, count);

@@ -115,7 +115,7 @@ final class LoadPlanner {
   List<PlannedLoad> planLoads(Inventory inventory) {
     List<Candidate> candidates =
         tables.values().stream()
-            .filter(table -> !table.getCopy().isLate())
+            .filter(table -> !table.getCopy().isPending())
             .flatMap(table -> table.listCandidates().stream())
             .filter(candidate -> !runningLoads.containsKey(new LoadKind(candidate)))
             .filter(candidate -> candidate.loadNanos() < LONGEST_TIMEOUT_NANOS / 2)

@@ -5,6 +5,7 @@ import dev.shunter.core.type.Type;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.SearchKeys;
 import dev.shunter.segments.table.BackendCopies;
+import dev.shunter.segments.table.DropCause;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.Segment;
 import dev.shunter.segments.table.SegmentMap;
@@ -257,7 +258,7 @@ final class TableDemand {
         addDemand(segment.getRegion(), segment.getBenefitNanos());
       }
     }
-    copy.dropSegments(segments);
+    copy.dropSegments(segments, DropCause.EVICTION);
   }
 
   private void recordRowCount(Region region, double rowCount) {

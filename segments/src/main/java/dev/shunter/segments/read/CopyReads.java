@@ -1,133 +1,143 @@
 package dev.shunter.segments.read;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.ImmutableSet;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.PartRights;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableState;
-import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.plan.PlanNode;
-import dev.shunter.core.vector.Batch;
-import dev.shunter.segments.load.Miss;
-import dev.shunter.segments.load.SegmentStore;
+import dev.shunter.segments.replication.PinnedRound;
+import dev.shunter.segments.replication.ReadRecord;
+import dev.shunter.segments.replication.ReadTicket;
+import dev.shunter.segments.replication.Replica;
 import dev.shunter.segments.table.BackendCopies;
-import dev.shunter.segments.table.TableCopy;
+import dev.shunter.segments.table.TableVersion;
+import dev.shunter.segments.table.TaskScheduler;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One run's use of the copies of one backend. Nothing that it has read may reach a client before
- * {@link #validateReads} has succeeded. Thread-safe.
+ * One run's use of the copies of one backend. A run that reads only the versions of one round needs
+ * no further proof. One that also sends statements, or has moved to a later round, is checked by
+ * its reads' keys in {@link #validateReads}. Thread-safe.
  */
 public final class CopyReads {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CopyReads.class);
+  /** Bounds the wait for a publisher that is lost. One that runs refuses a request earlier. */
+  static final long ROUND_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** The run may hold slots that the barrier needs, so a wait before a read is short. */
-  private static final long EARLY_TIMEOUT_NANOS = Duration.ofMillis(30).toNanos();
-
-  private static final long BARRIER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final long CANCELLATION_POLL_NANOS = Duration.ofMillis(30).toNanos();
   private static final long NEGLIGIBLE_BARRIER_NANOS = Duration.ofMillis(1).toNanos();
 
   /** Bounds the memory of a fragment that runs once for each row of another. */
   private static final int MAXIMUM_READ_COUNT = 100_000;
 
-  private final SegmentStore store;
+  /** {@code roundNumber} counts the rounds that the run has pinned. */
+  private record Entry(
+      ReadRecord read,
+      CopySource.Scope scope,
+      int roundNumber,
+      long savedNanos,
+      long expectedNanos) {}
+
+  private final String backendName;
   private final BackendCopies backend;
-  private final List<FragmentScans> plannedFragments;
+  private final Replica replica;
+  private final TaskScheduler scheduler;
+  private final List<PlannedFragment> plannedFragments;
   private final boolean isMultiStatement;
   private final ToDoubleFunction<Table> tableSizes;
-  private final long queryStartNanos;
   private final AtomicLong waitNanos = new AtomicLong();
-  private final ReadSet reads = new ReadSet();
+  private final ReadScopes scopes;
   private final RightsChecks rightsChecks;
-  private final Set<CopySource.Scope> scopes = new HashSet<>(4);
-  private @Nullable CompletableFuture<Map<CopySource.Scope, TableState>> barrier;
+  private final List<Entry> entries = new ArrayList<>(4);
+  private final List<ReadTicket> tickets = new ArrayList<>(1);
+  private @Nullable SoftReference<PinnedRound> pinnedRound;
+  private int roundNumber;
+  private boolean hasPlannedScopes;
+  private boolean mayRequestRounds = true;
   private @Nullable List<Table> sessionTables;
   private @Nullable Map<Table, TableState> sessionStates;
 
-  /**
-   * Creates the reads of a run.
-   *
-   * @param plannedFragments all that the run has in the backend
-   * @param isMultiStatement whether they are several, or one that may run repeatedly
-   * @param tableSizes returns the model's row count of a table, or NaN
-   * @param queryStartNanos a {@link System#nanoTime} that is not before the start of the query
-   */
-  public CopyReads(
-      SegmentStore store,
+  CopyReads(
+      String backendName,
       BackendCopies backend,
-      List<FragmentScans> plannedFragments,
+      Replica replica,
+      List<PlannedFragment> plannedFragments,
       boolean isMultiStatement,
-      ToDoubleFunction<Table> tableSizes,
-      long queryStartNanos) {
-    this.store = store;
+      ToDoubleFunction<Table> tableSizes) {
+    this.backendName = backendName;
     this.backend = backend;
+    this.replica = replica;
     this.plannedFragments = plannedFragments;
     this.isMultiStatement = isMultiStatement;
     this.tableSizes = tableSizes;
-    this.queryStartNanos = queryStartNanos;
-    rightsChecks = new RightsChecks(backend);
+    scheduler = backend.getAccess().getScheduler();
+    scopes = new ReadScopes(backend);
+    rightsChecks = new RightsChecks(replica);
   }
 
   /**
-   * Finds the segments of a fragment, and on a hit requests the barrier that will prove them.
+   * Requests the read index of all planned fragments that copies may serve, unless that is done.
    *
-   * @param estimateNanos the model's duration of the fragment's statement
-   * @param blockingRunner runs any wait, on the calling thread
-   * @return null if copies cannot serve the fragment at present, whatever they hold
+   * @return completes when it is answered, and never fails
    */
-  public @Nullable FragmentRead readFragment(
-      FragmentScans fragment,
-      EvaluationContext context,
-      List<List<Batch>> sentTables,
-      long estimateNanos,
-      Executor blockingRunner) {
-    FragmentRead read = findSegments(fragment, context, sentTables, estimateNanos);
-    if (read != null && read.isHit() && fragment.takeBarrierWait()) {
-      List<ScanRead> scans = read.listReads();
-      List<CopySource.Scope> readScopes = createScopes(scans, context);
-      blockingRunner.execute(() -> advanceCopies(scans, readScopes, context.cancellation()));
-      read = findSegments(fragment, context, sentTables, estimateNanos);
-    }
-    if (read != null && read.isHit() && !addReads(read, createScopes(read.listReads(), context))) {
-      read = null;
-    }
-    fragment.recordOutcome(read != null && read.isHit());
-    return read;
+  public synchronized CompletableFuture<?> requestReadIndex(EvaluationContext context) {
+    addPlannedScopes(context);
+    return requestRound();
   }
 
-  /** Records that the statement of a fragment took {@code nanos}, since {@code read} was no hit. */
-  public void recordStatement(FragmentRead read, long nanos) {
-    backend.recordMiss();
-    read.getFragment().getStatementDuration().addSample(nanos);
-    for (Miss miss : read.listMisses(tableSizes)) {
-      miss.copy().getStatementDuration().addSample(nanos);
-      store.recordMiss(backend, miss);
+  /** Tests whether a read would not have to wait for a read index. */
+  public synchronized boolean isAnswered() {
+    return sessionTables != null
+        || (!tickets.isEmpty() && tickets.getLast().getFirstAnswer().isDone());
+  }
+
+  /**
+   * Waits for the read index, for a run that is about to hold slots.
+   *
+   * @param isLastRound whether those may be all slots, so that no further barrier could get one
+   */
+  public void waitForReadIndex(
+      EvaluationContext context, boolean isLastRound, CancellationToken cancellation) {
+    waitForResult(requestReadIndex(context), ROUND_TIMEOUT_NANOS, cancellation);
+    synchronized (this) {
+      mayRequestRounds = !isLastRound;
     }
   }
 
   /**
-   * Opens the run's session, whose state then replaces the barrier. If it is a {@link StateSession}
+   * Records the statement of a fragment.
+   *
+   * @param missedRead what {@link QueryReads#readFragment} has returned for it
+   */
+  public void recordStatement(
+      FragmentScans fragment, @Nullable FragmentRead missedRead, long nanos, long slotWaitNanos) {
+    backend.recordSlotWait(slotWaitNanos);
+    fragment.recordStatement(nanos);
+    if (missedRead != null) {
+      backend.recordMiss();
+      missedRead.recordMisses(replica.getDemand(), nanos, tableSizes);
+    }
+  }
+
+  /**
+   * Opens the run's session, whose state all reads must then show. If it is a {@link StateSession}
    * and {@link #hasReads}, its states must be passed to {@link #setSessionStates}.
    *
    * @return null if the run will read no copy, so that an ordinary session serves
@@ -137,12 +147,11 @@ public final class CopyReads {
     if (!isMultiStatement || !(backend.findSource() instanceof CopySource source)) {
       return null;
     }
-    sessionTables =
-        Stream.concat(scopes.stream(), listPlannedScopes().stream())
-            .map(CopySource.Scope::table)
-            .distinct()
-            .toList();
-    return sessionTables.isEmpty() ? null : source.openSession(options, sessionTables);
+    Set<Table> tables = new LinkedHashSet<>();
+    scopes.getScopes().forEach(scope -> tables.add(scope.table()));
+    visitPlannedScans((scan, _) -> tables.add(scan.getTable()));
+    sessionTables = List.copyOf(tables);
+    return tables.isEmpty() ? null : source.openSession(options, sessionTables);
   }
 
   public synchronized void setSessionStates(Map<Table, TableState> states) {
@@ -150,10 +159,10 @@ public final class CopyReads {
   }
 
   public synchronized boolean hasReads() {
-    return !reads.isEmpty();
+    return !entries.isEmpty();
   }
 
-  /** Returns for how long the run has waited for barriers and changes. */
+  /** Returns for how long the run has waited for read indexes, pending ranges and rights. */
   public long getWaitNanos() {
     return waitNanos.get();
   }
@@ -164,207 +173,282 @@ public final class CopyReads {
   }
 
   /**
-   * Tests, after the last read, whether all reads and the session show one state that the backend
-   * had during the query. Waits for the barrier, so the caller must hold no slot.
+   * Tests, after the last read, whether all reads and the session show one state, and whether the
+   * backend lets their files be read. That may need a slot, so the caller must hold none.
    */
   public boolean validateReads(CancellationToken cancellation, long deadlineNanos) {
     if (!hasReads()) {
       return true;
     }
-    long startNanos = System.nanoTime();
-    boolean isValid;
-    if (!rightsChecks.validateAll(
-        check -> waitForResult(check, deadlineNanos - System.nanoTime(), cancellation))) {
-      isValid = false;
-    } else if (findSessionStates() instanceof Map<Table, TableState> states) {
-      isValid = reads.validateAll(scope -> states.get(scope.table()), true);
-    } else {
-      var states =
-          waitForResult(
-              requestBarrier(List.of()),
-              Math.min(BARRIER_TIMEOUT_NANOS, deadlineNanos - System.nanoTime()),
-              cancellation);
-      isValid = states != null && reads.validateAll(states::get, false);
-    }
-    waitNanos.addAndGet(System.nanoTime() - startNanos);
-    if (!isValid) {
+    if (!(hasRights(cancellation, deadlineNanos)
+        && (hasSession() ? showsSessionState(cancellation, deadlineNanos) : showsOneRound()))) {
       backend.recordRepeat();
+      return false;
     }
-    return isValid;
+    entries.forEach(entry -> replica.getDemand().recordHit(entry.read, entry.savedNanos));
+    return true;
   }
 
-  /**
-   * Brings the copies up to date in the background, in place of {@link #validateReads}. Otherwise
-   * outdated rows that fail a query would fail each of its later executions too.
-   */
-  public synchronized void abandonReads() {
+  /** Ends the run's open requests, and releases its versions. */
+  synchronized void closeReads() {
     rightsChecks.cancelChecks();
-    if (!hasReads()) {
-      return;
-    }
-    List<CopySource.Scope> readScopes =
-        sessionTables == null || sessionTables.isEmpty()
-            ? List.copyOf(scopes)
-            : sessionTables.stream().map(table -> new CopySource.Scope(table, null)).toList();
-    var _ =
-        backend
-            .getBarriers()
-            .requestBarrier(readScopes, queryStartNanos)
-            .thenAcceptAsync(
-                states -> updateCopies(readScopes, states), Thread::startVirtualThread);
+    releaseRounds();
   }
 
-  private void updateCopies(
-      List<CopySource.Scope> readScopes, Map<CopySource.Scope, TableState> states) {
-    for (CopySource.Scope scope : readScopes) {
-      if (backend.findCopy(scope.table()) instanceof TableCopy copy) {
-        if (states.get(scope) instanceof TableState state) {
-          copy.advanceTo(state);
-        } else {
-          copy.resetCopy();
-        }
+  Replica getReplica() {
+    return replica;
+  }
+
+  /** Tests whether copies can serve {@code scan} at all, at less cost than a statement. */
+  boolean canServeScan(FilteredScan scan, long statementNanos) {
+    if (scan.discoversFields() || backend.findTracking(scan.getTable()) == null) {
+      return false;
+    }
+    if (replica.findLatestVersion(scan.getTable()) instanceof TableVersion version
+        && version.durations().barrierNanos() > NEGLIGIBLE_BARRIER_NANOS
+        && version.durations().barrierNanos() / 2 > statementNanos) {
+      replica.getDemand().recordAvoidedBarrier(version.table());
+      return false;
+    }
+    return true;
+  }
+
+  boolean hasPartRights() {
+    return backend.findSource() instanceof PartRights source && source.hasPartRights();
+  }
+
+  /** Lets the check of a read that will probably follow run beside the barrier. */
+  void startRightsCheck(ScanRead predictedRead) {
+    rightsChecks.addRead(predictedRead, false);
+  }
+
+  /** Returns the scope that the next {@link #requestRound} will have for {@code scan}. */
+  synchronized CopySource.Scope addScan(FilteredScan scan, EvaluationContext context) {
+    addPlannedScopes(context);
+    return scopes.addScan(scan, context);
+  }
+
+  /** Returns the first answer of a request for all scopes so far, if the run may wait for one. */
+  synchronized CompletableFuture<?> requestRound() {
+    boolean isRequested =
+        tickets.isEmpty()
+            ? scopes.getScopes().isEmpty()
+            : tickets.getLast().getScopes().size() == scopes.getScopes().size();
+    if (!isRequested && sessionTables == null && mayRequestRounds) {
+      tickets.add(replica.requestReadIndex(ImmutableSet.copyOf(scopes.getScopes())));
+    }
+    return tickets.isEmpty() || sessionTables != null
+        ? CompletableFuture.completedFuture(true)
+        : tickets.getLast().getFirstAnswer();
+  }
+
+  /**
+   * Returns the versions in which to read {@code readScopes}, which may lack some of them.
+   *
+   * @param isPinnedRoundPending whether the run's present round cannot serve the read
+   */
+  synchronized PinnedRound selectRound(
+      Collection<CopySource.Scope> readScopes, boolean isPinnedRoundPending) {
+    if (!isPinnedRoundPending
+        && findPinnedRound() instanceof PinnedRound round
+        && round.pins().keySet().containsAll(readScopes)) {
+      return round;
+    }
+    for (ReadTicket ticket : tickets.reversed()) {
+      if (ticket.getFirstAnswer().isDone() && ticket.getScopes().containsAll(readScopes)) {
+        return ticket.getRound();
       }
     }
+    Map<CopySource.Scope, PinnedRound.Pin> pins = new HashMap<>();
+    for (CopySource.Scope scope : readScopes) {
+      // The session's state will prove them.
+      if (sessionTables != null
+          && replica.findLatestVersion(scope.table()) instanceof TableVersion version) {
+        pins.put(scope, new PinnedRound.Pin(version, List.of()));
+      }
+    }
+    return new PinnedRound(pins);
   }
 
-  private synchronized @Nullable Map<Table, TableState> findSessionStates() {
-    return sessionStates;
+  /** Tests whether pinning {@code round} could make a later fragment move the run to another. */
+  synchronized boolean risksRepeat(PinnedRound round) {
+    return isMultiStatement
+        && entries.isEmpty()
+        && round.pins().values().stream().anyMatch(pin -> !pin.pendingRanges().isEmpty());
   }
 
-  private @Nullable FragmentRead findSegments(
-      FragmentScans fragment,
-      EvaluationContext context,
-      List<List<Batch>> sentTables,
-      long estimateNanos) {
-    List<@Nullable TableCopy> copies =
-        findCopies(
-            fragment, 2 * Math.max(estimateNanos, fragment.getStatementDuration().getNanos()));
+  synchronized CompletableFuture<?> getFinalAnswer() {
+    return tickets.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : tickets.getLast().getFinalAnswer();
+  }
+
+  /** A longer wait could cost more than the statement, which alone could delay the update. */
+  long getPendingTimeoutNanos(long statementNanos) {
+    return (statementNanos + backend.getRecentSlotWaitNanos()) / 2;
+  }
+
+  boolean waitForResult(
+      CompletableFuture<?> result, long timeoutNanos, CancellationToken cancellation) {
+    if (result.isDone()) {
+      return true;
+    }
+    long startNanos = scheduler.getNanos();
     try {
-      return copies == null
-          ? null
-          : new FragmentRead(fragment, copies, context, sentTables, estimateNanos);
-    } catch (SqlException error) {
-      // The statement decides whether the query has this error.
-      LOGGER.debug("Could not evaluate a filter on segments", error);
-      return null;
+      return scheduler.waitForResult(result, timeoutNanos, cancellation);
+    } finally {
+      waitNanos.addAndGet(scheduler.getNanos() - startNanos);
     }
   }
 
   /**
-   * Returns the copy for each leaf, or null if one of them cannot be proven in {@code
-   * barrierNanos}.
+   * Records the scans of {@code read} in this backend, unless they could not be validated.
+   *
+   * @param scopesByLeaf their scopes in {@code round}
    */
-  private @Nullable List<@Nullable TableCopy> findCopies(
-      FragmentScans fragment, long barrierNanos) {
-    List<@Nullable TableCopy> copies = new ArrayList<>(fragment.getScans().size());
-    boolean hasScan = false;
-    for (FilteredScan scan : fragment.getScans()) {
-      TableCopy copy = scan == null ? null : backend.findCopy(scan.getTable());
-      if (scan != null
-          && (copy == null
-              || scan.discoversFields()
-              || copy.isLate()
-              || copy.isBarrierSlowerThan(Math.max(NEGLIGIBLE_BARRIER_NANOS, barrierNanos)))) {
-        return null;
-      }
-      hasScan |= scan != null;
-      copies.add(copy);
-    }
-    return hasScan && !backend.getBarriers().isSuspended(this::isPlanned) ? copies : null;
-  }
-
-  private boolean isPlanned(Table table) {
-    return plannedFragments.stream()
-        .flatMap(fragment -> fragment.getScans().stream())
-        .anyMatch(scan -> scan != null && scan.getTable().equals(table));
-  }
-
-  private List<CopySource.Scope> createScopes(List<ScanRead> scans, EvaluationContext context) {
-    List<CopySource.Scope> created = new ArrayList<>(scans.size());
-    for (ScanRead read : scans) {
-      FilteredScan scan = read.getScan();
-      Object partitions =
-          scan.findUncorrelatedFilter() instanceof PlanNode.Filter filter
-                  && backend.findSource() instanceof CopySource source
-              ? source.findPartitions(filter, context)
-              : null;
-      created.add(new CopySource.Scope(scan.getTable(), partitions));
-    }
-    return created;
-  }
-
-  /** Returns false if the reads could not be validated. */
-  private synchronized boolean addReads(FragmentRead read, List<CopySource.Scope> readScopes) {
-    for (CopySource.Scope scope : readScopes) {
-      if (reads.getReadCount() > MAXIMUM_READ_COUNT
+  synchronized boolean addReads(
+      FragmentRead read, Map<Integer, CopySource.Scope> scopesByLeaf, PinnedRound round) {
+    for (CopySource.Scope scope : scopesByLeaf.values()) {
+      if (entries.size() > MAXIMUM_READ_COUNT
           || (sessionTables != null && !sessionTables.contains(scope.table()))) {
         return false;
       }
     }
-    var _ = requestBarrier(readScopes);
-    rightsChecks.addReads(read);
-    reads.addReads(read, readScopes);
+    pinRound(round);
+    long savedNanos = read.getStatementNanos() / read.listReads().size();
+    scopesByLeaf.forEach(
+        (leafIndex, scope) -> {
+          ScanRead scan = read.getScanRead(leafIndex);
+          if (hasPartRights()) {
+            rightsChecks.addRead(scan, read.getFragment().isLimitedScan());
+          }
+          entries.add(
+              new Entry(
+                  new ReadRecord(scan.getTableRead()),
+                  scope,
+                  roundNumber,
+                  savedNanos,
+                  read.getExpectedStatementNanos()));
+        });
     backend.recordHit();
     return true;
   }
 
-  /** Returns a barrier for all scopes so far and {@code addedScopes}, unless there is a session. */
-  private synchronized @Nullable Future<Map<CopySource.Scope, TableState>> requestBarrier(
-      List<CopySource.Scope> addedScopes) {
-    if (sessionTables != null) {
-      return null;
+  @SuppressWarnings("ReferenceEquality")
+  private void pinRound(PinnedRound round) {
+    if (!isMultiStatement) {
+      roundNumber++;
+      releaseRounds();
+    } else if (round != findPinnedRound()) {
+      roundNumber++;
+      pinnedRound = new SoftReference<>(round);
     }
-    if (scopes.addAll(addedScopes)) {
-      // Where barriers are narrowed, a second one costs less than one for whole tables.
-      if (addedScopes.getFirst().partitions() == null) {
-        scopes.addAll(listPlannedScopes());
-      }
-      barrier = backend.getBarriers().requestBarrier(scopes, queryStartNanos);
-    }
-    return barrier;
   }
 
-  /** Lists the tables that other fragments may read, so that one state serves all. */
-  private List<CopySource.Scope> listPlannedScopes() {
-    List<CopySource.Scope> planned = new ArrayList<>();
-    for (FragmentScans fragment : isMultiStatement ? plannedFragments : List.<FragmentScans>of()) {
-      if (findCopies(fragment, fragment.expectsHit() ? Long.MAX_VALUE : 0)
-          instanceof List<@Nullable TableCopy> copies) {
-        for (TableCopy copy : copies) {
-          if (copy != null && !copy.isEmpty()) {
-            planned.add(new CopySource.Scope(copy.getTable(), null));
-          }
+  private @Nullable PinnedRound findPinnedRound() {
+    return pinnedRound == null ? null : pinnedRound.get();
+  }
+
+  private void releaseRounds() {
+    for (ReadTicket ticket : tickets) {
+      if (!ticket.getFinalAnswer().isDone()) {
+        replica.cancelTicket(ticket);
+      }
+    }
+    tickets.clear();
+    pinnedRound = null;
+  }
+
+  private void addPlannedScopes(EvaluationContext context) {
+    if (!hasPlannedScopes) {
+      hasPlannedScopes = true;
+      visitPlannedScans(
+          (scan, fragment) -> scopes.addPlannedScan(scan, fragment.hasAllParameters(), context));
+    }
+  }
+
+  /** Visits the scans that the run may read from copies, so that one state serves all. */
+  private void visitPlannedScans(BiConsumer<FilteredScan, PlannedFragment> visitor) {
+    for (PlannedFragment fragment : plannedFragments) {
+      long statementNanos = fragment.scans().expectsHit() ? Long.MAX_VALUE : 0;
+      List<FilteredScan> scans = new ArrayList<>(fragment.scans().getScans().size());
+      for (FilteredScan scan : fragment.scans().getScans()) {
+        if (scan != null && scan.getTable().backend().equals(backendName)) {
+          scans.add(scan);
         }
       }
-    }
-    return planned;
-  }
-
-  private void advanceCopies(
-      List<ScanRead> scans, List<CopySource.Scope> readScopes, CancellationToken cancellation) {
-    long startNanos = System.nanoTime();
-    var states = waitForResult(requestBarrier(readScopes), EARLY_TIMEOUT_NANOS, cancellation);
-    for (int index = 0; states != null && index < scans.size(); index++) {
-      if (states.get(readScopes.get(index)) instanceof TableState state) {
-        scans.get(index).getTableRead().copy().advanceTo(state);
+      if (scans.stream()
+          .allMatch(
+              scan ->
+                  replica.findLatestVersion(scan.getTable()) != null
+                      && canServeScan(scan, statementNanos))) {
+        scans.forEach(scan -> visitor.accept(scan, fragment));
       }
     }
-    waitNanos.addAndGet(System.nanoTime() - startNanos);
   }
 
-  /** Returns null if there is no {@code result}, or if it fails or is late. */
-  private static <T> @Nullable T waitForResult(
-      @Nullable Future<T> result, long timeoutNanos, CancellationToken cancellation) {
-    for (long nanos = 0; result != null && nanos < timeoutNanos; nanos += CANCELLATION_POLL_NANOS) {
-      try {
-        return Uninterruptibles.getUninterruptibly(
-            result, CANCELLATION_POLL_NANOS, TimeUnit.NANOSECONDS);
-      } catch (TimeoutException _) {
-        cancellation.throwIfCancelled();
-      } catch (ExecutionException _) {
-        return null;
+  private boolean hasRights(CancellationToken cancellation, long deadlineNanos) {
+    for (CompletableFuture<Boolean> check : rightsChecks.completeChecks()) {
+      if (!waitForResult(check, deadlineNanos - System.nanoTime(), cancellation) || !check.join()) {
+        return false;
       }
     }
-    return null;
+    return true;
+  }
+
+  /** Tests whether the reads of earlier rounds would be the same in the last. */
+  private synchronized boolean showsOneRound() {
+    for (Entry entry : entries) {
+      if (entry.roundNumber != roundNumber
+          && !(findPinnedRound() instanceof PinnedRound round
+              && round.pins().get(entry.scope) instanceof PinnedRound.Pin pin
+              && !pin.isPending(entry.read.getConstraints())
+              && replica.isUnchangedIn(entry.read, pin.version()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean showsSessionState(CancellationToken cancellation, long deadlineNanos) {
+    List<Entry> unproven = listUnprovenEntries(entries);
+    if (unproven.isEmpty()) {
+      return true;
+    }
+    // The replica lacks the changes up to that state. A round also drops an outdated copy.
+    Map<Table, ReadTicket> ticketsByTable = new LinkedHashMap<>();
+    long statementNanos = 0;
+    for (Entry entry : unproven) {
+      ticketsByTable.computeIfAbsent(
+          entry.scope.table(),
+          table -> replica.requestReadIndex(Set.of(new CopySource.Scope(table, null))));
+      statementNanos = Math.max(statementNanos, entry.expectedNanos);
+    }
+    synchronized (this) {
+      tickets.addAll(ticketsByTable.values());
+      if (sessionStates == null) {
+        return false;
+      }
+    }
+    for (ReadTicket ticket : ticketsByTable.values()) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      waitForResult(
+          ticket.getFirstAnswer(), Math.min(remainingNanos, ROUND_TIMEOUT_NANOS), cancellation);
+      waitForResult(
+          ticket.getFinalAnswer(),
+          Math.min(remainingNanos, getPendingTimeoutNanos(statementNanos)),
+          cancellation);
+    }
+    return listUnprovenEntries(unproven).isEmpty();
+  }
+
+  private synchronized List<Entry> listUnprovenEntries(List<Entry> candidates) {
+    Map<Table, TableState> states = Objects.requireNonNullElse(sessionStates, Map.of());
+    return candidates.stream()
+        .filter(
+            entry ->
+                !(states.get(entry.scope.table()) instanceof TableState state
+                    && replica.isUnchangedAt(entry.read, state)))
+        .toList();
   }
 }

@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A scan and the filter directly above it, prepared for evaluation on chunks. Immutable. */
+/** A scan and the filter directly above it, prepared for evaluation on chunks. Thread-safe. */
 final class FilteredScan {
   private final PlanNode.Scan scan;
   private final PlanNode.@Nullable Filter filter;
@@ -36,6 +36,7 @@ final class FilteredScan {
   private final boolean isCorrelated;
   private final boolean discoversFields;
   private final boolean isResidualRepeatable;
+  private volatile boolean isNarrowed;
 
   /** {@code correlatedIndexes} are the parameters that lateral joins within the fragment set. */
   FilteredScan(
@@ -70,6 +71,18 @@ final class FilteredScan {
   /** Tests whether the scan must see fields that are no columns yet, which no segment has. */
   boolean discoversFields() {
     return discoversFields;
+  }
+
+  /** Tests whether the filter's latest parameters have limited a barrier to some partitions. */
+  boolean isNarrowed() {
+    return isNarrowed;
+  }
+
+  void setNarrowed(boolean newIsNarrowed) {
+    // A write would invalidate the cache line in all other queries' cores.
+    if (isNarrowed != newIsNarrowed) {
+      isNarrowed = newIsNarrowed;
+    }
   }
 
   Table getTable() {

@@ -11,9 +11,11 @@ import dev.shunter.core.vector.Vector;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
 import dev.shunter.segments.chunk.SearchKeys;
-import dev.shunter.segments.load.Miss;
-import dev.shunter.segments.table.TableCopy;
+import dev.shunter.segments.replication.DemandBuffer;
+import dev.shunter.segments.replication.ReplicaMessage;
+import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.TableRead;
+import dev.shunter.segments.table.TableVersion;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * first, and its join keys then restrict the others, as a backend's nested loops would.
  */
 public final class FragmentRead {
+  /** The estimate of a fragment that has no statement, and so is a hit whenever it is covered. */
+  public static final long NO_STATEMENT = -1;
+
   private static final int MAXIMUM_KEY_COUNT = 250_000;
 
   /** The keys of a whole table seldom reduce another, so only a few are worth collecting. */
@@ -44,33 +49,40 @@ public final class FragmentRead {
   private static final int STATEMENT_COST_RATIO = 4;
 
   private final FragmentScans fragment;
-  private final List<@Nullable TableCopy> copies;
+  private final List<@Nullable TableVersion> versions;
   private final EvaluationContext context;
   private final List<List<Batch>> sentTables;
   private final List<List<Constraint>> constraintLists = new ArrayList<>();
   private final @Nullable ScanRead[] reads;
   private final BitSet unresolvedLeaves = new BitSet();
   private final long estimateNanos;
+  private final long tableStatementNanos;
+  private final long localNanos;
   private final boolean isHit;
 
   /**
    * Finds the segments.
    *
-   * @param copies has an entry for each leaf, which is null for a sent table
-   * @param estimateNanos the model's duration of the fragment's statement
+   * @param versions has an entry for each leaf; null for a sent table, or one without segments
+   * @param estimateNanos the model's duration of the fragment's statement, or {@link #NO_STATEMENT}
    */
   FragmentRead(
       FragmentScans fragment,
-      List<@Nullable TableCopy> copies,
+      List<@Nullable TableVersion> versions,
       EvaluationContext context,
       List<List<Batch>> sentTables,
       long estimateNanos) {
     this.estimateNanos = estimateNanos;
     this.fragment = fragment;
-    this.copies = copies;
+    this.versions = new ArrayList<>(versions);
     this.context = context;
     this.sentTables = sentTables;
-    reads = new ScanRead[copies.size()];
+    reads = new ScanRead[versions.size()];
+    long sumNanos = 0;
+    for (TableVersion version : versions) {
+      sumNanos += version == null ? 0 : version.durations().statementNanos();
+    }
+    tableStatementNanos = sumNanos;
     resolveScans();
     double nanos = 0;
     for (ScanRead read : listReads()) {
@@ -78,14 +90,27 @@ public final class FragmentRead {
           read.getEstimatedRowCount()
               * (NANOS_PER_ROW + NANOS_PER_VALUE * read.getScan().getColumns().cardinality());
     }
+    localNanos = (long) nanos;
     isHit =
-        unresolvedLeaves.isEmpty()
-            && (nanos < NEGLIGIBLE_LOCAL_NANOS
+        isCovered()
+            && (estimateNanos == NO_STATEMENT
+                || nanos < NEGLIGIBLE_LOCAL_NANOS
                 || nanos / STATEMENT_COST_RATIO < Math.max(estimateNanos, getStatementNanos()));
+    // A read is kept until its scans or its statement end, and must retain no other chunks.
+    this.versions.clear();
     if (!isHit) {
-      // A miss is kept until its statement ends, and must not retain chunks for that long.
       Arrays.fill(reads, null);
     }
+  }
+
+  /** Tests whether the segments have all rows that the fragment needs. */
+  public boolean isCovered() {
+    return unresolvedLeaves.isEmpty();
+  }
+
+  /** Estimates the CPU time of the covered scans. */
+  public long getLocalNanos() {
+    return localNanos;
   }
 
   /** Tests whether the fragment should be evaluated on segments. */
@@ -108,6 +133,9 @@ public final class FragmentRead {
    */
   long getStatementNanos() {
     long unloadedNanos = fragment.getStatementDuration().getNanos();
+    if (estimateNanos == NO_STATEMENT) {
+      return Math.max(tableStatementNanos, localNanos);
+    }
     return unloadedNanos == 0
         ? estimateNanos
         : Math.max(unloadedNanos, (long) Math.sqrt((double) unloadedNanos * estimateNanos));
@@ -123,18 +151,25 @@ public final class FragmentRead {
     return found;
   }
 
-  /** Lists the scans that no segments cover, among which the statement's time is divided. */
-  List<Miss> listMisses(ToDoubleFunction<Table> tableSizes) {
-    return unresolvedLeaves.stream()
-        .mapToObj(
+  /** Returns the duration that the statement would have now, without the wait for a slot. */
+  long getExpectedStatementNanos() {
+    return Math.max(
+        Math.max(estimateNanos, getStatementNanos()), fragment.getRecentStatementNanos());
+  }
+
+  /** Reports the scans that no segments cover, among which the statement's time is divided. */
+  void recordMisses(DemandBuffer demand, long nanos, ToDoubleFunction<Table> tableSizes) {
+    unresolvedLeaves.stream()
+        .forEach(
             index ->
-                new Miss(
-                    getCopy(index),
-                    constraintLists.get(index),
-                    getScan(index).getColumns(),
-                    getStatementNanos() / unresolvedLeaves.cardinality(),
-                    tableSizes.applyAsDouble(getScan(index).getTable())))
-        .toList();
+                demand.recordMiss(
+                    BackendCopies.getCopiedTable(getScan(index).getTable()),
+                    new ReplicaMessage.MissedScan(
+                        constraintLists.get(index),
+                        getScan(index).getColumns(),
+                        getStatementNanos() / unresolvedLeaves.cardinality(),
+                        nanos,
+                        tableSizes.applyAsDouble(getScan(index).getTable()))));
   }
 
   private void resolveScans() {
@@ -177,7 +212,9 @@ public final class FragmentRead {
   private void findSegments(int leafIndex) {
     FilteredScan scan = getScan(leafIndex);
     TableRead read =
-        getCopy(leafIndex).readRows(List.copyOf(constraintLists.get(leafIndex)), scan.getColumns());
+        versions.get(leafIndex) instanceof TableVersion version
+            ? version.readRows(List.copyOf(constraintLists.get(leafIndex)), scan.getColumns())
+            : null;
     reads[leafIndex] = read == null ? null : new ScanRead(scan, read);
   }
 
@@ -217,9 +254,5 @@ public final class FragmentRead {
 
   private FilteredScan getScan(int leafIndex) {
     return Objects.requireNonNull(fragment.getScans().get(leafIndex));
-  }
-
-  private TableCopy getCopy(int leafIndex) {
-    return Objects.requireNonNull(copies.get(leafIndex));
   }
 }

@@ -7,21 +7,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The scans of a fragment, and what its executions have shown about them. Thread-safe. */
 public final class FragmentScans {
   private static final int PREDICTIVE_HIT_COUNT = 3;
-  private static final int WAIT_COUNT_PER_CONFLICT = 32;
-  private static final int MAXIMUM_WAIT_COUNT = 256;
 
   private final FragmentLeaves leaves;
   private final boolean isLimitedScan;
   private final List<@Nullable FilteredScan> scans = new ArrayList<>();
   private final UnloadedDuration statementDuration = new UnloadedDuration();
-
-  private final AtomicInteger remainingWaitCount = new AtomicInteger();
-
+  private final AtomicLong recentStatementNanos = new AtomicLong();
   private final AtomicInteger hitStreak = new AtomicInteger();
 
   public FragmentScans(PlanNode fragment) {
@@ -83,14 +80,13 @@ public final class FragmentScans {
     return statementDuration;
   }
 
-  /** Records that rows changed between a read and its barrier, so that the query ran again. */
-  void recordConflict() {
-    remainingWaitCount.updateAndGet(
-        count -> Math.min(MAXIMUM_WAIT_COUNT, count + WAIT_COUNT_PER_CONFLICT));
+  /** Returns the duration of the latest statements under their load; 0 before the first. */
+  long getRecentStatementNanos() {
+    return recentStatementNanos.get();
   }
 
-  /** Tests whether this execution should wait for its barrier before it reads. */
-  boolean takeBarrierWait() {
-    return remainingWaitCount.get() > 0 && remainingWaitCount.getAndDecrement() > 0;
+  void recordStatement(long nanos) {
+    statementDuration.addSample(nanos);
+    recentStatementNanos.updateAndGet(recent -> recent == 0 ? nanos : (3 * recent + nanos) / 4);
   }
 }

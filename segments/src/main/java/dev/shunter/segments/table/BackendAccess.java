@@ -23,6 +23,10 @@ public interface BackendAccess {
   /** As {@link #runBarrier}, for an action of any duration. */
   <T> T runLoad(long deadlineNanos, Supplier<T> action);
 
+  default TaskScheduler getScheduler() {
+    return SystemScheduler.INSTANCE;
+  }
+
   default CopySource getCopySource() {
     return Objects.requireNonNull(getConnector().findCopySource());
   }

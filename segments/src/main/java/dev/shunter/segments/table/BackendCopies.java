@@ -3,15 +3,11 @@ package dev.shunter.segments.table;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.CopySource;
-import dev.shunter.core.connector.PartRights;
 import dev.shunter.core.type.TypeKind;
-import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +18,10 @@ public final class BackendCopies {
    *
    * @param hitCount the fragments that segments served
    * @param missCount the fragments on copyable tables that sent a statement
-   * @param repeatCount the runs that were discarded because their reads could not be validated
+   * @param repeatCount the runs that were discarded because their reads showed no single state
    */
   public record Statistics(
       long hitCount, long missCount, long repeatCount, long barrierCount, long byteCount) {}
-
-  private static final long RIGHTS_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
 
   private final BackendAccess backend;
   private final Barriers barriers;
@@ -39,7 +33,10 @@ public final class BackendCopies {
   private final LongAdder hitCount = new LongAdder();
   private final LongAdder missCount = new LongAdder();
   private final LongAdder repeatCount = new LongAdder();
+  private final LongAdder barrierCount = new LongAdder();
+  private final AtomicLong recentSlotWaitNanos = new AtomicLong();
   private volatile long byteLimit;
+  private volatile VersionListener listener = VersionListener.NONE;
 
   public BackendCopies(BackendAccess backend) {
     this.backend = backend;
@@ -64,51 +61,74 @@ public final class BackendCopies {
     return barriers;
   }
 
+  public BackendAccess getAccess() {
+    return backend;
+  }
+
+  /** Sets the receiver of all tables' versions, which first gets the latest ones. */
+  public void setListener(VersionListener newListener) {
+    listener = newListener;
+    listCopies().forEach(copy -> copy.setListener(this::forwardVersion));
+  }
+
+  /** Returns null if {@code table} cannot be copied. */
+  public @Nullable ChangeTracking findTracking(Table table) {
+    return findSource() instanceof CopySource source
+            && source.findTracking(table) instanceof ChangeTracking tracking
+            && hasSearchableKey(tracking)
+        ? tracking
+        : null;
+  }
+
+  /** A barrier of a whole table notices new columns, so both variants of it share one copy. */
+  public static Table getCopiedTable(Table table) {
+    return table.withColumnVerification(false);
+  }
+
   /** Returns the copy of {@code table}, which may be empty, or null if it cannot be copied. */
   public @Nullable TableCopy findCopy(Table table) {
-    if (!(findSource() instanceof CopySource source
-        && source.findTracking(table) instanceof ChangeTracking tracking
-        && hasSearchableKey(tracking))) {
+    if (!(findTracking(table) instanceof ChangeTracking tracking)) {
       return null;
     }
-    // A barrier of a whole table notices new columns, so both variants share one copy.
-    Table key = table.withColumnVerification(false);
-    TableCopy copy = copies.get(key, _ -> TableCopy.create(key, tracking, backend, barriers));
+    Table key = getCopiedTable(table);
+    TableCopy copy = copies.get(key, _ -> createCopy(key, tracking));
     if (copy.getTracking().equals(tracking)) {
       return copy;
     }
+    synchronized (copy) {
+      copy.resetCopy(DropCause.NEW_TRACKING);
+      // A running load must not publish beside the table's next copy.
+      copy.setListener(VersionListener.NONE);
+    }
     copies.asMap().remove(key, copy);
-    copy.resetCopy();
     return null;
   }
 
-  /**
-   * Runs {@link PartRights#canReadParts} outside all barriers, since it can take as long as a scan.
-   * Checks of similar sizes share a flow.
-   */
-  public CompletableFuture<Boolean> startRightsCheck(
-      PartRights source, Set<?> parts, CancellationToken cancellation) {
-    long startNanos = System.nanoTime();
-    CompletableFuture<Boolean> check =
-        CompletableFuture.supplyAsync(
-            () ->
-                backend.runBarrier(
-                    Integer.highestOneBit(parts.size()),
-                    startNanos + BarrierQueue.TIMEOUT_NANOS,
-                    () ->
-                        source.canReadParts(
-                            parts, startNanos, startNanos + RIGHTS_TIMEOUT_NANOS, cancellation)),
-            Thread::startVirtualThread);
-    backend.failOnOutage(check);
-    return check;
+  private TableCopy createCopy(Table table, ChangeTracking tracking) {
+    TableCopy copy = TableCopy.create(table, tracking, backend, barriers);
+    copy.setListener(this::forwardVersion);
+    return copy;
+  }
+
+  private void forwardVersion(TableCopy copy, @Nullable TableVersion version, RowImages changes) {
+    listener.acceptVersion(copy, version, changes);
   }
 
   public List<TableCopy> listCopies() {
     return List.copyOf(copies.asMap().values());
   }
 
-  public void discardCopies() {
-    listCopies().forEach(TableCopy::resetCopy);
+  /** Records for how long a query's statement has waited in the backend's queue. */
+  public void recordSlotWait(long nanos) {
+    recentSlotWaitNanos.updateAndGet(recent -> (7 * recent + nanos) / 8);
+  }
+
+  public long getRecentSlotWaitNanos() {
+    return recentSlotWaitNanos.get();
+  }
+
+  public void recordBarrier() {
+    barrierCount.increment();
   }
 
   public void recordHit() {
@@ -128,7 +148,7 @@ public final class BackendCopies {
         hitCount.sum(),
         missCount.sum(),
         repeatCount.sum(),
-        barriers.getRoundCount(),
+        barrierCount.sum(),
         listCopies().stream().mapToLong(TableCopy::getByteCount).sum());
   }
 

@@ -8,10 +8,11 @@ import dev.shunter.core.connector.UnloadedDuration;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Set;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** The durations of one backend's barriers, which decide what tables may share one. Thread-safe. */
-final class BarrierTimes {
+public final class BarrierTimes {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
   /** A table is slow if its own barrier exceeds both this and a multiple of the fastest table's. */
@@ -19,50 +20,51 @@ final class BarrierTimes {
 
   private static final int SLOW_RATIO = 3;
 
-  /** Likewise, the duration at which a running barrier is late. */
+  /** Likewise, the duration at which a running barrier is late, but under the present load. */
   private static final long SHORTEST_LATE_NANOS = Duration.ofMillis(50).toNanos();
 
   private static final int LATE_RATIO = 8;
 
   private static final class TableTimes {
     final UnloadedDuration duration = new UnloadedDuration();
-    volatile long isolationEndNanos = System.nanoTime();
+    long recentNanos;
+    volatile long isolationEndNanos;
+
+    TableTimes(long nowNanos) {
+      isolationEndNanos = nowNanos;
+    }
   }
 
-  private final LoadingCache<Table, TableTimes> tables =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .expireAfterAccess(IDLE_TIMEOUT)
-          .build(_ -> new TableTimes());
-
-  private final LongAdder roundCount = new LongAdder();
+  private final LongSupplier clock;
+  private final LoadingCache<Table, TableTimes> tables;
   private volatile long fastestNanos;
-  private volatile long recentNanos;
+  private volatile long fastestRecentNanos;
+
+  BarrierTimes(LongSupplier clock) {
+    this.clock = clock;
+    tables =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .ticker(clock::getAsLong)
+            .expireAfterAccess(IDLE_TIMEOUT)
+            .build(_ -> new TableTimes(clock.getAsLong()));
+  }
 
   /** Returns the unloaded duration of the fastest table's barrier; 0 before the first. */
-  long getFastestNanos() {
+  public long getFastestNanos() {
     return fastestNanos;
   }
 
-  /** Returns the recent duration, under the present load, of the barriers without a slow table. */
-  long getRecentNanos() {
-    return recentNanos;
-  }
-
-  long getLateNanos() {
-    return Math.max(SHORTEST_LATE_NANOS, LATE_RATIO * fastestNanos);
-  }
-
-  long getRoundCount() {
-    return roundCount.sum();
+  public long getLateNanos() {
+    return Math.max(SHORTEST_LATE_NANOS, LATE_RATIO * fastestRecentNanos);
   }
 
   /** Tests whether no table of {@code scopes} is slow or isolated. */
-  boolean canShareBarrier(Collection<CopySource.Scope> scopes) {
-    long nowNanos = System.nanoTime();
+  public boolean canShareBarrier(Collection<CopySource.Scope> scopes) {
     for (CopySource.Scope scope : scopes) {
       TableTimes table = tables.get(scope.table());
-      if (nowNanos - table.isolationEndNanos < 0 || isSlow(table)) {
+      if (clock.getAsLong() - table.isolationEndNanos < 0
+          || table.duration.getNanos() > Math.max(SHORTEST_SLOW_NANOS, SLOW_RATIO * fastestNanos)) {
         return false;
       }
     }
@@ -70,8 +72,8 @@ final class BarrierTimes {
   }
 
   /** Keeps the tables of {@code scopes} from sharing barriers for at least {@code duration}. */
-  synchronized void isolateTables(Set<CopySource.Scope> scopes, Duration duration) {
-    long endNanos = System.nanoTime() + duration.toNanos();
+  public synchronized void isolateTables(Set<CopySource.Scope> scopes, Duration duration) {
+    long endNanos = clock.getAsLong() + duration.toNanos();
     for (CopySource.Scope scope : scopes) {
       TableTimes table = tables.get(scope.table());
       if (endNanos - table.isolationEndNanos > 0) {
@@ -80,35 +82,25 @@ final class BarrierTimes {
     }
   }
 
-  void recordStart() {
-    roundCount.increment();
-  }
-
-  synchronized void recordRound(Set<CopySource.Scope> scopes, long nanos) {
-    recordReading(scopes, nanos);
-    if (scopes.stream().noneMatch(scope -> isSlow(tables.get(scope.table())))) {
-      recentNanos = (3 * recentNanos + nanos) / 4;
-    }
-  }
-
   /** A reading of several tables gives only an upper bound for each. */
   synchronized void recordReading(Set<CopySource.Scope> scopes, long nanos) {
     boolean hasOneTable = scopes.stream().map(CopySource.Scope::table).distinct().count() == 1;
     for (CopySource.Scope scope : scopes) {
-      UnloadedDuration duration = tables.get(scope.table()).duration;
-      if (hasOneTable || nanos < duration.getNanos()) {
-        duration.addSample(nanos);
+      TableTimes table = tables.get(scope.table());
+      if (hasOneTable || nanos < table.duration.getNanos()) {
+        table.duration.addSample(nanos);
       }
+      table.recentNanos = (3 * table.recentNanos + nanos) / 4;
     }
-    fastestNanos =
-        tables.asMap().values().stream()
-            .mapToLong(table -> table.duration.getNanos())
-            .filter(tableNanos -> tableNanos > 0)
-            .min()
-            .orElse(0);
+    fastestNanos = findMinimum(table -> table.duration.getNanos());
+    fastestRecentNanos = findMinimum(table -> table.recentNanos);
   }
 
-  private boolean isSlow(TableTimes table) {
-    return table.duration.getNanos() > Math.max(SHORTEST_SLOW_NANOS, SLOW_RATIO * fastestNanos);
+  private long findMinimum(ToLongFunction<TableTimes> measure) {
+    return tables.asMap().values().stream()
+        .mapToLong(measure)
+        .filter(nanos -> nanos > 0)
+        .min()
+        .orElse(0);
   }
 }

@@ -94,7 +94,7 @@ final class ChangeApplication {
     return lostSegments;
   }
 
-  /** Returns every held version of the changed rows, for {@link ChangeHistory}. */
+  /** Returns every held version of the changed rows, for {@link RowImages}. */
   List<long[]> getRowImages() {
     return rowImages;
   }
@@ -168,7 +168,7 @@ final class ChangeApplication {
       Object value = row[index];
       image[index] =
           value == null || value instanceof RowChange.Marker
-              ? ChangeHistory.UNKNOWN_KEY
+              ? RowImages.UNKNOWN_KEY
               : SearchKeys.computeKey(value);
     }
     rowsByKey.put(key, row);

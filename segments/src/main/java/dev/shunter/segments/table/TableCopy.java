@@ -8,37 +8,45 @@ import dev.shunter.core.connector.UnloadedDuration;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.segments.chunk.Chunk;
 import dev.shunter.segments.chunk.ChunkBuilder;
-import dev.shunter.segments.chunk.Constraint;
+import dev.shunter.segments.chunk.ChunkList;
 import dev.shunter.segments.chunk.VisibleRows;
-import java.util.ArrayList;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The segments of one table, which all show one state of it. That state may be old: a query reads
- * first, and then validates its read against a state that existed while it ran. Thread-safe.
+ * The publisher's segments of one table, which all show one state of it. Each change produces a
+ * {@link TableVersion}, and queries read only those. Thread-safe.
  *
  * <p>The monitor makes the state, the segments and their chunks change together, and is never held
  * during I/O. {@link #updateLock} serializes those who compute the next state.
  */
 public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
-  final ReentrantLock updateLock = new ReentrantLock();
+  final UpdateLock updateLock;
   final BackendAccess backend;
   final Barriers barriers;
 
   private final Table table;
   private final ChangeTracking tracking;
+  private final long incarnation = UUID.randomUUID().getLeastSignificantBits();
+  private final DropLog dropLog;
   private final LongAdder savedNanos = new LongAdder();
   private final UnloadedDuration statementDuration = new UnloadedDuration();
   private volatile SegmentMap segments = SegmentMap.EMPTY;
   private volatile @Nullable TableState state;
+  private volatile @Nullable TableVersion version;
+  private volatile boolean isPending;
+  private RegionMap<SegmentHeader> layout = new RegionMap<>(List.of());
+  private VersionListener listener = VersionListener.NONE;
+  private long sequence;
   private int resetCount;
 
   TableCopy(Table table, ChangeTracking tracking, BackendAccess backend, Barriers barriers) {
@@ -46,6 +54,8 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
     this.tracking = tracking;
     this.backend = backend;
     this.barriers = barriers;
+    updateLock = new UpdateLock(backend);
+    dropLog = new DropLog(table);
   }
 
   public static TableCopy create(
@@ -58,17 +68,17 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
   }
 
   /**
-   * Tries to bring the copy to {@code target} or a later state.
+   * Brings the copy to {@code target}, which a barrier has returned, or to a later state, or drops
+   * it if that can never succeed. Blocks for as long as that takes.
    *
-   * @return false if that did not succeed within a few milliseconds
+   * @throws SqlException if the copy has kept its state, and a later call may succeed
    */
-  public abstract boolean advanceTo(TableState target);
+  public abstract void advanceTo(TableState target);
 
-  /** Tests whether {@code read} would return the same rows in {@code target}. Does no I/O. */
-  public abstract boolean isValid(TableRead read, TableState target);
-
-  /** Tests whether the copy is known to be too far behind for a read to be validated. */
-  public abstract boolean isLate();
+  /** Lists the regions outside of which the rows of {@code from} are those of {@code target}. */
+  public List<Region> listPendingRanges(TableState from, TableState target) {
+    return List.of(Region.WHOLE_TABLE);
+  }
 
   /**
    * Reads the rows of {@code load}, and adds its segments in place of those that they conflict
@@ -78,9 +88,21 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
    */
   public abstract void loadSegments(SegmentLoad load);
 
-  /** Tests whether the table adds more than {@code limitNanos} to the duration of a barrier. */
-  public boolean isBarrierSlowerThan(long limitNanos) {
-    return false;
+  /** Records that a query has sent a statement, since the table's barrier takes longer. */
+  public void recordAvoidedBarrier() {}
+
+  /** Returns the duration of a barrier if that grows with the table, and otherwise 0. */
+  long getBarrierNanos() {
+    return 0;
+  }
+
+  /** Tests whether queries are waiting for an update that is slow or fails. */
+  public boolean isPending() {
+    return isPending;
+  }
+
+  public void setPending(boolean newIsPending) {
+    isPending = newIsPending;
   }
 
   public Table getTable() {
@@ -123,25 +145,24 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
     return state;
   }
 
-  /** Returns null unless the segments have {@code columns} of all rows within the constraints. */
-  public synchronized @Nullable TableRead readRows(List<Constraint> constraints, BitSet columns) {
-    TableState currentState = state;
-    List<Segment> cover = segments.findCover(constraints, columns);
-    if (cover == null || currentState == null) {
-      return null;
-    }
-    List<List<VisibleRows>> chunkLists = new ArrayList<>(cover.size());
-    for (Segment segment : cover) {
-      chunkLists.add(segment.getChunks());
-    }
-    return new TableRead(this, currentState, constraints, cover, chunkLists);
+  /** Returns the latest version, or null if there is no segment. */
+  public @Nullable TableVersion findVersion() {
+    return version;
   }
 
-  /** Credits the segments of a valid read with the backend time that it saved. */
-  public void recordHit(TableRead read, long nanos) {
-    savedNanos.add(nanos);
-    for (Segment segment : read.segments()) {
-      segment.addBenefit(nanos / read.segments().size());
+  /** Replaces the listener, which first receives the latest version. */
+  synchronized void setListener(VersionListener newListener) {
+    listener = newListener;
+    if (version != null) {
+      listener.acceptVersion(this, version, RowImages.NONE);
+    }
+  }
+
+  /** Credits segments with the backend time that they have saved. */
+  public void recordHits(Map<Long, Long> savedNanosBySegmentId) {
+    savedNanosBySegmentId.values().forEach(savedNanos::add);
+    for (Segment segment : segments.getSegments()) {
+      segment.addBenefit(savedNanosBySegmentId.getOrDefault(segment.getHeader().id(), 0L));
     }
   }
 
@@ -150,18 +171,15 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
     return savedNanos.sum();
   }
 
-  public synchronized void dropSegments(Collection<Segment> dropped) {
-    if (!dropped.isEmpty()) {
-      dropped.forEach(Segment::markDropped);
-      segments =
-          new SegmentMap(
-              segments.getSegments().stream().filter(each -> !each.isDropped()).toList());
+  public synchronized void dropSegments(Collection<Segment> dropped, DropCause cause) {
+    if (removeSegments(dropped, cause)) {
+      publishVersion(RowImages.NONE);
     }
   }
 
   /** Drops all segments, and makes running loads and updates fail. */
-  public synchronized void resetCopy() {
-    dropSegments(segments.getSegments());
+  public synchronized void resetCopy(DropCause cause) {
+    dropSegments(segments.getSegments(), cause);
     state = null;
     resetCount++;
   }
@@ -171,21 +189,39 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
   }
 
   /**
-   * Moves to {@code newState}, in which some segments have {@code newChunks}.
+   * Moves to {@code newState}, in which some segments have {@code newChunks}, unless the copy is no
+   * longer in {@code oldState}.
    *
-   * @return false, without a change, if the copy is no longer in {@code oldState}
+   * @param lostSegments those whose rows in {@code newState} are unknown
    */
   @SuppressWarnings("ReferenceEquality")
-  synchronized boolean commitState(
+  synchronized void commitState(
       @Nullable TableState oldState,
       TableState newState,
-      Map<Segment, List<VisibleRows>> newChunks) {
-    if (state != oldState) {
-      return false;
+      Map<Segment, List<VisibleRows>> newChunks,
+      Collection<Segment> lostSegments,
+      RowImages changes) {
+    if (state == oldState) {
+      newChunks.forEach(Segment::setChunks);
+      state = newState;
+      removeSegments(lostSegments, DropCause.UNKNOWN_VALUES);
+      publishVersion(changes);
     }
-    newChunks.forEach(Segment::setChunks);
+  }
+
+  /** Moves to {@code newState} if the copy has no segment. */
+  synchronized void startAt(TableState newState) {
+    if (isEmpty()) {
+      state = newState;
+    }
+  }
+
+  /** Replaces all segments, and the state. */
+  synchronized void replaceSegments(List<Segment> newSegments, TableState newState) {
+    segments.getSegments().forEach(Segment::markDropped);
+    setSegments(newSegments.stream());
     state = newState;
-    return true;
+    publishVersion(RowImages.NONE);
   }
 
   /**
@@ -202,14 +238,46 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
       return;
     }
     for (Segment segment : added) {
-      segment.setFirstState(addedState);
       segments.findConflicting(segment.getRegion()).forEach(Segment::markDropped);
     }
-    segments =
-        new SegmentMap(
-            Stream.concat(segments.getSegments().stream(), added.stream())
-                .filter(segment -> !segment.isDropped())
-                .toList());
+    setSegments(Stream.concat(segments.getSegments().stream(), added.stream()));
+    publishVersion(RowImages.NONE);
+  }
+
+  /** Produces a version of the present segments, unless there was and is none. */
+  synchronized void publishVersion(RowImages changes) {
+    if (isEmpty() && version == null) {
+      return;
+    }
+    Long2ObjectMap<ChunkList> chunks = new Long2ObjectOpenHashMap<>(segments.getSegments().size());
+    segments.getSegments().forEach(each -> chunks.put(each.getHeader().id(), each.getChunks()));
+    version =
+        isEmpty()
+            ? null
+            : new TableVersion(
+                table,
+                new VersionName(incarnation, ++sequence),
+                Objects.requireNonNull(state),
+                layout,
+                chunks,
+                new TableVersion.Durations(statementDuration.getNanos(), getBarrierNanos()));
+    listener.acceptVersion(this, version, changes);
+  }
+
+  /** Returns whether any of {@code removed} was still held. */
+  private boolean removeSegments(Collection<Segment> removed, DropCause cause) {
+    List<Segment> held = removed.stream().filter(segment -> !segment.isDropped()).toList();
+    if (!held.isEmpty()) {
+      dropLog.logDrop(held, cause, backend.getScheduler().getNanos());
+      held.forEach(Segment::markDropped);
+      setSegments(segments.getSegments().stream());
+    }
+    return !held.isEmpty();
+  }
+
+  private void setSegments(Stream<Segment> candidates) {
+    segments = new SegmentMap(candidates.filter(segment -> !segment.isDropped()).toList());
+    layout = new RegionMap<>(segments.getSegments().stream().map(Segment::getHeader).toList());
   }
 
   ChunkBuilder createChunkBuilder(Segment segment, Consumer<Chunk> sink) {
@@ -220,7 +288,7 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
   TableState readCurrentState() {
     TableState current = barriers.readState(table);
     if (current == null) {
-      resetCopy();
+      resetCopy(DropCause.OMITTED_TABLE);
       throw createChangeError();
     }
     return current;

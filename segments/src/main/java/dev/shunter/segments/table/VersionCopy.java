@@ -5,7 +5,6 @@ import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +18,7 @@ final class VersionCopy extends TableCopy {
   private static final int PAUSE_RATIO = 40;
 
   private final AtomicBoolean isMeasuring = new AtomicBoolean();
-  private volatile long measurementNanos = System.nanoTime();
+  private volatile long measurementNanos;
   private volatile long barrierNanos;
 
   VersionCopy(Table table, BackendAccess backend, Barriers barriers) {
@@ -27,38 +26,26 @@ final class VersionCopy extends TableCopy {
   }
 
   @Override
-  public synchronized boolean advanceTo(TableState target) {
+  public synchronized void advanceTo(TableState target) {
     if (findState() != null && !target.equals(findState())) {
-      resetCopy();
+      resetCopy(DropCause.NEW_VERSION);
     }
-    return true;
   }
 
+  /** A query compares with the best of many statements, so a few samples under load say little. */
   @Override
-  public boolean isValid(TableRead read, TableState target) {
-    return read.state().equals(target);
-  }
-
-  @Override
-  public boolean isLate() {
-    return false;
+  public void recordAvoidedBarrier() {
+    if (backend.getScheduler().getNanos() - measurementNanos
+            > Math.min(MEASUREMENT_INTERVAL_NANOS, PAUSE_RATIO * barrierNanos)
+        && isMeasuring.compareAndSet(false, true)) {
+      backend.getScheduler().startTask(this::repeatMeasurement);
+    }
   }
 
   /** A version may be a checksum of all rows. */
   @Override
-  public boolean isBarrierSlowerThan(long limitNanos) {
-    boolean isSlower = barrierNanos > limitNanos;
-    // The limit derives from the best of many statements, so a few samples under load say little.
-    long intervalNanos =
-        isSlower
-            ? Math.min(MEASUREMENT_INTERVAL_NANOS, PAUSE_RATIO * barrierNanos)
-            : MEASUREMENT_INTERVAL_NANOS;
-    if (barrierNanos > 0
-        && System.nanoTime() - measurementNanos > intervalNanos
-        && isMeasuring.compareAndSet(false, true)) {
-      Thread.ofVirtual().name("barrier-measurement").start(this::repeatMeasurement);
-    }
-    return isSlower;
+  long getBarrierNanos() {
+    return barrierNanos;
   }
 
   @Override
@@ -72,7 +59,7 @@ final class VersionCopy extends TableCopy {
         throw createChangeError();
       }
       advanceTo(loadedState);
-      commitState(findState(), loadedState, Map.of());
+      startAt(loadedState);
       addSegments(load.segments(), loadedState);
     }
   }
@@ -80,19 +67,21 @@ final class VersionCopy extends TableCopy {
   private void repeatMeasurement() {
     try {
       measureBarrier();
+      publishVersion(RowImages.NONE);
     } catch (SqlException failure) {
       LOGGER.debug("Could not read the version of {}", getTable(), failure);
     } finally {
       // The measurements of a locked table would otherwise accumulate, each in its own slot.
-      measurementNanos = System.nanoTime();
+      measurementNanos = backend.getScheduler().getNanos();
       isMeasuring.set(false);
     }
   }
 
   private TableState measureBarrier() {
-    long startNanos = System.nanoTime();
+    long startNanos = backend.getScheduler().getNanos();
     TableState current = readCurrentState();
-    long nanos = System.nanoTime() - startNanos;
+    measurementNanos = backend.getScheduler().getNanos();
+    long nanos = measurementNanos - startNanos;
     barrierNanos = barrierNanos == 0 ? nanos : Math.min(nanos, barrierNanos + barrierNanos / 4);
     return current;
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.CopySource.Scope;
-import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +15,7 @@ final class BarrierTimesTest {
   private static final long UNLOADED_NANOS = Duration.ofMillis(2).toNanos();
   private static final long LOADED_NANOS = Duration.ofMillis(100).toNanos();
 
-  private final BarrierTimes times = new BarrierTimes();
+  private final BarrierTimes times = new BarrierTimes(() -> 0);
   private final List<Scope> scopes =
       Stream.of("a", "b", "c", "d")
           .map(
@@ -36,7 +35,6 @@ final class BarrierTimesTest {
 
   /** COPY660: no table is locked, so the repeats only add statements to a busy backend. */
   @Test
-  @KnownBug(id = "COPY660", symptom = "the duration at which a barrier is repeated")
   void barrierIsNotRepeatedOnceAllTablesHaveProvedEquallySlow() {
     recordRounds(scopes, UNLOADED_NANOS, 1);
     recordRounds(scopes, LOADED_NANOS, 20);
@@ -47,7 +45,7 @@ final class BarrierTimesTest {
 
   private void recordRounds(List<Scope> readScopes, long nanos, int roundCount) {
     for (int round = 0; round < roundCount; round++) {
-      readScopes.forEach(scope -> times.recordRound(Set.of(scope), nanos));
+      readScopes.forEach(scope -> times.recordReading(Set.of(scope), nanos));
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.concurrent.WorkMeter;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.RowChange;
 import dev.shunter.core.connector.RowChange.Marker;
 import dev.shunter.core.connector.TableChanges;
@@ -13,6 +14,9 @@ import dev.shunter.core.vector.Vector;
 import dev.shunter.segments.chunk.Chunk;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
+import dev.shunter.segments.replication.ReadRecord;
+import dev.shunter.segments.replication.ReadTicket;
+import dev.shunter.segments.replication.Replica;
 import dev.shunter.segments.table.MemoryFeed.Sequence;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -28,6 +32,7 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,8 +57,14 @@ final class FeedCopyTest {
           null);
 
   private final MemoryFeed feed = new MemoryFeed();
-  private final TableCopy copy =
-      TableCopy.create(TABLE, feed.findTracking(TABLE), feed, new Barriers(feed));
+  private final BackendCopies copies = feed.createCopies();
+  private final TableCopy copy = copies.findCopy(TABLE);
+  private final Replica replica = MemoryFeed.connectReplica(copies);
+
+  @AfterEach
+  void stopPublisher() {
+    copies.setByteLimit(0);
+  }
 
   /** HIST300. */
   @ParameterizedTest
@@ -69,7 +80,7 @@ final class FeedCopyTest {
                 new RowChange(null, List.of(1L, 7L, 2L, "")),
                 isRange ? createUpdate(7, 3) : new RowChange(List.of(1L, 7L), null))));
 
-    assertThat(copy.isValid(read, new Sequence(1))).isFalse();
+    assertThat(replica.isUnchangedAt(new ReadRecord(read), new Sequence(1))).isFalse();
   }
 
   /** HIST302. The status is 1, 2 and then 3; a short-lived row leaves no change at all. */
@@ -84,7 +95,9 @@ final class FeedCopyTest {
     applyChanges(3, new TableChanges.Rows(List.of(), true));
 
     for (TableRead read : List.of(earlier, readStatus(2))) {
-      assertThat(IntStream.rangeClosed(0, 3).mapToObj(n -> copy.isValid(read, new Sequence(n))))
+      assertThat(
+              IntStream.rangeClosed(0, 3)
+                  .mapToObj(n -> replica.isUnchangedAt(new ReadRecord(read), new Sequence(n))))
           .containsExactly(true, false, true, true);
     }
   }
@@ -175,11 +188,15 @@ final class FeedCopyTest {
           return new TableChanges.Rows(List.of(createUpdate(0, 2)));
         };
 
-    assertThat(copy.advanceTo(new Sequence(1))).isFalse();
-    assertThat(copy.isLate()).isTrue();
+    feed.position = new Sequence(1);
+    CopySource.Scope scope = new CopySource.Scope(TABLE, null);
+    ReadTicket ticket = replica.requestReadIndex(Set.of(scope));
+    ticket.getFirstAnswer().join();
+    assertThat(ticket.getRound().pins().get(scope).isPending(List.of())).isTrue();
+    assertThat(ticket.getFinalAnswer()).isNotDone();
 
     permits.release();
-    advanceCopy(1);
+    ticket.getFinalAnswer().join();
     assertThat(readStatus(2).listChunks()).hasSize(1);
   }
 
@@ -200,8 +217,11 @@ final class FeedCopyTest {
   }
 
   private TableRead readStatus(long status) {
-    return copy.readRows(
-        List.of(new Constraint(STATUS_INDEX, KeyRanges.createRange(status, status))), ALL_COLUMNS);
+    return replica
+        .findLatestVersion(TABLE)
+        .readRows(
+            List.of(new Constraint(STATUS_INDEX, KeyRanges.createRange(status, status))),
+            ALL_COLUMNS);
   }
 
   private void applyChanges(int sequenceNumber, TableChanges changes) {
@@ -211,8 +231,6 @@ final class FeedCopyTest {
 
   private void advanceCopy(int sequenceNumber) {
     feed.position = new Sequence(sequenceNumber);
-    while (!copy.advanceTo(feed.position)) {
-      Thread.yield();
-    }
+    copy.advanceTo(feed.position);
   }
 }

@@ -17,6 +17,9 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchWriter;
+import dev.shunter.segments.load.SegmentStore;
+import dev.shunter.segments.replication.LocalChannel;
+import dev.shunter.segments.replication.Replica;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +46,16 @@ class MemoryFeed implements BackendAccess, Connector, CopySource {
   volatile List<List<Object>> rows = List.of();
   volatile Sequence position = new Sequence(0);
   volatile Supplier<TableChanges> changes = () -> TableChanges.NONE;
+
+  static Replica connectReplica(BackendCopies copies) {
+    return LocalChannel.connectReplica(copies, new SegmentStore(copies.getByteLimit(), _ -> {}));
+  }
+
+  BackendCopies createCopies() {
+    BackendCopies copies = new BackendCopies(this);
+    copies.setByteLimit(Long.MAX_VALUE);
+    return copies;
+  }
 
   @Override
   public Connector getConnector() {

@@ -109,8 +109,7 @@ final class PartDivisionTest {
     source.nextLoadAction = () -> replaceParts(Set.of(MUTATED_PART));
     Segment whole = loadSegment(Region.WHOLE_TABLE);
     assertThat(listPieces(whole)).containsExactlyInAnyOrder(1L, 2L, 11L);
-    TableRead read = copy.readRows(List.of(), new BitSet());
-    assertThat(copy.isValid(read, new TableState.Parts(Set.of(MUTATED_PART)))).isFalse();
+    assertThat(copy.findVersion().state()).isEqualTo(new TableState.Parts(Set.of(PART)));
 
     waitForParts(Set.of(MUTATED_PART));
     assertThat(listPieces(whole)).containsExactlyInAnyOrder(1L, 3L, 11L);
@@ -130,7 +129,7 @@ final class PartDivisionTest {
 
   @Test
   void keepsRangesExactAfterTheEvictionOfAWholeTable() {
-    copy.dropSegments(List.of(loadSegment(Region.WHOLE_TABLE)));
+    copy.dropSegments(List.of(loadSegment(Region.WHOLE_TABLE)), DropCause.EVICTION);
     Segment low = loadSegment(LOW_RANGE);
     Segment high = loadSegment(HIGH_RANGE);
     replaceParts(Set.of(PART, List.of(4L)));
@@ -184,9 +183,7 @@ final class PartDivisionTest {
   }
 
   private void waitForParts(Set<List<Long>> parts) {
-    while (!((TableState.Parts) copy.findState()).parts().equals(parts)) {
-      copy.advanceTo(new TableState.Parts(parts));
-      Thread.yield();
-    }
+    copy.advanceTo(new TableState.Parts(source.activeParts));
+    assertThat(copy.findState()).isEqualTo(new TableState.Parts(parts));
   }
 }

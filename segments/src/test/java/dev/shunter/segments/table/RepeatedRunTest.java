@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.RowChange;
 import dev.shunter.core.connector.TableChanges;
@@ -15,9 +14,13 @@ import dev.shunter.core.type.Type;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
 import dev.shunter.segments.chunk.VisibleRows;
-import dev.shunter.segments.load.SegmentStore;
 import dev.shunter.segments.read.CopyReads;
+import dev.shunter.segments.read.FragmentRead;
 import dev.shunter.segments.read.FragmentScans;
+import dev.shunter.segments.read.PlannedFragment;
+import dev.shunter.segments.read.QueryReads;
+import dev.shunter.segments.replication.ReadRecord;
+import dev.shunter.segments.replication.Replica;
 import dev.shunter.segments.table.MemoryFeed.Sequence;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +28,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,57 +51,68 @@ final class RepeatedRunTest {
 
   private final MemoryFeed feed = new MemoryFeed();
   private final Segment segment = new Segment(Region.WHOLE_TABLE, ALL_COLUMNS);
+  private final BackendCopies copies = feed.createCopies();
+  private final Replica replica = MemoryFeed.connectReplica(copies);
 
-  /** COPY661. The run reads at 0, its barrier is at 1, and the copy moves from 0 to 2. */
+  @AfterEach
+  void stopPublisher() {
+    copies.setByteLimit(0);
+  }
+
+  /** COPY661. The run starts at 1, and the copy moves from 0 to 2 while it runs. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void provesReadsAtTheEndOfNetChanges(boolean hasChange) {
+  void repeatsNoRunBesideNetChanges(boolean hasChange) {
     long deadlineNanos = System.nanoTime() + Duration.ofMinutes(5).toNanos();
-    BackendCopies backend = new BackendCopies(feed);
-    backend.setByteLimit(BYTE_LIMIT);
-    TableCopy copy = backend.findCopy(TABLE);
+    TableCopy copy = copies.findCopy(TABLE);
     feed.rows = List.of(List.of(1L));
     copy.loadSegments(new SegmentLoad(List.of(segment), BYTE_LIMIT, deadlineNanos));
     feed.position = new Sequence(1);
     var fragment = new FragmentScans(Plans.createScan(TABLE, List.of(0)));
-    var store = new SegmentStore(BYTE_LIMIT, _ -> {});
-    var reads = new CopyReads(store, backend, List.of(fragment), false, _ -> 1, System.nanoTime());
-    var context = FragmentArguments.NONE.context();
-    assertThat(reads.readFragment(fragment, context, List.of(), 0, Runnable::run).isHit()).isTrue();
-    backend
-        .getBarriers()
-        .requestBarrier(List.of(new CopySource.Scope(TABLE, null)), System.nanoTime())
-        .join();
+    var queryReads = new QueryReads(_ -> 1);
+    CopyReads reads =
+        queryReads.addBackend(
+            TABLE.backend(), copies, replica, List.of(new PlannedFragment(fragment, true)), false);
+    FragmentRead read =
+        queryReads.readFragment(
+            fragment,
+            FragmentArguments.NONE.context(),
+            List.of(),
+            Duration.ofMinutes(5).toNanos(),
+            Runnable::run);
 
     List<RowChange> changes = hasChange ? List.of(new RowChange(null, List.of(2L))) : List.of();
     feed.changes = () -> new TableChanges.Rows(changes, true);
-    while (!copy.advanceTo(new Sequence(2))) {
-      Thread.yield();
-    }
+    feed.position = new Sequence(2);
+    copy.advanceTo(feed.position);
 
-    assertThat(reads.validateReads(new CancellationToken(), deadlineNanos)).isEqualTo(!hasChange);
+    assertThat(read.getScanRead(0).getEstimatedRowCount()).isOne();
+    assertThat(reads.validateReads(new CancellationToken(), deadlineNanos)).isTrue();
   }
 
   /** COPY662. The run reads the ids 1 to 5, and each part has one row, whose id is its name. */
   @ParameterizedTest
   @CsvSource({"1, 9, true", "1, 2, false", "8, 9, false"})
-  void provesAReadWhoseChunkListWasCollected(long firstId, long secondId, boolean isValid) {
-    TableCopy copy = new PartCopy(TABLE, feed, new Barriers(feed));
+  void provesAReadWhoseChunkListWasReplaced(long firstId, long secondId, boolean isValid) {
+    TableCopy copy = copies.findCopy(TABLE);
     TableState oldState = new TableState.Parts(Set.of(1L));
     TableState newState = new TableState.Parts(Set.of(firstId, secondId));
-    copy.commitState(null, oldState, Map.of(segment, createParts(copy, 1)));
-    copy.addSegments(List.of(segment), oldState);
-    TableRead read =
-        new TableRead(
-            copy,
-            oldState,
-            List.of(new Constraint(0, KeyRanges.createRange(1, 5))),
-            List.of(segment),
-            List.of(TableRead.COLLECTED_CHUNKS));
+    segment.setChunks(createParts(copy, 1));
+    copy.replaceSegments(List.of(segment), oldState);
+    ReadRecord read =
+        new ReadRecord(
+            replica
+                .findLatestVersion(TABLE)
+                .readRows(List.of(new Constraint(0, KeyRanges.createRange(1, 5))), ALL_COLUMNS));
 
-    copy.commitState(oldState, newState, Map.of(segment, createParts(copy, firstId, secondId)));
+    List<VisibleRows> chunks = createParts(copy, firstId, secondId);
+    if (firstId == 1) {
+      chunks.set(0, segment.getChunks().getFirst());
+    }
+    copy.commitState(oldState, newState, Map.of(segment, chunks), List.of(), RowImages.NONE);
+    System.gc();
 
-    assertThat(copy.isValid(read, newState)).isEqualTo(isValid);
+    assertThat(replica.isUnchangedAt(read, newState)).isEqualTo(isValid);
   }
 
   private List<VisibleRows> createParts(TableCopy copy, long... ids) {

@@ -1,30 +1,54 @@
 package dev.shunter.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.CopySource.Scope;
-import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.executor.Backend;
-import dev.shunter.segments.table.Barriers;
+import dev.shunter.segments.load.SegmentStore;
+import dev.shunter.segments.replication.PinnedRound;
+import dev.shunter.segments.replication.ReadTicket;
+import dev.shunter.segments.replication.Replica;
+import dev.shunter.segments.table.Region;
+import dev.shunter.segments.table.Segment;
+import dev.shunter.segments.table.SegmentLoad;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The barrier of one table does not depend on any other table. */
 class BarrierIsolationTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final long BYTE_LIMIT = 1 << 20;
 
   private final CopiedBackend connector = new CopiedBackend("store");
   private final Backend backend = new Backend("store", connector);
-  private final Barriers barriers = backend.getCopies().getBarriers();
+  private final Replica replica = backend.getReplica(new SegmentStore(BYTE_LIMIT, _ -> {}));
   private final CompletableFuture<Boolean> lockWait = new CompletableFuture<>();
   private final CompletableFuture<Boolean> lockRelease = new CompletableFuture<>();
+
+  @BeforeEach
+  void loadCopies() {
+    connector.rowCounts.put("c", 1L);
+    backend.getCopies().setByteLimit(BYTE_LIMIT);
+    for (Table table : connector.discoverTables()) {
+      Segment segment = new Segment(Region.WHOLE_TABLE, BitSet.valueOf(new long[] {1}));
+      backend
+          .getCopies()
+          .findCopy(table)
+          .loadSegments(
+              new SegmentLoad(List.of(segment), BYTE_LIMIT, System.nanoTime() + TIMEOUT.toNanos()));
+    }
+  }
 
   @AfterEach
   void releaseLock() {
@@ -36,10 +60,10 @@ class BarrierIsolationTest {
   void lockedTableDelaysNoOtherTable() {
     var locked = requestLockedBarrier();
     for (int index = 0; index < 3; index++) {
-      assertThat(requestBarrier("b")).succeedsWithin(TIMEOUT);
+      assertThatIsServed(requestBarrier("b"));
     }
     var joint = requestBarrier("a", "b");
-    assertThat(requestBarrier("b")).succeedsWithin(TIMEOUT);
+    assertThatIsServed(requestBarrier("b"));
     assertThat(List.of(locked, joint)).noneMatch(CompletableFuture::isDone);
     lockRelease.complete(true);
     assertThat(locked.join()).containsKey(createScope("a"));
@@ -49,7 +73,6 @@ class BarrierIsolationTest {
   /** COPY301: the first request occupies the barriers, so that the next two wait together. */
   @Test
   void failingTableFailsNoOtherTable() {
-    connector.rowCounts.put("c", 1L);
     connector.barrierListener =
         name -> {
           if (name.equals("c")) {
@@ -63,10 +86,9 @@ class BarrierIsolationTest {
     var failing = requestBarrier("a");
     var healthy = requestBarrier("b");
     lockRelease.complete(true);
-    assertThat(List.of(first, healthy))
-        .allSatisfy(barrier -> assertThat(barrier).succeedsWithin(TIMEOUT));
-    assertThatThrownBy(failing::join).hasRootCauseMessage("the test fails the table");
-    assertThat(barriers.isSuspended(table -> !table.name().equals("a"))).isFalse();
+    assertThat(List.of(first, healthy)).allSatisfy(BarrierIsolationTest::assertThatIsServed);
+    assertThat(failing.join()).isEmpty();
+    assertThatIsServed(requestBarrier("b", "c"));
   }
 
   /** HIST304. */
@@ -76,14 +98,14 @@ class BarrierIsolationTest {
     var queued = requestBarrier("a");
     backend.markUnavailable("stopped by the test");
     assertThat(List.of(running, queued, requestBarrier("a")))
-        .allSatisfy(
-            barrier ->
-                assertThat(barrier.handle((_, failure) -> failure))
-                    .succeedsWithin(TIMEOUT)
-                    .isNotNull());
+        .allSatisfy(barrier -> assertThat(barrier).succeedsWithin(TIMEOUT).isEqualTo(Map.of()));
   }
 
-  private CompletableFuture<Map<Scope, TableState>> requestLockedBarrier() {
+  private static void assertThatIsServed(CompletableFuture<Map<Scope, PinnedRound.Pin>> barrier) {
+    assertThat(barrier).succeedsWithin(TIMEOUT).isNotEqualTo(Map.of());
+  }
+
+  private CompletableFuture<Map<Scope, PinnedRound.Pin>> requestLockedBarrier() {
     connector.barrierListener =
         name -> {
           if (name.equals("a")) {
@@ -100,9 +122,11 @@ class BarrierIsolationTest {
     lockRelease.join();
   }
 
-  private CompletableFuture<Map<Scope, TableState>> requestBarrier(String... tableNames) {
-    return barriers.requestBarrier(
-        List.of(tableNames).stream().map(this::createScope).toList(), System.nanoTime());
+  private CompletableFuture<Map<Scope, PinnedRound.Pin>> requestBarrier(String... tableNames) {
+    ReadTicket ticket =
+        replica.requestReadIndex(
+            Stream.of(tableNames).map(this::createScope).collect(Collectors.toSet()));
+    return ticket.getFinalAnswer().thenApply(_ -> ticket.getRound().pins());
   }
 
   private Scope createScope(String tableName) {

@@ -121,12 +121,15 @@ class DiscardedRunTest {
     }
   }
 
-  /** USER302: the arguments of the failed statement can come from the outdated copy. */
+  /** USER302: the arguments of a statement, and so its error, could come from an outdated copy. */
   @Test
-  void errorOfABackendAfterAnOutdatedCopyIsNotSent() throws SQLException {
+  void noRowOfAnOutdatedCopyReachesAnOperator() throws SQLException {
     waitForCopies(connection, UNION);
-    failOtherBackendAfterOutdatedRead(SqlState.FDW_INVALID_DATA_TYPE);
+    backend.rowCounts.put("a", 9L);
+    long repeatCount = countRepeats();
+    assertThat(runSql(connection, "SELECT 1 / (id - 10) FROM store.a")).hasSize(9);
     assertThat(runSql(connection, UNION)).hasSize(19);
+    assertThat(countRepeats()).isEqualTo(repeatCount);
   }
 
   /** USER302: otherwise the outdated rows could fail every later query too. */
@@ -161,6 +164,11 @@ class DiscardedRunTest {
           System.gc();
           assertThat(replacedStates).allMatch(state -> state.refersTo(null));
         });
+  }
+
+  private long countRepeats() throws SQLException {
+    return Long.parseLong(
+        runSql(connection, "SELECT sum(copy_repeat_count) FROM shunter.backends").getFirst());
   }
 
   private void deleteLastRowDuringNextRun() {

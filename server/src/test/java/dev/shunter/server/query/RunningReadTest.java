@@ -10,10 +10,13 @@ import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.executor.Backend;
 import dev.shunter.segments.load.SegmentStore;
-import dev.shunter.segments.read.CopyReads;
 import dev.shunter.segments.read.FragmentRead;
 import dev.shunter.segments.read.FragmentScans;
+import dev.shunter.segments.read.PlannedFragment;
+import dev.shunter.segments.read.QueryReads;
+import dev.shunter.segments.replication.Replica;
 import dev.shunter.segments.table.BackendCopies;
+import dev.shunter.segments.table.DropCause;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.Segment;
 import dev.shunter.segments.table.SegmentLoad;
@@ -31,7 +34,9 @@ class RunningReadTest {
   private static final long MINUTE_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final CopiedBackend connector = new CopiedBackend("store");
-  private final BackendCopies copies = new Backend("store", connector).getCopies();
+  private final Backend backend = new Backend("store", connector);
+  private final BackendCopies copies = backend.getCopies();
+  private final Replica replica = backend.getReplica(new SegmentStore(1 << 20, _ -> {}));
   private final Table table = connector.discoverTables().getFirst();
   private final FragmentScans scans = new FragmentScans(Plans.createScan(table, List.of(0)));
 
@@ -40,20 +45,26 @@ class RunningReadTest {
    */
   @ParameterizedTest
   @CsvSource({"10, true", "9, false"})
-  void finishedScanRetainsNoDroppedSegment(long laterRowCount, boolean isValid) {
+  void finishedScanRetainsNoDroppedSegment(long laterRowCount, boolean isHit) {
     TableCopy copy = loadCopy();
-    var segment = new WeakReference<>(copy.getSegmentMap().getSegments().getFirst());
+    var chunk =
+        new WeakReference<>(
+            copy.findVersion().readRows(List.of(), new BitSet()).listChunks().getFirst().chunk());
     connector.rowCounts.put(table.name(), laterRowCount);
-    CopyReads reads = createReads();
-    assertThat(readTable(reads, MINUTE_NANOS).isHit()).isTrue();
-    copy.resetCopy();
+    QueryReads reads = createReads();
+    assertThat(readTable(reads, MINUTE_NANOS).isHit()).isEqualTo(isHit);
+    copy.resetCopy(DropCause.EVICTION);
     waitUntil(
         () -> {
           System.gc();
-          assertThat(segment.refersTo(null)).isTrue();
+          assertThat(chunk.refersTo(null)).isTrue();
         });
-    assertThat(reads.validateReads(new CancellationToken(), System.nanoTime() + MINUTE_NANOS))
-        .isEqualTo(isValid);
+    assertThat(
+            reads
+                .getReadsByBackend()
+                .get("store")
+                .validateReads(new CancellationToken(), System.nanoTime() + MINUTE_NANOS))
+        .isTrue();
   }
 
   /** COPY390: a few samples under load kept a copy unused, beside the best of many statements. */
@@ -85,17 +96,13 @@ class RunningReadTest {
     return copy;
   }
 
-  private CopyReads createReads() {
-    return new CopyReads(
-        new SegmentStore(1 << 20, _ -> {}),
-        copies,
-        List.of(scans),
-        false,
-        _ -> 10,
-        System.nanoTime());
+  private QueryReads createReads() {
+    QueryReads reads = new QueryReads(_ -> 10);
+    reads.addBackend("store", copies, replica, List.of(new PlannedFragment(scans, true)), false);
+    return reads;
   }
 
-  private FragmentRead readTable(CopyReads reads, long estimateNanos) {
+  private FragmentRead readTable(QueryReads reads, long estimateNanos) {
     return reads.readFragment(
         scans, FragmentArguments.NONE.context(), List.of(), estimateNanos, Runnable::run);
   }

@@ -1,7 +1,8 @@
 package dev.shunter.systemtest.conformance;
 
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import com.google.common.collect.Sets;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.CopySource;
@@ -180,6 +181,6 @@ final class ClickHousePieceTest extends ClickHouseFixture {
   }
 
   private static Set<VisibleRows> listChunks(TableCopy copy) {
-    return Set.copyOf(copy.readRows(List.of(), new BitSet()).listChunks());
+    return Set.copyOf(copy.findVersion().readRows(List.of(), new BitSet()).listChunks());
   }
 }

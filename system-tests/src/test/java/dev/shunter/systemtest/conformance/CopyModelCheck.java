@@ -9,7 +9,6 @@ import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.ChangeTracking;
-import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -24,7 +23,12 @@ import dev.shunter.segments.load.SegmentStore;
 import dev.shunter.segments.read.CopyReads;
 import dev.shunter.segments.read.FragmentRead;
 import dev.shunter.segments.read.FragmentScans;
+import dev.shunter.segments.read.PlannedFragment;
+import dev.shunter.segments.read.QueryReads;
 import dev.shunter.segments.read.ScanRead;
+import dev.shunter.segments.replication.LocalChannel;
+import dev.shunter.segments.replication.Replica;
+import dev.shunter.segments.table.DropCause;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.Segment;
 import dev.shunter.segments.table.SegmentLoad;
@@ -61,6 +65,7 @@ final class CopyModelCheck {
   private static final List<Integer> COMMIT_COUNTS = List.of(0, 1, 1, 1, 1, 1, 1, 2);
   private static final int WRITES_PER_ROW = 16;
   private static final int ROUND_COUNT = 300;
+  private static final long BYTE_LIMIT = 16 << 20;
 
   /** The change of one row. {@code oldRow} is null for an insert, {@code newRow} for a delete. */
   record Write(String tableName, long id, List<Long> oldRow, List<Long> newRow) {
@@ -96,7 +101,7 @@ final class CopyModelCheck {
   private final Writer writer;
   private final long seed;
   private final SplittableRandom random;
-  private final SegmentStore store = new SegmentStore(16 << 20, _ -> {});
+  private final Replica replica;
   private final Map<String, TableCopy> copies = new HashMap<>();
   private final List<Query> queries = new ArrayList<>();
 
@@ -111,11 +116,13 @@ final class CopyModelCheck {
     this.writer = writer;
     this.seed = seed;
     random = new SplittableRandom(seed);
+    replica =
+        LocalChannel.connectReplica(harness.getCopies(), new SegmentStore(BYTE_LIMIT, _ -> {}));
   }
 
   void runSteps() throws Exception {
     states.add(Map.of(TABLE_NAMES.getFirst(), Map.of(), TABLE_NAMES.getLast(), Map.of()));
-    harness.getCopies().setByteLimit(store.getByteLimit());
+    harness.getCopies().setByteLimit(BYTE_LIMIT);
     for (String name : TABLE_NAMES) {
       waitUntil(
           "the feed tracks " + name,
@@ -167,7 +174,9 @@ final class CopyModelCheck {
         queries.remove(query);
       }
       waitUntil(
-          "no copy is late", TIMEOUT, () -> copies.values().stream().noneMatch(TableCopy::isLate));
+          "no copy is pending",
+          TIMEOUT,
+          () -> copies.values().stream().noneMatch(TableCopy::isPending));
     }
   }
 
@@ -184,11 +193,11 @@ final class CopyModelCheck {
               .map(region -> new Segment(region, columns))
               .toList();
       if (copy.getSegmentMap().findWholeTable() instanceof Segment whole) {
-        copy.dropSegments(List.of(whole));
+        copy.dropSegments(List.of(whole), DropCause.EVICTION);
       }
     }
     try {
-      copy.loadSegments(new SegmentLoad(segments, store.getByteLimit(), computeDeadlineNanos()));
+      copy.loadSegments(new SegmentLoad(segments, BYTE_LIMIT, computeDeadlineNanos()));
     } catch (SnapshotChangedException _) {
       // As in the store, a later step repeats the load.
     }
@@ -278,6 +287,7 @@ final class CopyModelCheck {
     private final List<Lookup> lookups = new ArrayList<>();
     private final List<FragmentScans> fragments = new ArrayList<>();
     private final List<List<List<Long>>> results = new ArrayList<>();
+    private final QueryReads queryReads = new QueryReads(_ -> 2);
     private final CopyReads reads;
     private BackendSession session;
     private int sessionStateIndex;
@@ -287,7 +297,13 @@ final class CopyModelCheck {
         lookups.add(drawLookup(lookups.isEmpty() ? firstTableName : drawTableName()));
         fragments.add(new FragmentScans(createFragment(lookups.getLast())));
       }
-      reads = new CopyReads(store, harness.getCopies(), fragments, true, _ -> 2, System.nanoTime());
+      reads =
+          queryReads.addBackend(
+              harness.getTable(firstTableName).backend(),
+              harness.getCopies(),
+              replica,
+              fragments.stream().map(scans -> new PlannedFragment(scans, true)).toList(),
+              true);
     }
 
     /** Returns false once the query has ended. */
@@ -307,6 +323,7 @@ final class CopyModelCheck {
     }
 
     void closeSession() {
+      queryReads.close();
       if (session != null) {
         session.close();
       }
@@ -322,7 +339,7 @@ final class CopyModelCheck {
           };
       var context = FragmentArguments.NONE.context();
       if ((index == 0 || random.nextBoolean())
-          && reads.readFragment(
+          && queryReads.readFragment(
                   fragments.get(index), context, List.of(), TIMEOUT.toNanos(), Runnable::run)
               instanceof FragmentRead read
           && read.isHit()) {
@@ -330,7 +347,6 @@ final class CopyModelCheck {
         for (int chunkIndex = 0; chunkIndex < scan.getChunkCount(); chunkIndex++) {
           scan.produceRows(chunkIndex, context, sink);
         }
-        waitForBarriers();
       } else {
         getSession()
             .executeFragment(
@@ -339,20 +355,6 @@ final class CopyModelCheck {
                 sink);
       }
       results.add(sortRows(rows));
-    }
-
-    /** Lets the barrier of a read end before the next step, so that the seed decides its state. */
-    private void waitForBarriers() {
-      List<CopySource.Scope> scopes =
-          TABLE_NAMES.stream()
-              .map(name -> new CopySource.Scope(harness.getTable(name), null))
-              .toList();
-      harness
-          .getCopies()
-          .getBarriers()
-          .requestBarrier(scopes, System.nanoTime())
-          .exceptionally(_ -> Map.of())
-          .join();
     }
 
     private BackendSession getSession() {

@@ -65,6 +65,7 @@ final class RandomizedCopyTest {
 
   private final List<VersionedConnector.State> states = new CopyOnWriteArrayList<>();
   private final RandomGenerator random = new SplittableRandom(1);
+  private final AtomicBoolean hasChangedAnswer = new AtomicBoolean();
 
   @ParameterizedTest
   @CsvSource({
@@ -107,7 +108,7 @@ final class RandomizedCopyTest {
       for (Future<?> reader : readers) {
         reader.get();
       }
-      assertThat(harness.getCopies().getStatistics().repeatCount()).isPositive();
+      assertThat(hasChangedAnswer).as("a commit has changed an answer").isTrue();
     }
   }
 
@@ -150,6 +151,11 @@ final class RandomizedCopyTest {
         } while (!expected.contains(outcome) && referenceIndex.incrementAndGet() < stateCount);
         assertThat(expected).as(query).contains(outcome);
         assertThat(outcome.errorCode()).as(query).isIn(null, "22012");
+        referenceIndex.set(0);
+        if (!hasChangedAnswer.get()
+            && !outcome.equals(sortRows(reference.runUnpushed(query, ZoneOffset.UTC)))) {
+          hasChangedAnswer.set(true);
+        }
       }
     }
   }

@@ -1,7 +1,8 @@
-package dev.shunter.segments.table;
+package dev.shunter.segments.replication;
 
 import dev.shunter.core.connector.TableState;
 import dev.shunter.segments.chunk.Constraint;
+import dev.shunter.segments.table.RowImages;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * positions for which they are incomplete. Not thread-safe.
  */
 final class ChangeHistory {
-  /** Stands for NULL or an unknown value, and is taken to satisfy every constraint. */
-  static final long UNKNOWN_KEY = Long.MIN_VALUE;
-
   private static final int MAXIMUM_KEY_COUNT = 1 << 15;
   private static final int MAXIMUM_NET_INTERVAL_COUNT = 1 << 12;
 
@@ -90,7 +88,7 @@ final class ChangeHistory {
   private static boolean mayMatch(long[] image, List<Constraint> constraints) {
     for (Constraint constraint : constraints) {
       long key = image[constraint.columnIndex()];
-      if (key != UNKNOWN_KEY && !constraint.keys().containsKey(key)) {
+      if (key != RowImages.UNKNOWN_KEY && !constraint.keys().containsKey(key)) {
         return false;
       }
     }

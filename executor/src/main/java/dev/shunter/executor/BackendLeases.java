@@ -7,7 +7,6 @@ import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.segments.read.CopyReads;
-import dev.shunter.segments.read.QueryReads;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

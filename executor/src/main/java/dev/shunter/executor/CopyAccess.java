@@ -7,7 +7,7 @@ import dev.shunter.segments.table.BackendAccess;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Runs the barriers and loads of a backend's copies in its queue, on behalf of no user. */
+/** Runs the barriers and loads of a backend's copies in its queue, as upkeep. */
 record CopyAccess(Backend backend) implements BackendAccess {
   @Override
   public Connector getConnector() {
@@ -31,9 +31,8 @@ record CopyAccess(Backend backend) implements BackendAccess {
   }
 
   private <T> T runInSlot(long flowKey, long deadlineNanos, Supplier<T> action) {
-    SlotRequest request = new SlotRequest("", flowKey, 0, false);
     return backend.runInSlot(
-        request,
+        SlotRequest.createUpkeep(flowKey),
         deadlineNanos,
         new CancellationToken(),
         _ -> {

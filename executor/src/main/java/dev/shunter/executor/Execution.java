@@ -1,6 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.segments.file.DamagedFileException;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.BackendUnavailableException;
@@ -13,6 +12,7 @@ import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
 import dev.shunter.scheduler.queue.CpuFlow;
+import dev.shunter.segments.file.DamagedFileException;
 import dev.shunter.segments.load.SegmentStore;
 import java.util.Map;
 import java.util.concurrent.Future;

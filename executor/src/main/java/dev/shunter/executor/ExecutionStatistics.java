@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param fragments one element per {@code Remote} of the plan
  * @param nodes finds a node outside the fragments by identity
  * @param busyNanos the time in central operators, summed over threads, without any waiting
- * @param delayNanos the wall time that the run has lost to other queries on the CPU, plus its
- *     waits for copies, which include all time since its last row
+ * @param delayNanos the wall time that the run has lost to other queries on the CPU, plus its waits
+ *     for copies, which include all time since its last row
  */
 public record ExecutionStatistics(
     List<FragmentStatistics> fragments,

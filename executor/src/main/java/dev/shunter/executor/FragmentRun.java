@@ -116,7 +116,8 @@ final class FragmentRun {
     }
     Scope boundScope = bindKeys(inputs, scope);
     FragmentRead read =
-        copies.getReads()
+        copies
+            .getReads()
             .readFragment(
                 localFragment.getScans(),
                 boundScope.context(),

@@ -137,7 +137,9 @@ final class PlanRun implements FragmentRunner {
         node -> findNodeStatistics(counters, nodeIndexes.get(node)),
         context.getBusyNanos(),
         context.getAccount().getDelayNanos()
-            + (endNanos instanceof Long nanos ? copyWaitNanos + System.nanoTime() - nanos : leases.getCopies().getWaitNanos()),
+            + (endNanos instanceof Long nanos
+                ? copyWaitNanos + System.nanoTime() - nanos
+                : leases.getCopies().getWaitNanos()),
         resources.getPeakMemoryByteCount(),
         resources.getSpilledByteCount());
   }
@@ -173,7 +175,9 @@ final class PlanRun implements FragmentRunner {
   @Override
   public boolean runOnCopies(
       int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
-    return fragments.get(fragmentIndex).produceRowsFromCopies(leases.getCopies(), inputs, scope, sink);
+    return fragments
+        .get(fragmentIndex)
+        .produceRowsFromCopies(leases.getCopies(), inputs, scope, sink);
   }
 
   @Override

@@ -37,6 +37,7 @@ public final class SiteQueue {
   private final LongSupplier clock;
   private final ObjLongConsumer<Runnable> timer;
   private final StartRule rule;
+  private final UpkeepRule upkeep;
   private final RefusalRule refusals;
   private final Flows flows = new Flows();
 
@@ -65,6 +66,7 @@ public final class SiteQueue {
     this.timer = timer;
     clock = nanoClock;
     rule = new StartRule(clock.getAsLong());
+    upkeep = new UpkeepRule(clock.getAsLong());
     refusals = new RefusalRule(clock.getAsLong());
   }
 
@@ -193,6 +195,7 @@ public final class SiteQueue {
    */
   public synchronized Slot enqueue(SlotRequest request, CompletableFuture<Boolean> grant) {
     Slot slot = addWaiter(request, grant);
+    upkeep.recordRequest(request, slot.arrivalNanos);
     if (queuedCount == 1 || canStart(slot, slot.arrivalNanos)) {
       grantWaiters();
     }
@@ -390,6 +393,11 @@ public final class SiteQueue {
   }
 
   private @Nullable Slot findNextWaiter(long nowNanos) {
+    if (users.get(SlotRequest.UPKEEP_USER) instanceof UserQueue user
+        && UpkeepRule.hasPriority(grantedSlots, limits, nowNanos)
+        && user.findNextWaiter(nowNanos, slot -> canStart(slot, nowNanos)) instanceof Slot slot) {
+      return slot;
+    }
     Slot next = null;
     for (UserQueue user : users.values()) {
       if (user.getWaitingFlowCount() > 0
@@ -402,7 +410,11 @@ public final class SiteQueue {
   }
 
   private boolean canStart(Slot waiter, long nowNanos) {
-    return rule.canStart(waiter, grantedSlots, limits, shareSum, nowNanos);
+    if (waiter.request.isUpkeep() && UpkeepRule.hasPriority(grantedSlots, limits, nowNanos)) {
+      return StartRule.hasConnection(waiter, grantedSlots, limits, nowNanos);
+    }
+    return rule.canStart(waiter, grantedSlots, limits, shareSum, nowNanos)
+        && !upkeep.keepsLastConnection(grantedSlots, limits, nowNanos);
   }
 
   private void grantSlot(Slot slot, long nowNanos) {

@@ -70,6 +70,6 @@ public final class Slot {
 
   /** Tests whether a statement of this slot is likely to end soon. */
   boolean isShort(long sizeNanos) {
-    return sizeNanos < SlotRequest.LONG_NANOS && !isOverdue(sizeNanos);
+    return sizeNanos < SlotRequest.LONG_NANOS && (request.isUpkeep() || !isOverdue(sizeNanos));
   }
 }

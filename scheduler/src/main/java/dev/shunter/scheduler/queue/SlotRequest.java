@@ -14,6 +14,9 @@ public record SlotRequest(String user, long flowKey, long estimateNanos, boolean
   /** A statement of at least this size is long. */
   public static final long LONG_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** No account has this name. */
+  static final String UPKEEP_USER = "\0upkeep";
+
   /** Below this size, durations differ by noise. */
   static final long MINIMUM_SIZE_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -21,6 +24,15 @@ public record SlotRequest(String user, long flowKey, long estimateNanos, boolean
 
   public SlotRequest {
     estimateNanos = Math.clamp(estimateNanos, MINIMUM_SIZE_NANOS, MAXIMUM_ESTIMATE_NANOS);
+  }
+
+  /** Creates the request of work that keeps copies current, which {@link UpkeepRule} favors. */
+  public static SlotRequest createUpkeep(long flowKey) {
+    return new SlotRequest(UPKEEP_USER, flowKey, 0, false);
+  }
+
+  boolean isUpkeep() {
+    return user.equals(UPKEEP_USER);
   }
 
   public SlotRequest toHeld() {

@@ -1,12 +1,12 @@
 package dev.shunter.segments.replication;
 
-import dev.shunter.segments.chunk.VisibleRows;
-import dev.shunter.segments.file.DamagedFileException;
 import com.google.common.collect.Sets;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.segments.chunk.ChunkList;
 import dev.shunter.segments.chunk.Constraint;
+import dev.shunter.segments.chunk.VisibleRows;
+import dev.shunter.segments.file.DamagedFileException;
 import dev.shunter.segments.table.SegmentHeader;
 import dev.shunter.segments.table.TableRead;
 import dev.shunter.segments.table.TableVersion;

@@ -1,6 +1,5 @@
 package dev.shunter.segments.replication;
 
-import dev.shunter.segments.table.TaskScheduler;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PartRights;
@@ -10,6 +9,7 @@ import dev.shunter.segments.table.BackendAccess;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.DropCause;
 import dev.shunter.segments.table.TableCopy;
+import dev.shunter.segments.table.TaskScheduler;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

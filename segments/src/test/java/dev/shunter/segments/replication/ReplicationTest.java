@@ -1,11 +1,20 @@
 package dev.shunter.segments.replication;
 
+import static dev.shunter.segments.replication.SimulatedScheduler.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.segments.chunk.KeyRanges;
 import dev.shunter.segments.load.Miss;
+import dev.shunter.segments.replication.ModelBackend.Call;
+import dev.shunter.segments.replication.ModelBackend.Tracking;
+import dev.shunter.segments.replication.ModelQuery.Lookup;
+import dev.shunter.segments.replication.ModelQuery.Outcome;
 import dev.shunter.segments.table.DropCause;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.RowImages;
@@ -21,14 +30,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import static dev.shunter.segments.replication.SimulatedScheduler.MILLISECOND;
-import dev.shunter.segments.replication.ModelBackend.Call;
-import dev.shunter.segments.replication.ModelBackend.Tracking;
-import dev.shunter.segments.replication.ModelQuery.Lookup;
-import dev.shunter.segments.replication.ModelQuery.Outcome;
 
 /** What queries wait for, and what they cost a backend. All times are simulated. */
 @Timeout(600)
@@ -140,7 +141,10 @@ final class ReplicationTest {
 
           assertThat(publisher.copiesByTable.get(TABLE).getSegmentMap().findWholeTable())
               .returns(SECOND, Segment::getBenefitNanos);
-          assertThat(publisher.misses).singleElement().returns(copy, Miss::copy).returns(SECOND, Miss::nanos);
+          assertThat(publisher.misses)
+              .singleElement()
+              .returns(copy, Miss::copy)
+              .returns(SECOND, Miss::nanos);
           assertThat(publisher.misses.getFirst().constraints().getFirst().keys())
               .returns(1, KeyRanges::getRangeCount)
               .returns(5L, keys -> keys.getLow(0))
@@ -172,7 +176,9 @@ final class ReplicationTest {
     // A round every 5 ms for each of the sizes 1, 2, 4 and 8 parts.
     assertThat(manyCalls.count(Call.RIGHTS)).isLessThanOrEqualTo(4 * 400);
     for (Call call : List.of(Call.BARRIER, Call.UPDATE)) {
-      assertThat(manyCalls.count(call)).as("%s", call).isLessThanOrEqualTo(fewCalls.count(call) * 6 / 5);
+      assertThat(manyCalls.count(call))
+          .as("%s", call)
+          .isLessThanOrEqualTo(fewCalls.count(call) * 6 / 5);
     }
   }
 

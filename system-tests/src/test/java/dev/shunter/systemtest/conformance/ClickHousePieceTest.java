@@ -1,8 +1,7 @@
 package dev.shunter.systemtest.conformance;
 
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Sets;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.CopySource;

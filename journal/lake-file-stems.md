@@ -1,5 +1,7 @@
 # Dividing a directory by its files' stems
 
+Replaced by [one rule](lake-table-rule.md).
+
 ## Problem
 
 `finance/invoices.parquet` and `finance/refunds.parquet` were one table, because their columns are equal (KA14). The rule also needed every footer, so

@@ -109,6 +109,8 @@ final class LakeCopyConformanceTest extends CopyConformance {
               .formatted(selectList, Sql.quoteLiteral(rows), Sql.quoteLiteral(file)));
     }
     Files.move(
-        file, directory.resolve("item/" + firstId + ".parquet"), StandardCopyOption.ATOMIC_MOVE);
+        file,
+        directory.resolve("item/part-" + firstId + ".parquet"),
+        StandardCopyOption.ATOMIC_MOVE);
   }
 }

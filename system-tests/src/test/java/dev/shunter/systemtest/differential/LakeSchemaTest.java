@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.differential;
 
+import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.engine.SeaweedFsServer;
 import java.nio.file.Path;
@@ -17,6 +18,11 @@ final class LakeSchemaTest extends GeneratedSchemaSuite {
 
   LakeSchemaTest() {
     super(BackendKind.LAKE);
+  }
+
+  @Override
+  void configureSandbox(SandboxOptions.Builder options) {
+    options.plannerSetting("backends." + BACKEND + ".table_per_directory", true);
   }
 
   @Override

@@ -28,6 +28,7 @@ final class LakeSchemaChangeTest {
         Sandbox.up(
             SharedFixtures.createEmptySandboxOptions(
                     "lake-changes", Map.of("lake", BackendKind.LAKE))
+                .plannerSetting("backends.lake.tables.days.path", "days")
                 .build());
     lake = new LakeFiles(sandbox, scratchDirectory);
   }
@@ -56,7 +57,7 @@ final class LakeSchemaChangeTest {
 
   /** KA14. */
   @Test
-  void splitsADirectoryThatGainsASecondDataset() throws Exception {
+  void refusesADirectoryThatGainsASecondDataset() throws Exception {
     lake.putFile("finance/invoices_2024.parquet", "SELECT 1 AS amount");
     try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
       assertThat(Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance"))
@@ -65,8 +66,10 @@ final class LakeSchemaChangeTest {
       assertThatThrownBy(
               () -> Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance"))
           .hasMessageContaining("{\"finance\": {path: \"finance/\"}}");
-      assertThat(Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance_refunds"))
-          .isEqualTo("2");
+      assertThatThrownBy(
+              () -> Queries.readValue(connection, "SELECT sum(amount) FROM lake.finance_refunds"))
+          .hasMessageContaining(
+              "{\"finance_refunds\": {path: \"finance/\", files: [\"refunds_#.parquet\"]}}");
     }
   }
 

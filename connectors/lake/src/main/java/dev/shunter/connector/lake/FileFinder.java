@@ -9,7 +9,6 @@ import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.connector.lake.table.DataPaths;
 import dev.shunter.connector.lake.table.LogEntry;
-import dev.shunter.connector.lake.table.PartitionConflicts;
 import dev.shunter.connector.lake.table.TableEntries;
 import dev.shunter.connector.lake.table.TableFiles;
 import dev.shunter.connector.lake.table.TableHandle;
@@ -153,7 +152,7 @@ final class FileFinder {
   }
 
   private static Directory createWholeKey(String prefix) {
-    return new Directory(prefix, DataPaths.isDirectory(DataPaths.removeStem(prefix)));
+    return new Directory(prefix, DataPaths.isDirectory(DataPaths.removePatterns(prefix)));
   }
 
   /** Appends the listings that earlier ones led to, so that all levels are listed concurrently. */
@@ -182,7 +181,8 @@ final class FileFinder {
                 directory -> !directory.object().path().equals(key.prefix()) && canMatch(directory))
             .toList();
     // Only the files of one listing are compared with each other.
-    if (fragment.getHandle().stem() != null && PartitionConflicts.hasTwoSpellings(directories)) {
+    if (directories.stream().map(DataFile::removePadding).distinct().count()
+        < directories.stream().map(DataFile::partitionValues).distinct().count()) {
       return List.of(new Directory(key.prefix(), true));
     }
     List<Directory> keys =

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake;
 
+import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.iceberg.IcebergCatalog;
 import dev.shunter.connector.lake.store.S3Options;
 import dev.shunter.connector.lake.table.DataPaths;
@@ -35,6 +36,8 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
  * @param icebergAssumeCommitted whether the newest metadata file of a catalog's table is current
  *     without asking the catalog; off, since a failed commit leaves such a file. For copied tables,
  *     and catalogs without REST. See journal/lake-table-formats.md.
+ * @param tablePerDirectory whether each directory is one table, whatever the names of its files;
+ *     off, since repeated full exports would be added up. See journal/lake-table-rule.md.
  * @param copies whether planners may hold copies of the tables; true if omitted
  * @param copyMemory zero forbids copies; any other value has no effect
  * @param tables what Parquet files cannot declare, by table name
@@ -50,6 +53,7 @@ public record LakeConfiguration(
     @Nullable Path authorityFile,
     IcebergCatalog.@Nullable Options icebergCatalog,
     boolean icebergAssumeCommitted,
+    boolean tablePerDirectory,
     @Nullable Boolean copies,
     @Nullable ByteSize copyMemory,
     Map<String, TableDeclaration> tables) {
@@ -58,6 +62,8 @@ public record LakeConfiguration(
    *
    * @param path its directory or file, relative to the location
    * @param files patterns for the names of its files under {@code path}; if empty, it has all
+   * @param format {@code parquet} reads the files as they are, even if they belong to a table
+   *     format
    * @param primaryKey the columns by which single rows are looked up
    * @param sortedBy the columns by which rows are clustered
    * @param partitionedBy the columns that directories define; if omitted, those that a file lacks
@@ -66,6 +72,7 @@ public record LakeConfiguration(
   public record TableDeclaration(
       @Nullable String path,
       List<String> files,
+      @Nullable String format,
       List<String> primaryKey,
       List<String> sortedBy,
       @Nullable List<String> partitionedBy,
@@ -76,6 +83,10 @@ public record LakeConfiguration(
       }
       if (path == null && !files.isEmpty()) {
         throw new IllegalArgumentException("files needs a path, which is the files' directory");
+      }
+      if (format != null && (path == null || !format.equals("parquet"))) {
+        throw new IllegalArgumentException(
+            "format needs a path, and can only be parquet; Delta Lake and Iceberg tables need no format");
       }
       for (String pattern : files) {
         if (!pattern.matches("[^/|]+")) {
@@ -175,6 +186,10 @@ public record LakeConfiguration(
     Map<String, String> paths = new HashMap<>();
     tables.forEach((name, table) -> paths.compute(name, (_, _) -> table.createPrefix()));
     return paths;
+  }
+
+  Set<String> getPlainParquetNames() {
+    return Set.copyOf(Maps.filterValues(tables, table -> table.format() != null).keySet());
   }
 
   Map<String, List<String>> getDeclaredPartitionNames() {

@@ -53,7 +53,11 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
 
   LakeConnector(String backendName, ObjectStore store, LakeConfiguration configuration) {
     this.store = store;
-    layout = new LakeLayout(configuration.getDeclaredPaths());
+    layout =
+        new LakeLayout(
+            configuration.getDeclaredPaths(),
+            configuration.getPlainParquetNames(),
+            configuration.tablePerDirectory());
     schemas =
         new TableSchemas(
             backendName,

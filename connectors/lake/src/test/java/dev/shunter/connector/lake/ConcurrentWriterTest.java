@@ -54,7 +54,7 @@ final class ConcurrentWriterTest {
   void createTable() throws Exception {
     writeQuery(
         directory.resolve("t"), "SELECT 1 AS v, range AS p FROM range(20)", "PARTITION_BY p");
-    definingFile = directory.resolve("t/p=20/a.parquet");
+    definingFile = directory.resolve("t/p=20/data_0.parquet");
     writeQuery(definingFile, "SELECT 0.5::DOUBLE AS v, 1 AS extra");
     connector = LakeFixture.openDirectory(directory);
     scan = createScan(connector, "t");
@@ -79,7 +79,7 @@ final class ConcurrentWriterTest {
   /** FILE31. */
   @Test
   void keepsTheColumnsOfARemovedFileWhileItsSuccessorIsUnreadable() throws Exception {
-    Path successor = definingFile.resolveSibling("b.parquet");
+    Path successor = definingFile.resolveSibling("data_1.parquet");
     Files.writeString(successor, "PAR1 and the first row group");
     Files.delete(definingFile);
     assertThat(createScan(connector, "t").columns()).isEqualTo(scan.columns());
@@ -110,7 +110,7 @@ final class ConcurrentWriterTest {
       assertThat(readOldPartition()).containsExactly("1|NULL|3");
       isStopped.set(true);
       writer.get();
-      Files.move(copy, copy.resolveSibling("b.parquet"));
+      Files.move(copy, copy.resolveSibling("data_1.parquet"));
       Files.delete(definingFile);
       isStopped.set(false);
       writer = startAppending(growingFile, isStopped::get);
@@ -145,7 +145,7 @@ final class ConcurrentWriterTest {
       Files.write(definingFile, Files.readAllBytes(definingFile));
       new FooterCache("lake", store)
           .getFile(
-              store.listObjects("t/p=20/a.parquet", false).getFirst(),
+              store.listObjects("t/p=20/data_0.parquet", false).getFirst(),
               ReadScope.createWithoutDeadline());
       Instant changeTime = ((FileTime) Files.getAttribute(definingFile, "unix:ctime")).toInstant();
       assertThat(Instant.now()).isAfter(changeTime.plus(Duration.ofMillis(10)));

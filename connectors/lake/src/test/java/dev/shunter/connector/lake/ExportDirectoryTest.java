@@ -19,7 +19,6 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +28,6 @@ import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.LocalDate;
 import java.time.Month;
-import java.time.format.DateTimeFormatter;
 import java.time.format.TextStyle;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +47,6 @@ import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,6 +57,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ExportDirectoryTest extends DirectorySuite {
   private static final JsonMapper FLOW_YAML =
       JsonMapper.builder().enable(JsonReadFeature.ALLOW_UNQUOTED_FIELD_NAMES).build();
+  private static final String UUID_TEXT = "0b5c7e1a-fade-4bee-a7c3-5d2f9e8a6b41";
   private static final String JOINING_TEXT = "to read them as one table, declare tables: ";
   private static final String SEPARATING_TEXT = "to separate them, declare tables: ";
 
@@ -113,58 +111,6 @@ final class ExportDirectoryTest extends DirectorySuite {
           name -> name + "_month",
           _ -> "extract");
 
-  /** The path of a file for the first day of a month. */
-  private static final List<String> MONTH_FORMATS =
-      List.of(
-          "MMMyy",
-          "MMM-yy",
-          "MMMyyyy",
-          "MMMM_yyyy",
-          "yyMM",
-          "MMyy",
-          "yyyyMM",
-          "MMyyyy",
-          "yyyy-MM",
-          "yy_MM",
-          "M_yy",
-          "MM.yyyy",
-          "yyyyMMdd",
-          "ddMMyyyy",
-          "yyMMdd",
-          "dd.MM.yy",
-          "dd-MM-yyyy",
-          "yyyy-MM-dd",
-          "ddMMMyy",
-          "ddMMMyyyy");
-
-  /** FILE1574. The times of one series can fit each format of a group. */
-  private static final List<Set<String>> INDISTINCT_FORMATS =
-      List.of(
-          Set.of("yyMM", "MMyy"),
-          Set.of("yyyyMM", "MMyyyy", "yyMMdd"),
-          Set.of("yy_MM", "M_yy"),
-          Set.of("yy_MM", "MMMyy"),
-          Set.of("yy_MM", "MMM-yy"));
-
-  /** The name of a file, from the first and the last month that it holds. */
-  private static final List<BiFunction<Integer, Integer, String>> RANGE_SCHEMES =
-      List.of(
-          "orders_M%d-M%d"::formatted,
-          "orders_2025_w%02d-w%02d"::formatted,
-          "orders_week%d_to_week%d_2025"::formatted,
-          "orders_2025M%02d-2025M%02d"::formatted,
-          "orders_2025-%02d_2025-%02d"::formatted,
-          "acct_1234567_Q%d-Q%d"::formatted,
-          (first, last) ->
-              "20250501/orders_%s-%s_2025".formatted(formatMonth(first), formatMonth(last)),
-          (first, last) -> "orders_%s-%s".formatted(formatMonth(first), formatMonth(last)),
-          (first, last) -> "%s to %s 2025".formatted(formatMonth(first), formatMonth(last)),
-          (first, last) -> "orders_%s2025_%s2025".formatted(formatMonth(first), formatMonth(last)));
-
-  static IntStream listRangeSeeds() {
-    return IntStream.range(0, 3 * RANGE_SCHEMES.size());
-  }
-
   static IntStream listSeeds() {
     return IntStream.range(0, 150);
   }
@@ -176,216 +122,70 @@ final class ExportDirectoryTest extends DirectorySuite {
     Random random = new Random(new Random(seed).nextLong());
     int firstIndex = random.nextInt(DATASET_NAMES.size());
     BiFunction<String, Integer, String> scheme = drawElement(random, NAMING_SCHEMES);
-    Map<String, Set<String>> pathsByDataset = new TreeMap<>();
-    for (int index = random.nextInt(3); index >= 0; index--) {
-      String name = DATASET_NAMES.get((firstIndex + index) % DATASET_NAMES.size());
-      for (int month = 1; month <= 3; month++) {
-        String path = "t/" + scheme.apply(name, month) + ".parquet";
-        writeFile(path, listColumns(name));
-        pathsByDataset.computeIfAbsent(name, _ -> new TreeSet<>()).add(path);
-      }
-    }
-    List<Table> earlierTables = connector.discoverTables();
-    assertThat(earlierTables.stream().map(this::readPaths))
-        .containsExactlyInAnyOrderElementsOf(pathsByDataset.values());
-
     String name = DATASET_NAMES.get(firstIndex);
-    boolean isCopy = random.nextBoolean();
+    String firstPath = "t/" + scheme.apply(name, 2) + ".parquet";
+    writeFile(firstPath, listColumns(name));
+    Table table = createScan(connector, "t").table();
+    assertThat(readPaths(table)).containsExactly(firstPath);
+
     String addedPath =
         "t/"
-            + (isCopy
+            + (random.nextBoolean()
                 ? drawElement(random, COPY_FORMATS).formatted(scheme.apply(name, 2))
                 : scheme.apply(drawElement(random, RESPELLINGS).apply(name), 4) + ".parquet");
     writeFile(addedPath, listColumns(name));
-    if (!isCopy) {
-      pathsByDataset.get(name).add(addedPath);
-    }
+    assertThatThrownBy(() -> readPaths(table)).hasMessageContaining(JOINING_TEXT);
+    assertDeclarationsSettle(List.of(firstPath, addedPath));
+  }
 
-    List<Table> tables = new ArrayList<>(earlierTables);
-    tables.addAll(connector.discoverTables());
-    for (Table table : tables) {
-      try {
-        assertThat(readPaths(table))
-            .as("%s beside %s", table, addedPath)
-            .isIn(pathsByDataset.values());
-      } catch (SqlException e) {
-        assertThat(e).hasMessageContaining(addedPath);
+  /** Views and grants store the names that these tables had without a declaration. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%s_2025_%02d", "%s-2025%02d", "2025-%2$02d_%1$s", "month=%2$d/%1$s"})
+  void proposesATableForEachName(String scheme) throws Exception {
+    Map<String, Set<String>> pathsByTable = new TreeMap<>();
+    for (String name : DATASET_NAMES) {
+      for (int month = 1; month <= 3; month++) {
+        String path = "t/" + scheme.formatted(name, month) + ".parquet";
+        writeFile(path, listColumns(name));
+        pathsByTable.computeIfAbsent("t_" + name, _ -> new TreeSet<>()).add(path);
       }
     }
-    Set<Set<String>> servedPaths = readTables(connector);
-    assertThat(servedPaths.contains(pathsByDataset.get(name)) || findChoice(addedPath) != null)
-        .as("the rows or a reason for %s in %s", addedPath, findReasons(connector))
-        .isTrue();
-    pathsByDataset.remove(name);
-    assertThat(servedPaths).containsAll(pathsByDataset.values());
-    if (findChoice(addedPath) != null) {
-      assertDeclarationsSettle(addedPath, "t/" + scheme.apply(name, 2) + ".parquet");
-    }
-  }
-
-  /** FILE1421. A series in one format is served, until one of its months is exported in another. */
-  @ParameterizedTest
-  @FieldSource("MONTH_FORMATS")
-  void countsNoMonthInTwoFormats(String format) throws Exception {
-    BiFunction<String, Integer, String> formatName =
-        (pattern, month) ->
-            "orders_"
-                + LocalDate.of(2025, month, 1)
-                    .format(DateTimeFormatter.ofPattern(pattern, Locale.US));
-    List<String> paths =
-        writeFiles(formatName.apply(format, 1) + " " + formatName.apply(format, 2));
-    assertThat(readTables(connector)).containsExactly(Set.copyOf(paths));
-    for (String otherFormat : MONTH_FORMATS) {
-      if (!otherFormat.equals(format)
-          && INDISTINCT_FORMATS.stream()
-              .noneMatch(group -> group.containsAll(List.of(format, otherFormat)))) {
-        String path = writeFiles(formatName.apply(otherFormat, 2)).getFirst();
-        assertThat(readTables(connector)).as("%s beside %s", path, paths).isEmpty();
-        assertThat(findChoice(paths.getFirst()) != null || findChoice(path) != null).isTrue();
-        Files.delete(directory.resolve(path));
+    assertThat(connector.discoverTables()).isEmpty();
+    Map<String, String> reasons = findReasons(connector);
+    for (String name : pathsByTable.keySet()) {
+      try (Connector all = openDeclared(reasons.get("t"), SEPARATING_TEXT);
+          Connector one = openDeclared(reasons.get(name), "tables: ")) {
+        assertThat(List.of(all, one))
+            .map(lake -> readPaths(lake, createScan(lake, name).table()))
+            .containsOnly(pathsByTable.get(name));
       }
     }
-  }
-
-  /**
-   * FILE1422 and FILE1571. Disjoint ranges are served, until a cumulative or a shifted one is
-   * added.
-   */
-  @ParameterizedTest
-  @MethodSource("listRangeSeeds")
-  void countsNoMonthOfTwoRanges(int seed) throws Exception {
-    Random random = new Random(new Random(seed).nextLong());
-    BiFunction<Integer, Integer, String> scheme = RANGE_SCHEMES.get(seed % RANGE_SCHEMES.size());
-    int boundary = random.nextInt(2, 10);
-    List<String> paths =
-        writeFiles(
-            scheme.apply(1, boundary).replace(' ', '+')
-                + " "
-                + scheme.apply(boundary + 1, 12).replace(' ', '+'));
-    assertThat(readTables(connector)).containsExactly(Set.copyOf(paths));
-    Table table = createScan(connector, "t").table();
-
-    String name = scheme.apply(random.nextInt(1, boundary), random.nextInt(boundary + 1, 13));
-    String addedPath = writeFiles(name.replace(' ', '+')).getFirst();
-
-    assertThatThrownBy(() -> readPaths(table)).hasMessageContainingAll(addedPath, JOINING_TEXT);
-    assertThat(connector.discoverTables()).isEmpty();
-  }
-
-  /** FILE1420. Any of these files may be a part of the dataset of any other. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "north south east",
-        "januar februar maerz",
-        "orders late",
-        "sales_2024 revenue_2025:amount,added",
-        "north south:amount,added"
-      })
-  void splitsNoFilesWithAgreeingColumns(String files) throws Exception {
-    List<String> paths = writeFiles(files);
-    assertThat(connector.discoverTables()).isEmpty();
-    assertDeclarationsSettle(paths.get(1), paths.getFirst());
-    try (Connector separated = openDeclared(findChoice(paths.get(1)), SEPARATING_TEXT)) {
-      assertThat(readTables(separated).stream().flatMap(Set::stream))
-          .containsExactlyInAnyOrderElementsOf(paths);
-    }
-  }
-
-  /** Two datasets, such as {@code orders_2025} and {@code refunds_2025}, have the same form. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "north_2025 south_2025",
-        "2025/north 2025/south",
-        "spring2025 summer2025",
-        "orders_2025_01 backfill_2025_01 orders_2025_02"
-      })
-  @KnownBug(id = "FILE1420", symptom = "the tables of one dataset")
-  void splitsNoFilesWithAgreeingColumnsAndOnePeriod(String files) throws Exception {
-    writeFiles(files);
-    assertThat(connector.discoverTables()).as("the tables of one dataset").isEmpty();
-  }
-
-  /** FILE1570, FILE1575 and FILE1602. The last file arrives while the table is served. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "dt=1/orders+0+0999999000 dt=2/orders+0+1000000000 dt=2/orders+0+1000001000",
-        "dt=1/orders-0-0 dt=1/orders-0-1000 dt=2/orders-0-2000 dt=2/orders-0-3000",
-        "depot_7_202511 depot_7_202512 depot_7_202513",
-        "store_1001_2501 store_1001_2502",
-        "store_1_2025-01-01 store_7_2025-01-01 store_1001_2025-01-01",
-        "depot_10 depot_20 depot_1010",
-        "orders_12-25 orders_01-26",
-        "orders_Q4-25 orders_Q1-26",
-        "orders_2025-26 orders_2025-27",
-        "orders_010125-310125 orders_010225-280225",
-        "orders_Jan-06-2025_Jan-12-2025 orders_Jan-13-2025_Jan-19-2025",
-        "orders_jan1-jan15 orders_jan16-jan31",
-        "dt=1/orders_00-15 dt=1/orders_00-30",
-        "dt=1/orders_0615 dt=1/orders_1805",
-        "dt=1/orders_101525 dt=1/orders_201045 dt=1/orders_201005",
-        "orders_2024-12-24 orders_2024-12-25 orders_2025-01-01_00"
-      })
-  void servesTheNextFileOfASeries(String files) throws Exception {
-    int lastSeparator = files.lastIndexOf(' ');
-    List<String> paths = new ArrayList<>(writeFiles(files.substring(0, lastSeparator)));
-    Table table = createScan(connector, "t").table();
-    paths.addAll(writeFiles(files.substring(lastSeparator + 1)));
-    assertThat(readPaths(table)).containsExactlyInAnyOrderElementsOf(paths);
-  }
-
-  /** FILE1420. */
-  @Test
-  void refusesAServedTableOnceAStemWithItsColumnsArrives() throws Exception {
-    String path = writeFiles("invoices").getFirst();
-    Table table = createScan(connector, "t").table();
-    String addedPath = writeFiles("refunds").getFirst();
-    assertThatThrownBy(() -> readPaths(table)).hasMessageContainingAll(addedPath, "declare");
-    assertThat(connector.discoverTables()).isEmpty();
-    assertDeclarationsSettle(addedPath, path);
-  }
-
-  /** FILE1574. Plain series have names of the same forms. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "orders_1-1000 orders_1-2000",
-        "orders_2025_01-03 orders_2025_01-06",
-        "orders_nov-feb orders_jan-mar",
-        "orders_01012025-31012025 orders_01012025-28022025",
-        "orders_012025 orders_202501",
-        "202501/data_0 2501/data_0"
-      })
-  @KnownBug(id = "FILE1574", symptom = "tables that count a period twice")
-  void refusesOverlappingFilesWithTheNamesOfASeries(String files) throws Exception {
-    writeFiles(files);
-    assertThat(connector.discoverTables()).as("tables that count a period twice").isEmpty();
   }
 
   /** FILE1423 and FILE1572. */
   @ParameterizedTest
   @CsvSource({
-    "month=1/data_0, month=2/data_0.csv, t",
-    "2025/01/orders, 2025/02/orders.csv, t",
-    "orders.jan, orders.feb.csv, t",
-    "orders_2025_01, orders_2025_02.csv, t",
-    "orders_jan, Orders Feb.xlsx, t",
-    "2025-01, 2025-02.csv.gz, t",
-    "orders_01 refunds:other, orders_02.jsonl, t_orders",
-    "orders_01 refunds:other, Orders 02.xlsx, t_orders"
+    "month=1/data_0, month=2/data_0.csv",
+    "2025/01/orders, 2025/02/orders.csv",
+    "orders.jan, orders.feb.csv",
+    "orders_2025_01, orders_2025_02.csv",
+    "orders_2025_01, orders_2025_01.csv",
+    "orders_jan, Orders Feb.xlsx",
+    "2025-01, 2025-02.csv.gz",
+    "orders_01, orders_02.jsonl",
+    "orders_01, orders_02.json",
+    "north, south.csv",
+    "part-0, raw/rows.arrow",
+    "part-0, part-1.orc"
   })
-  void refusesASeriesWithAFileInAnotherFormat(String files, String otherName, String tableName)
-      throws Exception {
+  void refusesATableBesideDataInAnotherFormat(String files, String otherName) throws Exception {
     String path = writeFiles(files).getFirst();
-    Table table = createScan(connector, tableName).table();
+    Table table = createScan(connector, "t").table();
     Files.createDirectories(directory.resolve("t/" + otherName).getParent());
     Files.writeString(directory.resolve("t/" + otherName), "source,amount\nlate,1\n");
-    assertThatThrownBy(() -> readPaths(table)).hasMessageContainingAll(otherName, path);
-    try (Connector declared = openDeclared(findReasons(connector).get(tableName), "tables: ")) {
-      assertThat(readPaths(declared, createScan(declared, tableName).table()))
-          .containsExactly(path);
+    assertThatThrownBy(() -> readPaths(table)).hasMessageContaining(otherName);
+    try (Connector declared = openDeclared(findReasons(connector).get("t"), "tables: ")) {
+      assertThat(readPaths(declared, createScan(declared, "t").table())).containsExactly(path);
     }
   }
 
@@ -393,18 +193,13 @@ final class ExportDirectoryTest extends DirectorySuite {
   @ParameterizedTest
   @CsvSource({
     "orders_2025-01-01_000, orders_2025-01-01.manifest",
-    "orders_2025-01-01_000, orders_2025-01-01.schema.json",
-    "orders_2025-01-01_000, orders_2025-01-01.csv",
     "orders_2025-01-01, orders_v1.avsc",
     "orders_2025-01-01, orders_2025-01-02.parquet.md5",
-    "orders_2025-01-01, orders_2025-01-02.json",
-    "orders_2025_01, orders_2025_01.csv",
     "orders_2025_01, orders_2025_01.parquet.sha256",
     "orders_2025_01, orders.sql",
-    "orders_2025_01, manifest_2025_02.json",
     "part-0, 0b5c7e1a-fade-4bee-a7c3-5d2f9e8a6b41.metadata"
   })
-  void servesASeriesBesideItsSourcesAndMetadata(String file, String otherName) throws Exception {
+  void servesATableBesideItsMetadata(String file, String otherName) throws Exception {
     List<String> paths = writeFiles(file);
     Files.writeString(directory.resolve("t/" + otherName), "source,amount\nlate,1\n");
     assertThat(readTables(connector)).containsExactly(Set.copyOf(paths));
@@ -419,38 +214,55 @@ final class ExportDirectoryTest extends DirectorySuite {
           "CREATE TABLE colors AS SELECT 1 AS id; CREATE TABLE sizes AS SELECT 2 AS id; EXPORT DATABASE '%s' (FORMAT parquet)"
               .formatted(directory.resolve("t")));
     }
-    assertThat(readTables(connector)).containsExactlyInAnyOrder(Set.of("1"), Set.of("2"));
-  }
-
-  /** FILE1423. A manifest or a data dictionary can have such a name too. */
-  @Test
-  @KnownBug(id = "FILE1423", symptom = "tables that lack a file")
-  void refusesATableBesideRowsInAnotherFormatUnderAnotherName() throws Exception {
-    writeFiles("north");
-    Files.writeString(directory.resolve("t/south.csv"), "source,amount\nsouth,1\n");
-    assertThat(connector.discoverTables()).as("tables that lack a file").isEmpty();
-  }
-
-  /** FILE1424. The same names and rows are also those of a history, or of two parts. */
-  @ParameterizedTest
-  @ValueSource(strings = {"orders_ytd_jan orders_ytd_feb", "orders_run_1 orders_run_2"})
-  @KnownBug(id = "FILE1424", symptom = "tables that count a row twice")
-  void refusesExportsThatRepeatRowsUnderTheNamesOfASeries(String files) throws Exception {
-    int rowCount = 0;
-    for (String name : Splitter.on(' ').split(files)) {
-      LakeFixture.writeQuery(
-          directory.resolve("t/" + name + ".parquet"), "FROM range(%d)".formatted(++rowCount));
+    try (Connector declared = openDeclared(findReasons(connector).get("t"), SEPARATING_TEXT)) {
+      assertThat(readTables(declared)).containsExactlyInAnyOrder(Set.of("1"), Set.of("2"));
     }
-    assertThat(connector.discoverTables()).as("tables that count a row twice").isEmpty();
+  }
+
+  /** FILE1424. */
+  @Test
+  void addsUpNoFullExports() throws Exception {
+    for (int day = 1; day <= 60; day++) {
+      LakeFixture.writeRecords(
+          directory.resolve("t/t_%s.parquet".formatted(LocalDate.ofYearDay(2025, day))),
+          "required int32 id;",
+          Map.of(),
+          WriterVersion.PARQUET_1_0,
+          41 + day,
+          (row, index) -> row.add("id", index));
+    }
+    assertThat(connector.discoverTables()).isEmpty();
+    String reason = findReasons(connector).get("t");
+    assertThat(reason).endsWith("} # and 10 more like these");
+    try (Connector separated = openDeclared(reason, SEPARATING_TEXT)) {
+      assertThat(readRows(separated, createScan(separated, "t_t_2025_03_01"))).hasSize(101);
+    }
   }
 
   /**
-   * FILE1421, FILE1422, FILE1571, USER400, USER402, USER403, FILE301, FILE303, FILE560, FILE561 and
-   * LIM9. The first two files conflict.
+   * FILE1420 to FILE1424, FILE1571, FILE1574, USER400, USER402, USER403, FILE301, FILE303, FILE560,
+   * FILE561 and LIM9.
    */
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "north south east",
+        "januar februar maerz",
+        "orders late",
+        "sales_2024 revenue_2025:amount,added",
+        "north south:amount,added",
+        "north_2025 south_2025",
+        "2025/north 2025/south",
+        "spring2025 summer2025",
+        "orders_2025_01 backfill_2025_01 orders_2025_02",
+        "orders_1-1000 orders_1-2000",
+        "orders_2025_01-03 orders_2025_01-06",
+        "orders_nov-feb orders_jan-mar",
+        "orders_01012025-31012025 orders_01012025-28022025",
+        "orders_012025 orders_202501",
+        "202501/data_0 2501/data_0",
+        "orders_ytd_jan orders_ytd_feb",
+        "orders_run_1 orders_run_2",
         "revenue_by_day_2025 revenue_by_month_2025 revenue_by_week_2025",
         "invoices_2025 invoices_copy_2025",
         "orders_jan25 orders_jan2025",
@@ -488,6 +300,8 @@ final class ExportDirectoryTest extends DirectorySuite {
         "2025/orders_01 orders_01",
         "2025/01/part-0 2025/part-0",
         "part-0 data",
+        "month=01/part-0 month=1/part-0 month=unknown/part-0",
+        "month=01/part-0 month=1/data_0",
         "data day=1/data_0",
         "part-0 day=1/part-0",
         "day=2025-01-01/part-0 year=2025/month=1/part-0",
@@ -496,16 +310,6 @@ final class ExportDirectoryTest extends DirectorySuite {
         "orders_2025-01-05 orders_05-01-2025",
         "orders_2025_01 orders_25_01",
         "orders_20250115 orders_250115",
-        "month=01/part-0 month=1/data_0",
-        "day=001/part-0 day=1/part-0",
-        "month=1/part-0 month=1.0/part-0",
-        "month=1/part-0 month=Jan/part-0",
-        "month=2025-01/part-0 month=202501/part-0",
-        "day=2025-01-02/part-0 day=2025-1-2/part-0",
-        "day=2025-01-02/part-0 day=20250102/part-0",
-        "day=2025-01-02/part-0 day=2025-01-02%2000%3A00%3A00/part-0",
-        "period=2025-01/part-0 period=2025-01-15/part-0",
-        "day=2025-01-02/part-0 day=2025-01-02-1/part-0",
         "month=1/part-0 month=1+-+Copy/part-0",
         "month=1/part-0 month=1+(1)/part-0",
         "month=1/part-0 month=1_old/part-0",
@@ -523,8 +327,6 @@ final class ExportDirectoryTest extends DirectorySuite {
         "orders_202501_20250201_1 orders_202501_20250201_2",
         "orders_2025-01-01_2025-01-02_00 orders_2025-01-01_2025-01-02_01",
         "orders_2025-01-01_until_2025-01-07 orders_2025-01-02_until_2025-01-08",
-        "month=01/part-0 month=1/part-0 month=unknown/part-0",
-        "month=Jan/part-0 month=January/part-0 month=NULL/part-0",
         "orders_20250101_20250201T00 orders_20250101_20250201T01",
         "orders_20250101_20250201_02_00 orders_20250101_20250201_09_01",
         "2025/01/data_0 2025/part-0",
@@ -548,15 +350,19 @@ final class ExportDirectoryTest extends DirectorySuite {
         "data_1:customer data_2:salary",
         "orders_2025_01 archive/orders_2024_12 refunds:other",
         "orders_2025_01 orders/orders_2025_02 refunds:other",
-        "orders_2025_01 orders/part-0 refunds:other"
+        "orders_2025_01 orders/part-0 refunds:other",
+        "2025-01-01/part-0 2025-01-02/part-0",
+        "data_20250101 data_20250102",
+        "part-2025-01 part-2025-02",
+        "20250101 20250102",
+        "202501_1 202502_1",
+        "data_0 data_0.snappy"
       })
   void refusesAmbiguousFilesUntilTheyAreDeclared(String files) throws Exception {
-    List<String> paths = writeFiles(files);
-    assertThat(readTables(connector)).noneMatch(table -> table.contains(paths.getFirst()));
-    assertDeclarationsSettle(paths.get(1), paths.getFirst());
+    assertDeclarationsSettle(writeFiles(files));
   }
 
-  /** FILE563. */
+  /** FILE563, FILE857, FILE1570, FILE1575, FILE1602 and FILE60. The last file arrives later. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -588,7 +394,6 @@ final class ExportDirectoryTest extends DirectorySuite {
         "store_12_sales store_13_sales",
         "orders_01-02-2025 orders_02-01-2025 orders_13-1-2025",
         "part-25-10 part-2025-10",
-        "dock=1/data_0 dock=1_A/data_0",
         "20250101_a5219e57 20250210_37250497",
         "1735689600.140891.9c11c7637e 1738281600.257790.5899303181",
         "part-1899-0 part-1900-0 part-1900-10",
@@ -602,65 +407,129 @@ final class ExportDirectoryTest extends DirectorySuite {
         "orders_2025-01_2025-06-01 orders_2025-02_2025-06-01",
         "store_1_20250101_20250131 store_2_20250115_20250215",
         "2025-01-01_2025-01-31/2025-01-01_2025-01-15 2025-01-01_2025-01-31/2025-01-16_2025-01-31",
-        "HIVE_UNION_SUBDIR_1/000000_0 HIVE_UNION_SUBDIR_2/000000_0 000000_0",
-        "day=1/HIVE_UNION_SUBDIR_1/000000_0 day=1/HIVE_UNION_SUBDIR_2/000000_0 day=2/000000_0",
         "orders_2025_01:id,__index_level_0__ orders_2025_02:id,added",
-        "city=York/part-0 city=York+Beach/part-0 city=york/part-0",
-        "age=18/part-0 age=18-24/part-0",
-        "version=1.1/part-0 version=1.10/part-0",
         "orders_01Jan2025 orders_02Jan2025",
         "orders_2025-01-01T10Z orders_2025-01-01T11Z orders_2025-01-02T11Z",
         "web_events_1 web_events_2 web_events_2019",
-        "data_0 data_2019 data_20190",
         "day=1/data day=2/part-0",
+        "dt=1/orders+0+0999999000 dt=2/orders+0+1000000000 dt=2/orders+0+1000001000",
+        "dt=1/orders-0-0 dt=1/orders-0-1000 dt=2/orders-0-2000 dt=2/orders-0-3000",
+        "depot_7_202511 depot_7_202512 depot_7_202513",
+        "store_1001_2501 store_1001_2502",
+        "store_1_2025-01-01 store_7_2025-01-01 store_1001_2025-01-01",
+        "depot_10 depot_20 depot_1010",
+        "orders_12-25 orders_01-26",
+        "orders_Q4-25 orders_Q1-26",
+        "orders_2025-26 orders_2025-27",
+        "orders_010125-310125 orders_010225-280225",
+        "orders_Jan-06-2025_Jan-12-2025 orders_Jan-13-2025_Jan-19-2025",
+        "orders_jan1-jan15 orders_jan16-jan31",
+        "dt=1/orders_00-15 dt=1/orders_00-30",
+        "dt=1/orders_0615 dt=1/orders_1805",
+        "dt=1/orders_101525 dt=1/orders_201045 dt=1/orders_201005",
+        "orders_2024-12-24 orders_2024-12-25 orders_2025-01-01_00",
+        "2024-01 February_2024 2024_03",
+        "2024-Q1 2024-Q2",
+        "2024W07 2024W08",
+        "jan feb",
+        "month=3 month=4",
+        "20240101-101500123 20240101-201500123",
+        "o_20250101_20250131_part1 o_20250101_20250131_part2",
+        "o_20250101_190003123456 o_20250101_200003123456",
+        "o_20240101-201505123 o_20240101-203007223",
+        "o_20250101_20031115 o_20250101_20031116",
+        "chunk_7 chunk_8",
+        "t_2024 t_2025",
+        "sales_2024_01 sales-mar-2024 2024-04_sales sales_Jun2024",
+        "sales202402 sales202403",
+        "sales_2024-07-31T235959Z sales_2024-08-01T000000Z",
+        "sales_part2 sales_part10",
+        "ga4_events_20240101 ga4_events_20240102",
+        "yellow_tripdata_2024-01 yellow_tripdata_2024-02",
+        "clicks+0+0000000000 clicks+1+0000000512",
+        "events_k3Jx9aQ2mZ events_3fa2b1 events_deadbeef",
+        "country=France/france country=Spain/spain",
+        "region=emea/sales_emea region=apac/sales_apac region=sales/sales_1",
+        "Wg84HgNFFmpfaz5P_0 Avm5PYKUtLhxGxhT_0 SnkQ4RADhAogHLuu_0",
+        "k=a/IAoSuLUokx1LKnmW k=b/QzqMiQIcFmbK07Up",
+        "ordersUUID ordersb6e3bc9c-6a14-42dd-9cb2-953c5206ac70",
+        "UUID0 d16c04d2-8c8a-406b-a18b-a9d28b8ec6f00",
+        "events_02S68AL09viAYps4vMAEJY events_BPOINnNELkiPJKIrysbaYQ",
+        "events_3fa2b1 events_cfaebd events_190274",
+        "orders_2025-01-01_exported_2025-01-03 orders_2025-01-02_exported_2025-01-04"
+      })
+  void servesASeriesOnceItIsDeclared(String files) throws Exception {
+    int lastSeparator = files.lastIndexOf(' ');
+    List<String> paths = new ArrayList<>(writeFiles(files.substring(0, lastSeparator)));
+    try (Connector hive = openWithTablePerDirectory()) {
+      Table table = createScan(hive, "t").table();
+      paths.addAll(writeFiles(files.substring(lastSeparator + 1)));
+      assertThat(readPaths(hive, table)).containsExactlyInAnyOrderElementsOf(paths);
+    }
+    assertDeclarationsSettle(paths);
+  }
+
+  @Test
+  void servesEachDirectoryAsOneTableIfTheLakeSaysSo() throws Exception {
+    List<String> paths = writeFiles("north 2025/south:other extra/east extra/day=1/west");
+    try (Connector hive = openWithTablePerDirectory()) {
+      Table table = createScan(hive, "t").table();
+      assertThat(readTables(hive))
+          .containsExactlyInAnyOrder(
+              Set.copyOf(paths.subList(0, 2)), Set.copyOf(paths.subList(2, 4)));
+      Files.writeString(directory.resolve("t/late.csv"), "source,amount\nlate,1\n");
+      assertThatThrownBy(() -> readPaths(hive, table)).hasMessageContaining("late.csv");
+      Files.createDirectory(directory.resolve("t/metadata"));
+      Files.move(directory.resolve("t/late.csv"), directory.resolve("t/metadata/v1.metadata.json"));
+      assertThatThrownBy(() -> readPaths(hive, table)).hasMessageContaining("Iceberg");
+    }
+  }
+
+  /** FILE563 and FILE859. Partitions with different values share no rows, as for the writers. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "dock=1/data_0 dock=1_A/data_0",
+        "HIVE_UNION_SUBDIR_1/000000_0 HIVE_UNION_SUBDIR_2/000000_0 000000_0",
+        "day=1/HIVE_UNION_SUBDIR_1/000000_0 day=1/HIVE_UNION_SUBDIR_2/000000_0 day=2/000000_0",
+        "city=York/part-0 city=York+Beach/part-0 city=york/part-0",
+        "age=18/part-0 age=18-24/part-0",
+        "version=1.1/part-0 version=1.10/part-0",
+        "data_0 data_2019 data_20190",
         "key=1/part-0:square key=2/part-0:cube",
         "sensor=cpu.temp/part-0 sensor=gpu.temp/part-0",
         "host=a.com/part-0 host=a.com.au/part-0",
-        "rate=1/part-0 rate=1.5/part-0"
+        "rate=1/part-0 rate=1.5/part-0",
+        "day=001/part-0 day=1/part-0",
+        "month=1/part-0 month=1.0/part-0",
+        "month=1/part-0 month=Jan/part-0",
+        "month=2025-01/part-0 month=202501/part-0",
+        "day=2025-01-02/part-0 day=2025-1-2/part-0",
+        "day=2025-01-02/part-0 day=20250102/part-0",
+        "day=2025-01-02/part-0 day=2025-01-02%2000%3A00%3A00/part-0",
+        "period=2025-01/part-0 period=2025-01-15/part-0",
+        "day=2025-01-02/part-0 day=2025-01-02-1/part-0",
+        "month=Jan/part-0 month=January/part-0 month=NULL/part-0"
       })
-  void servesFilesThatCannotOverlapAsOneTable(String files) throws Exception {
+  void servesGeneratedNamesAsOneTable(String files) throws Exception {
     List<String> paths = writeFiles(files);
     assertThat(readTables(connector)).containsExactly(Set.copyOf(paths));
   }
 
-  /** FILE857. Only the meaning of the label distinguishes these names from overlapping ranges. */
-  @Test
-  @KnownBug(id = "FILE857", symptom = "ranges of dates overlap")
-  void servesFilesWithALabelledDateOfExport() throws Exception {
-    writeFiles("orders_2025-01-01_exported_2025-01-03 orders_2025-01-02_exported_2025-01-04");
-    assertThat(findReasons(connector)).isEmpty();
-    assertThat(readRows(connector, createScan(connector, "t"))).hasSize(2);
-  }
-
-  /** FILE560. These names could be values, so only the files show the copy. */
-  @ParameterizedTest
-  @ValueSource(strings = {"region=eu - Copy", "region=eu_2", "region=EU"})
-  void refusesAPartitionWithTheFilesOfAnother(String copyName) throws Exception {
-    writeFiles("region=eu/day=1/part-0 region=us/day=1/part-0");
-    Scan scan = createScan(connector, "t");
-    Files.copy(
-        directory.resolve("t/region=eu/day=1/part-0.parquet"),
-        Files.createDirectories(directory.resolve("t/" + copyName + "/day=1"))
-            .resolve("part-0.parquet"));
-    assertThatThrownBy(() -> readRows(connector, scan)).hasMessageContaining(copyName);
-    String reason = findReasons(connector).get("t");
-    try (Connector joined = openDeclared(reason, JOINING_TEXT);
-        Connector separated = openDeclared(reason, SEPARATING_TEXT)) {
-      assertThat(readRows(joined, createScan(joined, "t"))).hasSize(3);
-      assertThat(readRows(separated, createScan(separated, "t"))).hasSize(2);
-    }
-  }
-
   /** FILE810. With 20 partitions, the filter narrows the listing. */
-  @Test
-  void noticesASecondSpellingOfASelectedPartitionWithoutADiscovery() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"day=1/backfill", "part-0", "day=01/part-0"})
+  void noticesAFileOutsideTheRuleInANarrowedListing(String file) throws Exception {
     for (int day = 1; day <= 20; day++) {
       writeFiles("day=" + day + "/part-0");
     }
     Scan scan = Plans.createScan(createScan(connector, "t").table(), List.of(0, 2));
-    writeFiles("day=01/part-0");
+    String path = writeFiles(file).getFirst();
+    if (file.endsWith("backfill")) {
+      Files.delete(directory.resolve("t/day=1/part-0.parquet"));
+    }
     Filter filter = new Filter(scan, LakeFixture.matchKeys(scan, "day", List.of(1L)));
-    assertThatThrownBy(() -> readRows(connector, filter)).hasMessageContaining("two spellings");
+    assertThatThrownBy(() -> readRows(connector, filter)).hasMessageContaining(path);
   }
 
   /** FILE811. Earlier releases served each of these directories as a table. */
@@ -720,26 +589,6 @@ final class ExportDirectoryTest extends DirectorySuite {
     assertThat(readTables(connector)).containsExactly(Set.copyOf(paths));
   }
 
-  /** USER401 and USER406. */
-  @Test
-  void keepsTheTableOfAStemBesideAnUnrelatedDirectory() throws Exception {
-    writeFiles("orders_2025 refunds_2025 archive/stock_2019:item");
-    assertThat(connector.discoverTables())
-        .extracting(Table::name)
-        .containsExactlyInAnyOrder("t_orders", "t_refunds", "t_archive");
-  }
-
-  /** USER406. */
-  @Test
-  void explainsTheNewNameOfTheOnlyRemainingStem() throws Exception {
-    writeFiles("orders_2025 refunds_2025");
-    assertThat(connector.discoverTables()).hasSize(2);
-    Files.delete(directory.resolve("t/refunds_2025.parquet"));
-    try (Connector declared = openDeclared(findReasons(connector).get("t_orders"), "tables: ")) {
-      assertThat(declared.discoverTables()).extracting(Table::name).containsExactly("t_orders");
-    }
-  }
-
   /** USER400. */
   @Test
   void appliesAnExclusionToANameWithItsLabel() throws Exception {
@@ -763,7 +612,9 @@ final class ExportDirectoryTest extends DirectorySuite {
   void refusesAFileWithASuffixWhoseOriginalIsGone() throws Exception {
     writeFiles("orders_01");
     writeFile("t/orders_02.parquet.disabled", List.of("amount"));
-    assertDeclarationsSettle("t/orders_02.parquet.disabled", "t/orders_01.parquet");
+    assertDeclarationsSettle(List.of("t/orders_01.parquet", "t/orders_02.parquet.disabled"));
+    Files.delete(directory.resolve("t/orders_01.parquet"));
+    assertThat(connector.discoverTables()).isEmpty();
   }
 
   /** FILE302. */
@@ -799,34 +650,45 @@ final class ExportDirectoryTest extends DirectorySuite {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void failsOnAnEmptyParquetFile(boolean isS3) throws Exception {
-    writeFiles("orders_01 orders_02");
+    writeFiles("part-1 part-2");
     try (MockS3Server server = new MockS3Server(directory);
         Connector lake = isS3 ? server.openConnector() : LakeFixture.openDirectory(directory)) {
       Scan scan = createScan(lake, "t");
       Files.setLastModifiedTime(
-          Files.write(directory.resolve("t/orders_02.parquet"), new byte[0]),
-          FileTime.fromMillis(0));
+          Files.write(directory.resolve("t/part-2.parquet"), new byte[0]), FileTime.fromMillis(0));
       for (Scan query : List.of(scan, createScan(lake, "t"))) {
         assertThatThrownBy(() -> readRows(lake, query))
-            .hasMessageContaining("t/orders_02.parquet")
+            .hasMessageContaining("t/part-2.parquet")
             .isInstanceOfSatisfying(
                 SqlException.class,
                 e -> assertThat(e.getState()).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE));
       }
-      assertThat(findReasons(lake)).containsOnlyKeys("t/orders_02.parquet");
+      assertThat(findReasons(lake)).containsOnlyKeys("t/part-2.parquet");
     }
   }
 
   /** LIM9. S3 has no directory whose version would show the new file. */
   @Test
-  void noticesARelatedStemInS3WithoutADiscovery() throws Exception {
-    writeFiles("orders_01 refunds:other");
+  void noticesANamedFileInS3WithoutADiscovery() throws Exception {
+    writeFiles("part-0 part-1");
     try (MockS3Server server = new MockS3Server(directory);
         Connector lake = server.openConnector()) {
-      Scan scan = createScan(lake, "t_orders");
-      assertThat(readRows(lake, scan)).hasSize(1);
+      Scan scan = createScan(lake, "t");
+      assertThat(readRows(lake, scan)).hasSize(2);
       writeFiles("orders_final");
       assertThatThrownBy(() -> readRows(lake, scan)).hasMessageContaining("orders_final");
+    }
+  }
+
+  /** FILE51. Earlier releases named these tables {@code t}, {@code t_pay} and {@code t_pay_may}. */
+  @ParameterizedTest
+  @CsvSource({"t, pay_may", "t_pay, pay_may", "t_pay_may, pay_may", "t_pay_net, 2025_pay_01_net"})
+  void appliesAnExclusionOfAnyNameOfAFile(String excludedName, String file) throws Exception {
+    writeFiles(file);
+    assertThat(discoverWithout(excludedName)).isEmpty();
+    writeFiles("sites");
+    try (Connector hive = openWithTablePerDirectory()) {
+      assertThat(hive.discoverRelations(createFilterWithout(excludedName)).tables()).isEmpty();
     }
   }
 
@@ -842,35 +704,23 @@ final class ExportDirectoryTest extends DirectorySuite {
     }
   }
 
-  /** Tests both declarations of the refusal that names {@code path}. */
-  private void assertDeclarationsSettle(String path, String otherPath) throws IOException {
-    String reason = findChoice(path);
-    assertThat(reason).as("a choice for %s in %s", path, findReasons(connector)).isNotNull();
+  /** Requires a refusal of {@code t}, whose declarations serve all {@code paths} once. */
+  private void assertDeclarationsSettle(List<String> paths) throws IOException {
+    assertThat(readTables(connector)).noneMatch(table -> table.contains(paths.getFirst()));
+    String reason = findReasons(connector).get("t");
     try (Connector joined = openDeclared(reason, JOINING_TEXT);
         Connector separated = openDeclared(reason, SEPARATING_TEXT)) {
-      assertThat(readTables(joined))
-          .as(reason)
-          .anyMatch(paths -> paths.containsAll(List.of(path, otherPath)));
+      assertThat(readTables(joined)).as(reason).containsExactly(Set.copyOf(paths));
       assertThat(readTables(separated))
           .as(reason)
-          .anyMatch(paths -> paths.contains(path) && !paths.contains(otherPath))
-          .anyMatch(paths -> paths.contains(otherPath));
+          .hasSizeGreaterThan(1)
+          .flatMap(table -> table)
+          .containsExactlyInAnyOrderElementsOf(paths);
     }
   }
 
-  /** Returns a reason with two declarations that names {@code path} or its directory, or null. */
-  private String findChoice(String path) {
-    String parent = "\"" + path.substring(0, path.lastIndexOf('/') + 1) + "\" may";
-    return new TreeMap<>(findReasons(connector))
-        .values().stream()
-            .filter(reason -> reason.contains(JOINING_TEXT))
-            .filter(
-                reason ->
-                    reason.contains(path)
-                        || reason.contains(parent)
-                        || reason.contains("both have"))
-            .findFirst()
-            .orElse(null);
+  private Connector openWithTablePerDirectory() {
+    return LakeFixture.openLake(Map.of("location", directory.toUri(), "tablePerDirectory", true));
   }
 
   /** Opens the lake with the tables that follow {@code introduction} in {@code text}. */
@@ -885,17 +735,24 @@ final class ExportDirectoryTest extends DirectorySuite {
       tables.put(
           entry.getKey(),
           new TableDeclaration(
-              entry.getValue().get("path").asText(), files, List.of(), List.of(), null, List.of()));
+              entry.getValue().get("path").asText(),
+              files,
+              null,
+              List.of(),
+              List.of(),
+              null,
+              List.of()));
     }
     return LakeFixture.openDirectory(directory, tables);
   }
 
   private List<Table> discoverWithout(String excludedName) {
-    return connector
-        .discoverRelations(
-            RelationFilter.createDifference(
-                RelationFilter.ALL, (_, name) -> name.equals(excludedName)))
-        .tables();
+    return connector.discoverRelations(createFilterWithout(excludedName)).tables();
+  }
+
+  private static RelationFilter createFilterWithout(String excludedName) {
+    return RelationFilter.createDifference(
+        RelationFilter.ALL, (_, name) -> name.equals(excludedName));
   }
 
   private static Set<Set<String>> readTables(Connector lake) {
@@ -922,7 +779,7 @@ final class ExportDirectoryTest extends DirectorySuite {
     List<String> paths = new ArrayList<>();
     for (String file : Splitter.on(' ').split(files)) {
       List<String> parts = Splitter.onPattern("[:,]").splitToList(file);
-      paths.add("t/" + parts.getFirst().replace('+', ' ') + ".parquet");
+      paths.add("t/" + parts.getFirst().replace('+', ' ').replace("UUID", UUID_TEXT) + ".parquet");
       writeFile(
           paths.getLast(), parts.size() == 1 ? List.of("amount") : parts.subList(1, parts.size()));
     }
@@ -938,6 +795,8 @@ final class ExportDirectoryTest extends DirectorySuite {
         WriterVersion.PARQUET_1_0,
         1,
         (row, _) -> row.add("source", path));
+    // Otherwise a read can wait for the file's writer.
+    Files.setLastModifiedTime(directory.resolve(path), FileTime.fromMillis(0));
   }
 
   private static String formatMonth(int month) {

@@ -67,6 +67,7 @@ final class LayoutTest {
         "t/e.parquet.tmp",
         "t/_temporary/f.parquet");
     writeText("t/README.md");
+    declarePaths(Map.of("t", "t"));
     assertThat(readTable("t")).containsExactly("0", "1", "2", "3");
     assertThat(findReasons(connector)).containsOnlyKeys("t/*.md");
     writeText("t/old.orc");
@@ -78,8 +79,8 @@ final class LayoutTest {
     writeFiles(
         "finance/invoices/a.parquet",
         "finance/refunds/year=2024/a.parquet",
-        "events/2024/01/a.parquet",
-        "events/2025/01/a.parquet",
+        "events/2024-01-01--00/0.parquet",
+        "events/2025-01-01--00/0.parquet",
         "a/b/1.parquet",
         "a_b/1.parquet");
     assertThat(connector.discoverTables())
@@ -91,14 +92,6 @@ final class LayoutTest {
     declarePaths(Map.of("a_b", "a_b"));
     assertThat(readTable("a_b")).containsExactly("5");
     assertThat(findReasons(connector)).containsOnlyKeys("a/b/");
-  }
-
-  @Test
-  void separatesFilesWithUnrelatedColumns() throws Exception {
-    writeQuery(directory.resolve("shop/orders.parquet"), "SELECT 1 AS id, 2 AS total");
-    writeQuery(directory.resolve("shop/customers.parquet"), "SELECT 3 AS id, 'x' AS name");
-    assertThat(readTable("shop_orders")).containsExactly("1|2");
-    assertThat(findReasons(connector)).containsOnlyKeys("shop");
   }
 
   @Test
@@ -122,7 +115,7 @@ final class LayoutTest {
 
   @Test
   void namesAPartitionedLocationAfterItsBackend() throws Exception {
-    writeFiles("year=2024/a.parquet", "year=2025/a.parquet");
+    writeFiles("year=2024/0.parquet", "year=2025/0.parquet");
     assertThat(readTable("lake")).containsExactly("0|2024", "1|2025");
   }
 
@@ -197,7 +190,7 @@ final class LayoutTest {
         Map.of(
             "t",
             new TableDeclaration(
-                null, List.of(), List.of(), List.of(), partitionNames, List.of())));
+                null, List.of(), null, List.of(), List.of(), partitionNames, List.of())));
   }
 
   @Test
@@ -231,7 +224,8 @@ final class LayoutTest {
             directory,
             Map.of(
                 "t",
-                new TableDeclaration(null, List.of(), List.of("v"), List.of(), null, List.of())));
+                new TableDeclaration(
+                    null, List.of(), null, List.of("v"), List.of(), null, List.of())));
     Scan scan = createScan(connector, "t");
     assertThat(scan.table().primaryKey()).isEmpty();
     assertThat(readMatches(scan, "v", 0L)).hasSize(1);
@@ -312,32 +306,52 @@ final class LayoutTest {
             directory,
             Map.of(
                 "t",
-                new TableDeclaration("t", List.of("*"), List.of(), List.of(), null, List.of())));
+                new TableDeclaration(
+                    "t", List.of("*"), null, List.of(), List.of(), null, List.of())));
     assertThat(readTable("t")).containsExactly("0", "1", "2");
     assertThat(findReasons(connector)).containsOnlyKeys("t/tmp_a.parquet");
   }
 
   /** FILE17. */
   @Test
-  void servesDeclaredFilesWithFieldIdsAndAUuid() throws Exception {
+  void servesFilesWithFieldIdsOnlyIfTheirFormatIsDeclared() throws Exception {
     writeQuery(
         directory.resolve("t/data_" + UUID.randomUUID() + ".parquet"),
         "SELECT 1 AS id",
         "FIELD_IDS auto");
+    assertThat(findReasons(connector).get("t")).endsWith("{path: \"t/\", format: parquet}}");
+    connector =
+        LakeFixture.openLake(Map.of("location", directory.toUri(), "tablePerDirectory", true));
+    assertThat(connector.discoverTables()).isEmpty();
     declarePaths(Map.of("t", "t"));
+    assertThat(findReasons(connector).get("t")).endsWith("add format: parquet to tables.t");
+    declareTable("t", "t/", List.of(), "parquet");
     assertThat(readTable("t")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_delta_log/0.json", "_spark_metadata/0", ".hoodie/x", "_started_77"})
+  void readsTheFilesOfATableFormatIfTheyAreDeclaredAsParquet(String marker) throws Exception {
+    writeFiles("t/a.parquet", "t/b.parquet");
+    writeText("t/" + marker);
+    declarePaths(Map.of("t", "t"));
+    assertThat(connector.discoverTables()).isEmpty();
+    declareTable("t", "t", List.of(), "parquet");
+    assertThat(readTable("t")).containsExactly("0", "1");
   }
 
   /** ADM32. */
   @ParameterizedTest
   @CsvSource({
-    "orders_.*, data, 1",
-    "orders_.*, orders, 1",
-    ".*_data, data, 1",
+    "orders_.*, part-0, 1",
+    ".*_data, data_0, 1",
+    "orders_data, data_0, 0",
+    "orders_.*, data, 0",
+    "orders_.*, orders, 0",
     "orders_data, data, 0",
     "orders_.*, refunds, 0"
   })
-  void appliesNoWildcardToAGenericFileName(String pattern, String fileName, int expectedCount)
+  void appliesNoWildcardToAGeneratedFileName(String pattern, String fileName, int expectedCount)
       throws Exception {
     writeFiles("orders/" + fileName + ".parquet");
     RelationFilter filter =
@@ -359,11 +373,19 @@ final class LayoutTest {
 
   /** FILE46. */
   @Test
-  void servesAnIncludedFileOfADirectoryThatIsNotIncluded() throws Exception {
+  void proposesAnIncludedFileOfADirectoryThatIsNotIncluded() throws Exception {
     RelationFilter filter = (_, name) -> name.endsWith("_sites");
     writeQuery(directory.resolve("hr/salaries.parquet"), "SELECT 9000 AS pay");
     writeQuery(directory.resolve("hr/sites.parquet"), "SELECT 'Hull' AS site");
     writeFiles("other/sites.parquet", "other/sites_2.parquet");
+    assertThat(connector.discoverRelations(filter).tables()).isEmpty();
+    assertThat(connector.discoverRelations(filter).unservedRelations())
+        .singleElement()
+        .satisfies(
+            relation ->
+                assertThat(relation.reason())
+                    .endsWith("{\"hr_sites\": {path: \"hr/\", files: [\"sites.parquet\"]}}"));
+    declareTable("hr_sites", "hr/", List.of("sites.parquet"), null);
     assertThat(connector.discoverRelations(filter).tables())
         .extracting(Table::name)
         .containsExactly("hr_sites");
@@ -410,6 +432,7 @@ final class LayoutTest {
   @CsvSource({"PAR1 and no footer, shop", "PAR1 and no footer, other", "'', shop", "'', other"})
   void keepsAFileTableWhileItsSiblingIsOverwritten(String content, String includedDirectory)
       throws Exception {
+    declarePaths(Map.of("shop_orders", "shop/orders.parquet"));
     RelationFilter filter = (_, name) -> Set.of(includedDirectory, "shop_orders").contains(name);
     Path sibling = directory.resolve("shop/customers.parquet");
     writeQuery(directory.resolve("shop/orders.parquet"), "SELECT 1 AS order_id");
@@ -417,24 +440,15 @@ final class LayoutTest {
     for (int count = 0; count < 3; count++) {
       assertThat(connector.discoverRelations(filter).tables())
           .extracting(Table::name)
-          .containsExactly("shop_orders");
+          .contains("shop_orders");
+      assertThat(readTable("shop_orders")).containsExactly("1");
       Files.writeString(sibling, content);
     }
   }
 
-  /** FILE54. */
-  @ParameterizedTest
-  @ValueSource(strings = {"PAR1 and no footer", ""})
-  void findsAFileTableAtAStartWhileItsSiblingIsOverwritten(String content) throws Exception {
-    writeQuery(directory.resolve("shop/orders.parquet"), "SELECT 1 AS order_id");
-    Files.writeString(directory.resolve("shop/customers.parquet"), content);
-    assertThat(connector.discoverTables()).extracting(Table::name).containsExactly("shop_orders");
-    assertThat(readTable("shop_orders")).containsExactly("1");
-  }
-
   /** ADM32. */
   @Test
-  void keepsAnExcludedTableWithAGenericFileNameHiddenAfterARestart() throws Exception {
+  void keepsATableHiddenThatAnEarlierReleaseExcludedByAWildcard() throws Exception {
     Multimap<String, String> storedFacts = HashMultimap.create();
     FactRecordingConnector.Facts facts =
         new FactRecordingConnector.Facts() {
@@ -450,14 +464,8 @@ final class LayoutTest {
         };
     RelationFilter filter =
         RelationFilter.createDifference(RelationFilter.ALL, (_, name) -> name.endsWith("_data"));
-    writeFiles("hr/data.parquet", "orders/data.parquet");
-    writeQuery(directory.resolve("hr/sites.parquet"), "SELECT 'Hull' AS site");
-    ((FactRecordingConnector) connector).setFacts(facts);
-    assertThat(connector.discoverRelations(filter).tables())
-        .extracting(Table::name)
-        .containsOnly("hr_sites", "orders");
-    Files.delete(directory.resolve("hr/sites.parquet"));
-    connector = LakeFixture.openDirectory(directory);
+    writeFiles("hr/data_0.parquet", "orders/data_0.parquet");
+    storedFacts.put("hr/data_0.parquet", "separate table");
     ((FactRecordingConnector) connector).setFacts(facts);
     assertThat(connector.discoverRelations(filter).tables())
         .extracting(Table::name)
@@ -630,7 +638,16 @@ final class LayoutTest {
             Map.of(
                 "t",
                 new TableDeclaration(
-                    null, List.of(), List.of(), List.of(), null, List.of(columns))));
+                    null, List.of(), null, List.of(), List.of(), null, List.of(columns))));
+  }
+
+  private void declareTable(String name, String path, List<String> files, String format) {
+    connector =
+        LakeFixture.openDirectory(
+            directory,
+            Map.of(
+                name,
+                new TableDeclaration(path, files, format, List.of(), List.of(), null, List.of())));
   }
 
   private void declarePaths(Map<String, String> paths) {
@@ -640,7 +657,8 @@ final class LayoutTest {
             Maps.transformValues(
                 paths,
                 path ->
-                    new TableDeclaration(path, List.of(), List.of(), List.of(), null, List.of())));
+                    new TableDeclaration(
+                        path, List.of(), null, List.of(), List.of(), null, List.of())));
   }
 
   private List<String> readTable(String name) {

@@ -51,7 +51,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SnapshotTest extends MockS3Suite {
   /** Only a declared table can have a file with such a suffix, whose characters need escapes. */
   static final Map<String, TableDeclaration> DECLARED_TABLES =
-      Map.of("t", new TableDeclaration("t", List.of(), List.of(), List.of(), null, List.of()));
+      Map.of(
+          "t", new TableDeclaration("t", List.of(), null, List.of(), List.of(), null, List.of()));
 
   @BeforeEach
   void writeTables() throws Exception {
@@ -223,13 +224,14 @@ final class SnapshotTest extends MockS3Suite {
     copyFile("w/p=a-b/1.parquet");
     Scan scan = Plans.createScan(createScan(connector, "w").table(), List.of(1));
     copyFile("w/p=a%2Db/1.parquet");
-    copyFile("w/2024/%70=a-b/1.parquet");
+    copyFile("w/2024-01-01--00/%70=a-b/1.parquet");
     server.takeListedPrefixes();
     assertThat(readRows(connector, new Filter(scan, matchKeys(scan, "p", List.of("a-b")))))
         .hasSize(3);
     if (isS3) {
       assertThat(server.takeListedPrefixes())
-          .containsOnly("w/", "w/p=a-b/*", "w/p=a%2Db/*", "w/2024/", "w/2024/%70=a-b/*");
+          .containsOnly(
+              "w/", "w/p=a-b/*", "w/p=a%2Db/*", "w/2024-01-01--00/", "w/2024-01-01--00/%70=a-b/*");
     }
   }
 
@@ -267,7 +269,7 @@ final class SnapshotTest extends MockS3Suite {
                 Map.of(
                     "w",
                     new TableDeclaration(
-                        "w", List.of(), List.of(), List.of(), null, List.of()))))) {
+                        "w", List.of(), null, List.of(), List.of(), null, List.of()))))) {
       Scan scan = createScan(declared, "w");
       assertThat(readRows(declared, new Filter(scan, matchKeys(scan, "p", List.of(3L)))))
           .hasSize(2);

@@ -10,20 +10,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import dev.shunter.connector.lake.LakeConfiguration.TableDeclaration;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.expression.Expression.IsNull;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.testing.KnownBug;
 import java.math.BigDecimal;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +36,51 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The partitions and columns that Spark, DuckDB, pandas and Polars write for unusual data. */
 final class WriterOutputTest extends DirectorySuite {
   private static final String JOB_FILE_NAME = "5d41402abc4b2a76b9719d911017c592-0.parquet";
+
+  /** Each directory has the ids 0 to 39. journal/lake-table-rule.md lists the writers' versions. */
+  @Test
+  void servesTheDefaultOutputOfEachWriter() throws Exception {
+    try (FileSystem archive =
+            FileSystems.newFileSystem(
+                Path.of(Resources.getResource("default-output.zip").toURI()));
+        Stream<Path> paths = Files.walk(archive.getPath(""))) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        Path target = directory.resolve(path.toString());
+        Files.createDirectories(target.getParent());
+        Files.copy(path, target);
+      }
+    }
+    assertThat(findReasons(connector)).isEmpty();
+    List<Table> tables = connector.discoverTables();
+    assertThat(tables.stream().map(table -> table.name().replaceFirst("_.*", "")))
+        .containsOnly("duckdb", "flink", "hive", "pandas", "polars", "pyarrow", "spark", "trino");
+    for (Table table : tables) {
+      int writeCount = table.name().endsWith("_append") ? 2 : 1;
+      assertThat(readRows(connector, Plans.createScan(table, List.of(0))))
+          .as(table.name())
+          .containsExactlyInAnyOrderElementsOf(
+              IntStream.range(0, 40 * writeCount).mapToObj(id -> "" + id % 40).toList());
+    }
+  }
+
+  /** Forms that the archive lacks. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "part-r-00000-UUID.gz.parquet",
+        "part-00000-tid-4471-UUID-12-1-c000.lz4hadoop.parquet",
+        "20240102_000001_00007_m3qrs_bucket-00002",
+        "data_UUID.parquet",
+        "2025-01-01--10/part-UUID-0",
+        "HIVE_UNION_SUBDIR_1/000000_0_copy_1"
+      })
+  void servesOtherGeneratedNames(String path) throws Exception {
+    writeQuery(directory.resolve("t/0.parquet"), "SELECT 1 AS v");
+    writeQuery(
+        directory.resolve("t/" + path.replace("UUID", UUID.randomUUID().toString())),
+        "SELECT 2 AS v");
+    assertThat(readRows(connector, createScan(connector, "t"))).containsExactly("1", "2");
+  }
 
   /** FILE740. With 20 other partitions, the filter narrows the listing. */
   @ParameterizedTest
@@ -77,7 +126,8 @@ final class WriterOutputTest extends DirectorySuite {
             directory,
             Map.of(
                 "t",
-                new TableDeclaration("t", List.of(), List.of(), List.of(), null, List.of())))) {
+                new TableDeclaration(
+                    "t", List.of(), null, List.of(), List.of(), null, List.of())))) {
       assertThat(readRows(declared, createScan(declared, "t"))).contains("2|NULL|2|20");
       assertThat(declared.discoverRelations(RelationFilter.ALL).warnings())
           .singleElement()
@@ -86,23 +136,14 @@ final class WriterOutputTest extends DirectorySuite {
     }
   }
 
-  /** FILE742. pandas and Spark name all files of one write after one id. */
-  @ParameterizedTest
-  @CsvSource({"01, 1", "1.0, 1"})
-  void servesSimilarValuesOfOneWrite(String value, String otherValue) throws Exception {
-    Path file = directory.resolve("t/k=" + value + "/" + JOB_FILE_NAME);
-    Path otherFile = directory.resolve("t/k=" + otherValue + "/" + JOB_FILE_NAME);
-    writeQuery(file, "SELECT 1 AS v");
-    writeQuery(otherFile, "SELECT 2 AS v");
-    assertThat(
-            readRows(connector, Plans.createScan(createScan(connector, "t").table(), List.of(0))))
-        .containsExactlyInAnyOrder("1", "2");
-
-    writeQuery(file, "SELECT 2 AS v");
-    assertThat(connector.discoverTables()).as("beside a copy").isEmpty();
-    Files.delete(file);
-    writeQuery(file.resolveSibling(UUID.randomUUID() + "-0.parquet"), "SELECT 1 AS v");
-    assertThat(connector.discoverTables()).as("beside another write").isEmpty();
+  /** FILE742. Both directories would give the integer 1, so their rows may be equal. */
+  @Test
+  void refusesTwoSpellingsOfAnInteger() throws Exception {
+    writeQuery(directory.resolve("t/k=01/" + JOB_FILE_NAME), "SELECT 1 AS v");
+    writeQuery(directory.resolve("t/k=1.0/" + JOB_FILE_NAME), "SELECT 2 AS v");
+    assertThat(readRows(connector, createScan(connector, "t"))).containsExactly("1|01", "2|1.0");
+    writeQuery(directory.resolve("t/k=1/" + JOB_FILE_NAME), "SELECT 1 AS v");
+    assertThat(findReasons(connector).get("t")).contains("two spellings", "declare tables:");
   }
 
   /** FILE856. A copy keeps the id in the file's name, and the original is then corrected. */
@@ -118,7 +159,7 @@ final class WriterOutputTest extends DirectorySuite {
     }
   }
 
-  /** COPY930. The last value does not show that the first two hold different rows. */
+  /** COPY930 and FILE859. A writer puts each row into the partition of its value. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -128,22 +169,17 @@ final class WriterOutputTest extends DirectorySuite {
         "'2025-01', '2025-01-15', 'NaT'",
         "'Jan', 'January', 'unknown'",
         "'2000', '2000-123', '3000-456'",
-        "'2024', '2024-25', '2022-23'"
+        "'2024', '2024-25', '2022-23'",
+        "'Jun', 'June', 'Eva'",
+        "'Jan', 'JAN', 'Eva'",
+        "'500', '500-XL', 'Panda'"
       })
-  void refusesOverlappingPeriodsBesideOtherText(String values) throws Exception {
-    writeTextPartitions(values);
-    assertThat(findReasons(connector).get("t")).contains("declare tables:");
-  }
-
-  /** FILE859. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"'Jun', 'June', 'Eva'", "'Jan', 'JAN', 'Eva'", "'500', '500-XL', 'Panda'"})
-  @KnownBug(id = "FILE859", symptom = "Expecting empty.*declare tables:")
   void servesSimilarValuesOfATextColumn(String values) throws Exception {
     writeTextPartitions(values);
     assertThat(findReasons(connector)).isEmpty();
-    assertThat(readRows(connector, createScan(connector, "t"))).hasSize(3);
+    assertThat(readRows(connector, createScan(connector, "t")))
+        .map(row -> "'" + row.substring(row.indexOf('|') + 1) + "'")
+        .containsExactlyInAnyOrder(values.split(", ", -1));
   }
 
   /** FILE859. */
@@ -156,9 +192,6 @@ final class WriterOutputTest extends DirectorySuite {
         "WRITE_PARTITION_COLUMNS");
     assertThat(readRows(connector, createScan(connector, "t")))
         .containsExactlyInAnyOrder("1|2025.1", "1|2025.01");
-    writeQuery(directory.resolve("t/k=1/data_0.parquet"), "SELECT 2 AS v, 1::DOUBLE AS k");
-    writeQuery(directory.resolve("t/k=1.0/data_0.parquet"), "SELECT 2 AS v, 1::DOUBLE AS k");
-    assertThat(findReasons(connector).get("t")).contains("two spellings");
   }
 
   /** FILE742 and FILE859. Polars stores the partition column. */

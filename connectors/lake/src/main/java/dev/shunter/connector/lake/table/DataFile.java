@@ -3,6 +3,7 @@ package dev.shunter.connector.lake.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.conversion.TextCodec;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record DataFile(
     StoredObject object, Map<String, String> partitionValues, @Nullable LogEntry logEntry) {
   private static final Pattern ESCAPED_BYTES = Pattern.compile("(%\\p{XDigit}{2})+");
+  private static final Pattern PADDING = Pattern.compile("^0(?=\\d$)");
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
 
   /** Denotes NULL in a column of text only for some writers. */
@@ -37,13 +39,19 @@ public record DataFile(
     Map<String, String> values = new LinkedHashMap<>();
     for (String directory :
         DataPaths.splitDirectories(
-            object.path().substring(DataPaths.removeStem(tablePrefix).length()))) {
+            object.path().substring(DataPaths.removePatterns(tablePrefix).length()))) {
       if (DataPaths.isPartition(directory)) {
         String[] pair = directory.split("=", 2);
         values.put(decodeEscapes(pair[0]), decodeEscapes(pair[1]));
       }
     }
     return new DataFile(object, values, null);
+  }
+
+  /** Returns the partition values without the leading zero that an integer column ignores. */
+  public Map<String, String> removePadding() {
+    return Map.copyOf(
+        Maps.transformValues(partitionValues, value -> PADDING.matcher(value).replaceFirst("")));
   }
 
   /** Returns this file with NULL for each partition value that is {@link #NULL_TEXT}. */

@@ -1,6 +1,7 @@
 package dev.shunter.connector.lake.table;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
 import java.util.ArrayList;
@@ -8,7 +9,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -24,8 +24,8 @@ public final class DataPaths {
 
   static final String TEMPORARY_SUFFIXES = "tmp|temp|partial|inprogress|_COPYING_";
 
-  /** Separates the directory from the stem or the declared patterns in the prefix of a table. */
-  private static final String STEM_SEPARATOR = "**/";
+  /** Separates the directory from the declared patterns in the prefix of a table. */
+  private static final String PATTERN_SEPARATOR = "**/";
 
   /** The compiled patterns of each declared prefix that has some. */
   private static final Map<String, Pattern> FILE_PATTERNS = new ConcurrentHashMap<>();
@@ -57,12 +57,14 @@ public final class DataPaths {
       Pattern.compile(
           "(?i).*\\.(csv|tsv|jsonl?|ndjson|txt|md|log|xml|ya?ml|html|pdf|png|jpe?g)" + CODEC);
 
-  /** A number, a date or a generated id, which divides a table and names none. */
+  /** Documents, programs, checksums and writers' own metadata. Any other file may hold rows. */
+  private static final Pattern AUXILIARY_NAME =
+      Pattern.compile(
+          "[A-Z]+|(?i)readme.*|.*\\.(md|html|pdf|png|jpe?g|log|sql|py|sh|ipynb|ya?ml|md5|sha\\d+|avsc|manifest|metadata)");
+
+  /** A number, a date or a generated id, which names no table. */
   private static final Pattern ANONYMOUS_DIRECTORY =
       Pattern.compile("\\d[\\d_.:TZ -]*|[\\p{XDigit}-]{16,}");
-
-  /** Where Hive writes the rows of one branch of a {@code UNION ALL}. */
-  private static final Pattern UNION_DIRECTORY = Pattern.compile("HIVE_UNION_SUBDIR_\\d+");
 
   private DataPaths() {}
 
@@ -93,54 +95,35 @@ public final class DataPaths {
         .toList();
   }
 
-  /** Tests whether a prefix denotes a directory, as opposed to one file or stem. */
+  /** Tests whether a prefix denotes a directory, as opposed to one file or patterns. */
   public static boolean isDirectory(String prefix) {
     return prefix.isEmpty() || prefix.endsWith("/");
-  }
-
-  /**
-   * Returns the prefix of the table of the files under {@code directory} that have {@code stem}.
-   */
-  static String createStemPrefix(String directory, String stem) {
-    return directory + STEM_SEPARATOR + stem + "*";
-  }
-
-  /** Returns null unless {@code prefix} is a result of {@link #createStemPrefix}. */
-  static @Nullable String findStem(String prefix) {
-    int index = prefix.endsWith("*") ? prefix.lastIndexOf(STEM_SEPARATOR) : -1;
-    return index < 0
-        ? null
-        : prefix.substring(index + STEM_SEPARATOR.length(), prefix.length() - 1);
   }
 
   /** Returns the prefix of a table that is declared with {@code path} and {@code files}. */
   public static String createPatternPrefix(String path, List<String> files) {
     return "%s%s(%s)"
-        .formatted(path.isEmpty() ? "" : path + "/", STEM_SEPARATOR, String.join("|", files));
+        .formatted(path.isEmpty() ? "" : path + "/", PATTERN_SEPARATOR, String.join("|", files));
   }
 
   /** Tests whether {@code prefix} is a result of {@link #createPatternPrefix}. */
   static boolean hasPatterns(String prefix) {
-    return prefix.endsWith(")") && prefix.contains(STEM_SEPARATOR + "(");
+    return prefix.endsWith(")") && prefix.contains(PATTERN_SEPARATOR + "(");
   }
 
   /** Returns the path with which all the paths of the table at {@code prefix} start. */
-  public static String removeStem(String prefix) {
-    return findStem(prefix) == null && !hasPatterns(prefix)
-        ? prefix
-        : prefix.substring(0, prefix.lastIndexOf(STEM_SEPARATOR));
+  public static String removePatterns(String prefix) {
+    return hasPatterns(prefix)
+        ? prefix.substring(0, prefix.lastIndexOf(PATTERN_SEPARATOR))
+        : prefix;
   }
 
   /** Tests whether {@code path} is a file of the table at {@code prefix}, or can affect it. */
   static boolean isCovered(String path, String prefix) {
-    if (findStem(prefix) instanceof String stem) {
-      return path.startsWith(removeStem(prefix))
-          && findOwningStem(path).map(stem::equals).orElse(true);
-    }
     return isSelected(path, prefix)
         || (hasPatterns(prefix)
-            && path.startsWith(removeStem(prefix))
-            && isShared(path.substring(removeStem(prefix).length())));
+            && path.startsWith(removePatterns(prefix))
+            && isShared(path.substring(removePatterns(prefix).length())));
   }
 
   /** Tests whether the declaration of {@code prefix} selects {@code path}. */
@@ -148,13 +131,13 @@ public final class DataPaths {
     if (!hasPatterns(prefix)) {
       return isDirectory(prefix) ? path.startsWith(prefix) : path.equals(prefix);
     }
-    String directory = removeStem(prefix);
+    String directory = removePatterns(prefix);
     return path.startsWith(directory)
         && !isShared(path.substring(directory.length()))
         && FILE_PATTERNS
             .computeIfAbsent(
                 prefix.substring(
-                    directory.length() + STEM_SEPARATOR.length() + 1, prefix.length() - 1),
+                    directory.length() + PATTERN_SEPARATOR.length() + 1, prefix.length() - 1),
                 patterns -> FilePatterns.compilePatterns(Splitter.on('|').splitToList(patterns)))
             .matcher(path.substring(path.lastIndexOf('/') + 1))
             .matches();
@@ -165,30 +148,24 @@ public final class DataPaths {
     return isDirectory(path) || isHidden(path) || TableFormat.findRoot(path) != null;
   }
 
-  /** Returns no stem for a marker or a directory, which concerns the tables of all stems. */
-  static Optional<String> findOwningStem(String path) {
-    return isShared(path) ? Optional.empty() : Optional.of(FileStems.computeStem(path));
-  }
-
   /** Lists the objects that {@code prefix} covers. */
   static List<StoredObject> listCoveredObjects(ObjectStore store, String prefix) {
-    return store.listObjects(removeStem(prefix), true).stream()
+    return store.listObjects(removePatterns(prefix), true).stream()
         .filter(object -> isCovered(object.path(), prefix))
         .toList();
   }
 
   /**
-   * Lists the objects that {@code prefix} covers, and for a stem or patterns the paths of the
-   * directory's other files. Those have no version, so that a write to one does not change the
-   * listing.
+   * Lists the objects that {@code prefix} covers, and for patterns the paths of the directory's
+   * other files. Those have no version, so that a write to one does not change the listing.
    */
   public static List<StoredObject> listRelevantObjects(
       ObjectStore store, String prefix, boolean isRecursive) {
     List<StoredObject> objects = new ArrayList<>();
-    for (StoredObject object : store.listObjects(removeStem(prefix), isRecursive)) {
+    for (StoredObject object : store.listObjects(removePatterns(prefix), isRecursive)) {
       if (isCovered(object.path(), prefix)) {
         objects.add(object);
-      } else if (!removeStem(prefix).equals(prefix) && !hasTextName(object)) {
+      } else if (!removePatterns(prefix).equals(prefix) && !hasTextName(object)) {
         objects.add(new StoredObject(object.path(), 0, "", 0));
       }
     }
@@ -219,6 +196,10 @@ public final class DataPaths {
     return hasParquetExtension(object) || DATA_NAME.matcher(object.getFileName()).matches();
   }
 
+  static boolean hasAuxiliaryName(StoredObject object) {
+    return AUXILIARY_NAME.matcher(object.getFileName()).matches();
+  }
+
   static boolean hasTextName(StoredObject object) {
     return TEXT_NAME.matcher(object.path()).matches();
   }
@@ -228,15 +209,23 @@ public final class DataPaths {
   }
 
   static boolean isAnonymous(String directoryName) {
-    return ANONYMOUS_DIRECTORY.matcher(directoryName).matches() || isUnionBranch(directoryName);
-  }
-
-  static boolean isUnionBranch(String directoryName) {
-    return UNION_DIRECTORY.matcher(directoryName).matches();
+    return ANONYMOUS_DIRECTORY.matcher(directoryName).matches()
+        || GeneratedNames.isDirectoryName(directoryName);
   }
 
   static String removeExtension(String name) {
     return EXTENSION.matcher(name).replaceFirst("");
+  }
+
+  /** Returns the directory of {@code path} with its trailing slash; empty for the location. */
+  static String getParent(String path) {
+    return path.substring(0, path.lastIndexOf('/') + 1);
+  }
+
+  /** Returns the innermost directory that holds all {@code objects}. */
+  static String findCommonParent(List<StoredObject> objects) {
+    return getParent(
+        objects.stream().map(StoredObject::path).reduce(Strings::commonPrefix).orElse(""));
   }
 
   /** Returns the names of the directories in a path, outermost first. */

@@ -1,10 +1,8 @@
 package dev.shunter.connector.lake.table;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.google.common.base.Strings;
 import dev.shunter.connector.lake.store.StoredObject;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +13,28 @@ import java.util.stream.Collectors;
 
 /** Builds the value of {@code tables} that an error proposes. Its text is YAML on one line. */
 final class Declarations {
+  private static final int MAXIMUM_ENTRY_COUNT = 50;
+
   private final Map<String, String> entriesByName = new LinkedHashMap<>();
+
+  /** Returns a table name for {@code path} that needs no quotes in SQL, except for its case. */
+  static String createName(String path) {
+    return DataPaths.removeExtension(path.replaceFirst("/$", "")).replaceAll("[^\\p{L}\\d]+", "_");
+  }
 
   /** Declares a directory or a file. */
   Declarations addPath(String name, String path) {
     return addEntry(name, "{path: %s}".formatted(quotePath(path)));
+  }
+
+  /** Declares {@code file} as a table that is named after its path. */
+  Declarations addFile(StoredObject file) {
+    return addPath(createName(file.path()), file.path());
+  }
+
+  /** Declares that the files at {@code path} belong to no table format. */
+  Declarations addPlainParquet(String name, String path) {
+    return addEntry(name, "{path: %s, format: parquet}".formatted(quotePath(path)));
   }
 
   /**
@@ -34,7 +49,7 @@ final class Declarations {
     Set<String> names = files.stream().map(StoredObject::getFileName).collect(Collectors.toSet());
     Set<String> patterns = new TreeSet<>();
     names.stream()
-        .collect(Collectors.groupingBy(FileStems::createNamePattern))
+        .collect(Collectors.groupingBy(FilePatterns::generalizeName))
         .forEach(
             (pattern, matchingNames) -> {
               if (matchesOtherName(pattern, names, allFiles)) {
@@ -53,51 +68,21 @@ final class Declarations {
             .formatted(quotePath(directory), patterns.stream().map(TextNode::valueOf).toList()));
   }
 
-  /** Declares the {@code files} of the table at {@code prefix}, which can be that of a stem. */
-  Declarations addTable(
-      String name,
-      String prefix,
-      Collection<StoredObject> files,
-      Collection<StoredObject> allFiles) {
-    return DataPaths.removeStem(prefix).equals(prefix)
-        ? addPath(name, prefix)
-        : addFiles(name, DataPaths.removeStem(prefix), files, allFiles);
-  }
-
-  /** Declares {@code files} as a table inside another, and names it after the first of them. */
-  Declarations addInnerTable(List<StoredObject> files, Collection<StoredObject> allFiles) {
-    String firstPath = files.getFirst().path();
-    String name = DataPaths.removeExtension(firstPath).replaceAll("[^\\p{L}\\d]+", "_");
-    if (files.size() == 1) {
-      return addPath(name, firstPath);
-    }
-    String commonPrefix =
-        files.stream().map(StoredObject::path).reduce(firstPath, Strings::commonPrefix);
-    String directory = commonPrefix.substring(0, commonPrefix.lastIndexOf('/') + 1);
-    Set<String> names = new HashSet<>();
-    files.forEach(file -> names.add(file.getFileName()));
-    List<StoredObject> innerFiles =
-        allFiles.stream().filter(file -> file.path().startsWith(directory)).toList();
-    if (innerFiles.stream().filter(file -> names.contains(file.getFileName())).count()
-        == files.size()) {
-      return addFiles(name, directory, files, innerFiles);
-    }
-    // No pattern separates files of one name in different directories.
-    files.forEach(file -> addInnerTable(List.of(file), allFiles));
-    return this;
-  }
-
   /** Returns the end of an error message about files that can be one table or several. */
   static String describeChoice(Declarations joined, Declarations separated) {
     return "to read them as one table, declare %s; to separate them, declare %s"
         .formatted(joined, separated);
   }
 
+  /** Omits the first entries of a long declaration, since names with dates end with the newest. */
   @Override
   public String toString() {
+    int omittedCount = Math.max(0, entriesByName.size() - MAXIMUM_ENTRY_COUNT);
     return entriesByName.entrySet().stream()
-        .map(entry -> TextNode.valueOf(entry.getKey()) + ": " + entry.getValue())
-        .collect(Collectors.joining(", ", "tables: {", "}"));
+            .skip(omittedCount)
+            .map(entry -> TextNode.valueOf(entry.getKey()) + ": " + entry.getValue())
+            .collect(Collectors.joining(", ", "tables: {", "}"))
+        + (omittedCount == 0 ? "" : " # and %d more like these".formatted(omittedCount));
   }
 
   private Declarations addEntry(String name, String entry) {

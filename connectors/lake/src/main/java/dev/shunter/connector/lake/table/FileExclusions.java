@@ -2,33 +2,27 @@ package dev.shunter.connector.lake.table;
 
 import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.core.connector.FactRecordingConnector.Facts;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the backend's {@code exclude} to the table name that a file could have. Thread-safe. */
+/**
+ * Applies the backend's {@code exclude} to the table names that the files of an undeclared
+ * directory could have, such as {@code hr_pay} for {@code hr/pay_2025.parquet}. Thread-safe.
+ */
 final class FileExclusions {
-  /** Names that writers give to the content of a directory, and that identify no dataset. */
-  private static final Pattern GENERIC_NAME =
-      Pattern.compile(
-          "(?i)(data|dataset|part|file|table|rows|output|export|result|snapshot|current|latest|all|full|compacted|load|run|run-part)s?");
-
-  private static final Pattern WORDS = Pattern.compile("[\\p{L}_ -]{3,}");
+  private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\d]*");
+  private static final Pattern LEADING_WORD_END = Pattern.compile("\\P{L}.*");
   private static final String SEPARATE_TABLE_ATTRIBUTE = "separate table";
 
-  private final LakeLayout layout;
-  private final Set<String> separateTablePaths = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Facts facts;
 
   /** Tests a table name against {@code exclude}, as the last discovery received it. */
   private volatile Predicate<String> test = _ -> false;
-
-  FileExclusions(LakeLayout layout) {
-    this.layout = layout;
-  }
 
   void setTest(Predicate<String> newTest) {
     test = newTest;
@@ -38,76 +32,41 @@ final class FileExclusions {
     facts = newFacts;
   }
 
-  /** Records that {@code file}, in the directory {@code prefix}, has been a table of its own. */
-  void recordSeparateTable(StoredObject file, String prefix) {
-    separateTablePaths.add(file.path());
-    if (facts instanceof Facts stored && isAmbiguousMatch(file, prefix)) {
-      stored.offerFact(file.path(), SEPARATE_TABLE_ATTRIBUTE);
+  boolean isExcluded(StoredObject file, String directory) {
+    String prefix = directory.replace('/', '_');
+    String fileName = file.getFileName();
+    if (GeneratedNames.isFileName(fileName)) {
+      String word = LEADING_WORD_END.matcher(fileName).replaceFirst("");
+      String subdirectory =
+          String.join("_", DataPaths.splitDirectories(file.path().substring(directory.length())));
+      return (!word.isEmpty() && isGeneratedNameExcluded(prefix + word, file))
+          || (GeneratedNames.isDirectoryName(subdirectory) && test.test(prefix + subdirectory));
     }
+    Set<String> names = new HashSet<>();
+    addPhrases(FileName.parseName(fileName).base(), names);
+    addPhrases(TableSplit.removeNumbers(fileName), names);
+    return names.stream().anyMatch(name -> test.test(prefix + name));
   }
 
   /**
-   * Tests a file in the directory {@code prefix}. A wildcard such as {@code orders_*} does not
-   * refer to {@code orders/data.parquet}, unless that file has been a table.
+   * A wildcard such as {@code orders_*} does not refer to {@code orders/part-0.parquet}, unless an
+   * earlier release has recorded that file as a table.
    */
-  boolean isExcluded(StoredObject file, String prefix) {
-    if (hasExcludedUnionBranch(file)) {
-      return true;
-    }
-    if (!isAmbiguousMatch(file, prefix)) {
-      return (!FileStems.computeStem(file.path()).isEmpty()
-              && test.test(layout.getStemTableName(prefix, file)))
-          || hasExcludedLabel(file, prefix)
-          || hasExcludedFileName(file, prefix);
-    }
-    return separateTablePaths.contains(file.path())
-        || (facts instanceof Facts stored
-            && stored.containsFact(file.path(), SEPARATE_TABLE_ATTRIBUTE));
-  }
-
-  /**
-   * Tests whether the table at {@code prefix}, which holds {@code file}, or the file is excluded.
-   */
-  boolean isExcludedFromOwner(StoredObject file, String prefix) {
-    return test.test(layout.getTableName(prefix)) || isExcluded(file, prefix);
-  }
-
-  /** Tests a name with the words that its stem omits, such as {@code hr_pay_by_day}. */
-  private boolean hasExcludedLabel(StoredObject file, String prefix) {
-    String labelledStem = FileStems.computeLabelledStem(file.path());
-    String stem = FileStems.computeStem(file.path());
-    if (labelledStem.equals(stem)
-        || FileStems.hasStem(prefix, DataFile.parsePath(file, prefix), "")) {
-      return false;
-    }
-    return test.test(layout.getTableName(DataPaths.createStemPrefix(prefix, labelledStem)));
-  }
-
-  /** Up to release c60665fa, such a directory was a table, as in {@code t_HIVE_UNION_SUBDIR_1}. */
-  private boolean hasExcludedUnionBranch(StoredObject file) {
-    List<String> directories = DataPaths.splitDirectories(file.path());
-    return !directories.isEmpty()
-        && DataPaths.isUnionBranch(directories.getLast())
-        && directories.stream().noneMatch(DataPaths::isPartition)
-        && test.test(String.join("_", directories));
-  }
-
-  /** Release 38670cd3 named such a file's table after its whole name, as in {@code hr_pay_may}. */
-  private boolean hasExcludedFileName(StoredObject file, String prefix) {
-    return WORDS
-            .matcher(DataPaths.removeExtension(file.path().substring(prefix.length())))
-            .matches()
-        && test.test(layout.getTableName(file.path()));
-  }
-
-  /** Tests whether a wildcard matches the table name of a file with a generic name. */
-  private boolean isAmbiguousMatch(StoredObject file, String prefix) {
-    String tableName = layout.getStemTableName(prefix, file);
-    String baseName = FileStems.computeStem(file.path());
+  private boolean isGeneratedNameExcluded(String tableName, StoredObject file) {
     // No table name has a slash, so only a wildcard matches one.
     return test.test(tableName)
-        && (test.test(tableName + "/") || test.test("/" + tableName))
-        && (GENERIC_NAME.matcher(baseName).matches()
-            || ("/" + prefix).endsWith("/" + baseName + "/"));
+        && (!(test.test(tableName + "/") || test.test("/" + tableName))
+            || (facts instanceof Facts stored
+                && stored.containsFact(file.path(), SEPARATE_TABLE_ATTRIBUTE)));
+  }
+
+  /** Adds each sequence of consecutive words of {@code text}. */
+  private static void addPhrases(String text, Set<String> phrases) {
+    List<MatchResult> words = WORD.matcher(text).results().toList();
+    for (int first = 0; first < words.size(); first++) {
+      for (MatchResult last : words.subList(first, words.size())) {
+        phrases.add(text.substring(words.get(first).start(), last.end()));
+      }
+    }
   }
 }

@@ -7,6 +7,10 @@ import java.util.stream.Collectors;
 
 /** The patterns of a declaration's {@code files}, which match the names of files. */
 final class FilePatterns {
+  /** A UUID, with or without hyphens. */
+  static final String ID_TEXT = GeneratedNames.UUID_TEXT + "|\\p{XDigit}{32}";
+
+  private static final Pattern VARIABLE_PART = Pattern.compile("(" + ID_TEXT + ")|\\d+");
   private static final Pattern ELEMENT = Pattern.compile("\\*+|[?#]|[^*?#]+");
 
   private FilePatterns() {}
@@ -21,6 +25,13 @@ final class FilePatterns {
   /** Returns a pattern that matches {@code text}, with {@code ?} for each reserved character. */
   static String quoteText(String text) {
     return text.replaceAll("[*#|]", "?");
+  }
+
+  /** Returns a pattern that matches {@code fileName} with any other numbers and ids. */
+  static String generalizeName(String fileName) {
+    return VARIABLE_PART
+        .matcher(quoteText(fileName))
+        .replaceAll(part -> part.group(1) == null ? "#" : part.group().replaceAll("[^-]", "?"));
   }
 
   private static String translatePattern(String pattern) {

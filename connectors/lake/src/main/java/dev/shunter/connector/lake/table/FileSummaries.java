@@ -15,7 +15,6 @@ import dev.shunter.connector.lake.store.StoredObject;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendUnavailableException;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.TypeKind;
@@ -74,6 +73,10 @@ public final class FileSummaries {
           .collect(Collectors.toSet());
     }
 
+    boolean hasReadableRows() {
+      return failure == null && hasRows;
+    }
+
     boolean hasFailed(SqlState state) {
       return failure != null && failure.getState() == state;
     }
@@ -112,16 +115,6 @@ public final class FileSummaries {
       result.put(summary.spellsNullPartition() ? file.replaceNullText() : file, summary);
     }
     return result;
-  }
-
-  /** Returns false for a file that has changed, which fails the read of its rows. */
-  boolean hasEqualFooters(DataFile file, DataFile other, ReadScope scope) {
-    try {
-      return footers.probeFile(file.object(), scope).getFooterHash()
-          == footers.probeFile(other.object(), scope).getFooterHash();
-    } catch (SnapshotChangedException _) {
-      return false;
-    }
   }
 
   private Summary loadSummary(DataFile file, ReadScope scope) {

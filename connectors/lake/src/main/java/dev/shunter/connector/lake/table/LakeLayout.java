@@ -17,18 +17,28 @@ public final class LakeLayout {
 
   /** Of two nested prefixes, the inner one comes first. Patterns precede their directory. */
   private static final Comparator<String> PRECEDENCE =
-      Comparator.<String>comparingInt(prefix -> DataPaths.removeStem(prefix).length())
+      Comparator.<String>comparingInt(prefix -> DataPaths.removePatterns(prefix).length())
           .thenComparing(DataPaths::hasPatterns)
           .reversed();
 
   private final Map<String, String> declaredNames =
       new TreeMap<>(PRECEDENCE.thenComparing(Comparator.naturalOrder()));
 
+  private final Set<String> plainParquetNames;
+  private final boolean hasTablePerDirectory;
+
   /**
-   * Takes, by name, each declared table's path without outer slashes, or the result of {@link
-   * DataPaths#createPatternPrefix}.
+   * @param declaredPaths by name, each declared table's path without outer slashes, or the result
+   *     of {@link DataPaths#createPatternPrefix}
+   * @param plainParquetNames the declared tables whose files belong to no table format
+   * @param hasTablePerDirectory whether each directory is one table, whatever its files' names
    */
-  public LakeLayout(Map<String, String> declaredPaths) {
+  public LakeLayout(
+      Map<String, String> declaredPaths,
+      Set<String> plainParquetNames,
+      boolean hasTablePerDirectory) {
+    this.plainParquetNames = plainParquetNames;
+    this.hasTablePerDirectory = hasTablePerDirectory;
     declaredPaths.forEach(
         (name, path) -> {
           declaredNames.put(path, name);
@@ -46,12 +56,27 @@ public final class LakeLayout {
     return declaredNames.containsKey(prefix);
   }
 
+  boolean isPlainParquet(String prefix) {
+    return declaredNames.get(prefix) instanceof String name && plainParquetNames.contains(name);
+  }
+
+  /** Tests whether only its files can show that {@code prefix} is one table. */
+  boolean needsEvidence(String prefix) {
+    return !hasTablePerDirectory && !isDeclared(prefix);
+  }
+
   /** Tests whether {@code path} belongs to a table that is declared inside {@code prefix}. */
-  boolean isInNestedDeclaration(String path, String prefix) {
+  boolean isInNestedTable(String path, String prefix) {
     return declaredNames.keySet().stream()
-        .anyMatch(
-            declared ->
-                PRECEDENCE.compare(declared, prefix) < 0 && DataPaths.isSelected(path, declared));
+            .anyMatch(
+                declared ->
+                    PRECEDENCE.compare(declared, prefix) < 0
+                        && DataPaths.isSelected(path, declared))
+        || (hasTablePerDirectory
+            && !isDeclared(prefix)
+            && TableFormat.findRoot(path) == null
+            && findTablePrefix(path) instanceof String owner
+            && !owner.equals(prefix));
   }
 
   /**
@@ -63,18 +88,12 @@ public final class LakeLayout {
             object ->
                 !object.isDirectory()
                     && findTablePrefix(object.path()) instanceof String owner
-                    && (DataPaths.hasPatterns(owner)
-                        || !isInNestedDeclaration(object.path(), prefix)))
+                    && (DataPaths.hasPatterns(owner) || !isInNestedTable(object.path(), prefix)))
         .toList();
   }
 
   Stream<String> streamPatternPrefixes() {
     return declaredNames.keySet().stream().filter(DataPaths::hasPatterns);
-  }
-
-  /** Tests whether a table is declared by patterns for the files of {@code directory}. */
-  boolean hasPatternDeclaration(String directory) {
-    return streamPatternPrefixes().map(DataPaths::removeStem).anyMatch(directory::equals);
   }
 
   /** Throws if the patterns of {@code prefix} and of another table both select {@code path}. */
@@ -100,7 +119,7 @@ public final class LakeLayout {
   @Nullable String findTablePrefix(String path) {
     for (String prefix : declaredNames.keySet()) {
       if (DataPaths.isSelected(path, prefix)) {
-        return DataPaths.isHidden(path.substring(DataPaths.removeStem(prefix).length()))
+        return DataPaths.isHidden(path.substring(DataPaths.removePatterns(prefix).length()))
             ? null
             : prefix;
       }
@@ -142,11 +161,7 @@ public final class LakeLayout {
 
   private void searchDirectory(
       Set<String> names, ObjectStore store, String directory, Set<String> found) {
-    List<StoredObject> objects = store.listObjects(directory, false);
-    if (!directory.isEmpty() && !isDeclared(directory)) {
-      searchStems(names, store, directory, directory, objects, found);
-    }
-    for (StoredObject object : objects) {
+    for (StoredObject object : store.listObjects(directory, false)) {
       String path = object.path();
       if (path.equals(directory) || DataPaths.isHidden(path)) {
         continue;
@@ -160,30 +175,6 @@ public final class LakeLayout {
       if (object.isDirectory() && names.stream().anyMatch(name -> name.startsWith(namePrefix))) {
         searchDirectory(names, store, path, found);
       }
-    }
-  }
-
-  /** Searches {@code objects}, the listing of {@code listedPath}, and then its last partition. */
-  private void searchStems(
-      Set<String> names,
-      ObjectStore store,
-      String directory,
-      String listedPath,
-      List<StoredObject> objects,
-      Set<String> found) {
-    String partition = listedPath;
-    for (StoredObject object : objects) {
-      if (!directory.equals(findTablePrefix(object.path()))) {
-        continue;
-      }
-      if (object.isDirectory()) {
-        partition = object.path();
-      } else if (mayHoldRows(object) && names.contains(getStemTableName(directory, object))) {
-        found.add(getStemTableName(directory, object));
-      }
-    }
-    if (!partition.equals(listedPath)) {
-      searchStems(names, store, directory, partition, store.listObjects(partition, false), found);
     }
   }
 
@@ -222,15 +213,6 @@ public final class LakeLayout {
     if (declaredName != null) {
       return declaredName;
     }
-    String path =
-        DataPaths.findStem(prefix) instanceof String stem
-            ? DataPaths.removeStem(prefix) + stem
-            : DataPaths.removeExtension(prefix.replaceFirst("/$", ""));
-    return path.replace('/', '_');
-  }
-
-  /** Returns the name that the stem of {@code file} has as a table of {@code directory}. */
-  String getStemTableName(String directory, StoredObject file) {
-    return getTableName(DataPaths.createStemPrefix(directory, FileStems.computeStem(file.path())));
+    return DataPaths.removeExtension(prefix.replaceFirst("/$", "")).replace('/', '_');
   }
 }

@@ -2,11 +2,7 @@ package dev.shunter.connector.lake.table;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import com.google.common.collect.TreeMultiset;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
@@ -22,8 +18,6 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Texts;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,13 +25,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of discovery: derives the tables from a listing of the whole store. */
@@ -53,9 +45,6 @@ public final class TableDiscovery {
   private final RelationFilter filter;
   private final IcebergDataPaths icebergDataPaths;
   private final NavigableMap<String, StoredObject> objects = new TreeMap<>();
-  private final Map<String, ListMultimap<Optional<String>, StoredObject>> stemIndexesByDirectory =
-      new HashMap<>();
-  private final Map<String, StemGroups> stemGroupsByDirectory = new HashMap<>();
 
   /** By name, the reasons that apply unless another table has the name. */
   private final Map<String, String> fallbackReasons = new TreeMap<>();
@@ -64,6 +53,7 @@ public final class TableDiscovery {
   private final Set<String> icebergPrefixes = new HashSet<>();
   private final Map<String, TableLog> catalogLogs = new TreeMap<>();
   private final Map<String, String> prefixesByName = new HashMap<>();
+  private final Set<String> servedPrefixes = new HashSet<>();
   private final List<Table> tables = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
   private final Set<UnservedRelation> unservedRelations = new LinkedHashSet<>();
@@ -103,7 +93,7 @@ public final class TableDiscovery {
     }
     List<String> prefixes = findTablePrefixes();
     prefixes.forEach(this::addStoredRelation);
-    addIncludedFiles(prefixes);
+    prefixes.forEach(this::reportNamedFiles);
     for (String name : layout.getDeclaredNames()) {
       if (!prefixesByName.containsKey(name)) {
         addUnserved(name, "its declared path holds no Parquet file");
@@ -123,7 +113,7 @@ public final class TableDiscovery {
       fallbackReasons.put(
           name,
           "the name of \"%s\" exceeds the 63 bytes of an identifier; declare %s"
-              .formatted(prefix, declareTable(name, prefix)));
+              .formatted(prefix, new Declarations().addPath(name, prefix)));
     }
   }
 
@@ -203,9 +193,9 @@ public final class TableDiscovery {
           if (isExcludedCopy(prefix)) {
             throw new UnservedTableException(
                 "\"%s\" may be a copy of an excluded table; to read it, declare %s"
-                    .formatted(prefix, declareTable(name, prefix)));
+                    .formatted(prefix, new Declarations().addPath(name, prefix)));
           }
-          if (root == null) {
+          if (root == null || layout.isPlainParquet(prefix)) {
             addParquetTable(name, prefix);
             return;
           }
@@ -226,158 +216,45 @@ public final class TableDiscovery {
     return layout.getTableName(prefix).isEmpty() ? backendName : layout.getTableName(prefix);
   }
 
-  /** Adds the stem tables of directories that are not included, unless their names are taken. */
-  private void addIncludedFiles(List<String> prefixes) {
-    Set<String> takenNames = Set.copyOf(prefixesByName.keySet());
-    Consumer<String> fileAdder =
-        path -> {
-          if (takenNames.contains(getTableName(path))) {
-            addNameConflict(path, getTableName(path));
-          } else {
-            addStoredRelation(path);
-          }
-        };
-    for (String prefix : prefixes) {
-      if (findFormatRoot(prefix) == null && includesOnlyFiles(prefix)) {
-        String _ =
-            runAdder(
-                getTableName(prefix),
-                _ ->
-                    requireCommonStem(
-                        prefix,
-                        TableFiles.selectParquetFiles(selectFiles(prefix, fileAdder)),
-                        fileAdder));
-      }
+  /**
+   * Gives a name such as {@code shop_orders} the declaration of {@code shop/orders_2025.parquet},
+   * if the directory holds other names too and is not served.
+   */
+  private void reportNamedFiles(String prefix) {
+    String directoryName = getTableName(prefix);
+    if (!DataPaths.isDirectory(prefix)
+        || !layout.needsEvidence(prefix)
+        || findFormatRoot(prefix) != null
+        || filter.isExcluded(backendName, directoryName)
+        || servedPrefixes.contains(prefix)) {
+      return;
     }
-  }
-
-  /** Tests whether {@code include} omits a directory, and has the name of one of its stems. */
-  private boolean includesOnlyFiles(String prefix) {
-    String name = getTableName(prefix);
-    return !filter.isIncluded(backendName, name)
-        && !filter.isExcluded(backendName, name)
-        && listCoveredObjects(prefix).stream()
-            .anyMatch(
-                object ->
-                    !object.isDirectory()
-                        && DataPaths.isDirectory(prefix)
-                        && filter.isIncluded(backendName, layout.getStemTableName(prefix, object)));
+    List<StoredObject> files =
+        listCoveredObjects(prefix).stream()
+            .filter(DataPaths::hasParquetExtension)
+            .filter(object -> prefix.equals(layout.findTablePrefix(object.path())))
+            .toList();
+    new TableSplit(directoryName, prefix, files)
+        .groupNamedFiles()
+        .forEach(
+            (name, group) -> {
+              if (group.size() < files.size() && filter.isIncluded(backendName, name)) {
+                fallbackReasons.putIfAbsent(
+                    name,
+                    "\"%s\" shares its directory with other files, so it needs a declaration; declare %s"
+                        .formatted(
+                            group.getFirst().path(),
+                            new Declarations().addFiles(name, prefix, group, files)));
+              }
+            });
   }
 
   private List<StoredObject> listCoveredObjects(String prefix) {
-    if (DataPaths.findStem(prefix) instanceof String stem) {
-      ListMultimap<Optional<String>, StoredObject> objectsByStem =
-          stemIndexesByDirectory.computeIfAbsent(
-              DataPaths.removeStem(prefix),
-              directory ->
-                  Multimaps.index(
-                      listCoveredObjects(directory),
-                      object -> DataPaths.findOwningStem(object.path())));
-      return Stream.concat(
-              objectsByStem.get(Optional.of(stem)).stream(),
-              objectsByStem.get(Optional.empty()).stream())
-          .sorted(Comparator.comparing(StoredObject::path))
-          .toList();
-    }
-    String start = DataPaths.removeStem(prefix);
+    String start = DataPaths.removePatterns(prefix);
     return objects.tailMap(start).values().stream()
         .takeWhile(object -> DataPaths.isCovered(object.path(), start))
         .filter(object -> DataPaths.isCovered(object.path(), prefix))
         .toList();
-  }
-
-  /**
-   * If an undeclared directory is refused, passes the prefixes of its stems to {@code stemAdder},
-   * so that their tables keep their names.
-   */
-  private Map<DataFile, Summary> selectFiles(String prefix, Consumer<String> stemAdder) {
-    List<StoredObject> covered = DataPaths.removePendingReplacements(listCoveredObjects(prefix));
-    try {
-      return tableFiles.selectFiles(prefix, covered, ReadScope.createWithoutDeadline());
-    } catch (UnservedTableException e) {
-      if (DataPaths.isDirectory(prefix) && !layout.isDeclared(prefix)) {
-        List<DataFile> files =
-            covered.stream()
-                .filter(
-                    object ->
-                        !object.isDirectory()
-                            && DataPaths.hasDataName(object)
-                            && prefix.equals(layout.findTablePrefix(object.path())))
-                .map(object -> DataFile.parsePath(object, prefix))
-                .toList();
-        String commonStem = FileStems.findCommonStem(prefix, files);
-        if (commonStem == null || isTableStem(commonStem)) {
-          addStems(prefix, files, stemAdder);
-        }
-      }
-      throw e;
-    }
-  }
-
-  /** Tests whether a table of {@code commonStem} would have all the files of its directory. */
-  private static boolean isTableStem(String commonStem) {
-    return !commonStem.isEmpty() && FileStems.findIdPattern(commonStem) == null;
-  }
-
-  /** Passes the prefix of each stem to {@code stemAdder}, and returns a file name for each. */
-  private Collection<String> addStems(
-      String directory, Collection<DataFile> files, Consumer<String> stemAdder) {
-    tableFiles.recordSeparateTables(directory, files);
-    Map<String, String> examplesByStem = new TreeMap<>();
-    files.forEach(
-        file ->
-            examplesByStem.putIfAbsent(
-                FileStems.computeStem(file.object().path()), file.object().getFileName()));
-    examplesByStem.keySet().stream()
-        .filter(stem -> !stem.isEmpty())
-        .forEach(stem -> stemAdder.accept(DataPaths.createStemPrefix(directory, stem)));
-    return examplesByStem.values();
-  }
-
-  private List<StoredObject> listFiles(String prefix) {
-    return layout.selectFiles(prefix, listCoveredObjects(prefix));
-  }
-
-  private Declarations declareTable(String name, String prefix) {
-    return new Declarations()
-        .addTable(name, prefix, listFiles(prefix), listFiles(DataPaths.removeStem(prefix)));
-  }
-
-  /**
-   * Returns the common stem of {@code files}, or null unless {@code prefix} is an undeclared
-   * directory. If they have several, passes the prefix of each to {@code stemAdder}, and refuses
-   * the directory. No footer matters, so a file that is being overwritten changes nothing.
-   */
-  private @Nullable String requireCommonStem(
-      String prefix, Set<DataFile> files, Consumer<String> stemAdder) {
-    if (!DataPaths.isDirectory(prefix) || layout.isDeclared(prefix)) {
-      return null;
-    }
-    // A declaration of one stem must not rename the table of the remaining one.
-    if (FileStems.findCommonStem(prefix, files) instanceof String stem
-        && !(isTableStem(stem) && layout.hasPatternDeclaration(prefix))) {
-      return stem;
-    }
-    throw new UnservedTableException(
-        "\"%s\" holds files with different names, such as \"%s\", so each name is a table; to read them as one, declare %s; to give this name to the most numerous, declare %s"
-            .formatted(
-                prefix,
-                addStems(prefix, files, stemAdder).stream()
-                    .limit(2)
-                    .collect(Collectors.joining("\" and \"")),
-                new Declarations().addPath(getTableName(prefix), prefix),
-                declareTable(
-                    getTableName(prefix),
-                    DataPaths.createStemPrefix(prefix, findMainStem(files)))));
-  }
-
-  /** Returns the stem with the most files, or else the shortest, as the original of copies has. */
-  private static String findMainStem(Set<DataFile> files) {
-    Multiset<String> stems = TreeMultiset.create();
-    files.forEach(file -> stems.add(FileStems.computeStem(file.object().path())));
-    return Collections.max(
-        stems.elementSet(),
-        Comparator.<String>comparingInt(stems::count).thenComparingInt(stem -> -stem.length()));
   }
 
   /**
@@ -417,26 +294,9 @@ public final class TableDiscovery {
     }
   }
 
-  private String describeEqualNames(String name, String owner, String prefix) {
-    String directory = DataPaths.removeStem(owner);
-    Declarations separated = declareTable(name + "_2", prefix);
-    return "\"%s\" and \"%s\" both have this name; %s"
-        .formatted(
-            owner,
-            prefix,
-            directory.equals(owner) || !prefix.startsWith(directory)
-                ? "rename one, or declare one under another name, as in " + separated
-                : Declarations.describeChoice(
-                    new Declarations()
-                        .addFiles(
-                            name,
-                            directory,
-                            Stream.of(owner, prefix)
-                                .map(this::listFiles)
-                                .flatMap(List::stream)
-                                .toList(),
-                            listFiles(directory)),
-                    separated));
+  private static String describeEqualNames(String name, String owner, String prefix) {
+    return "\"%s\" and \"%s\" both have this name; rename one, or declare one under another name, as in %s"
+        .formatted(owner, prefix, new Declarations().addPath(name + "_2", prefix));
   }
 
   private void addNameConflict(String prefix, String name) {
@@ -472,7 +332,6 @@ public final class TableDiscovery {
             Map.of(),
             Set.of(),
             TableHandle.canSplitFiles(version.files()),
-            null,
             TableHandle.ColumnOrigin.DECLARATION,
             log);
     tables.add(schemas.createTable(name, version.columns(), handle));
@@ -494,12 +353,13 @@ public final class TableDiscovery {
                         && prefix.equals(layout.findTablePrefix(object.path())))
             .collect(Collectors.toCollection(LinkedHashSet::new));
     // Opening every file of a directory of logs or images would take long.
-    Map<DataFile, Summary> files =
+    TableFiles.Selection selection =
         !unusedObjects.isEmpty()
                 && unusedObjects.stream().allMatch(DataPaths::hasTextName)
                 && !layout.isDeclared(prefix)
-            ? Map.of()
-            : selectFiles(prefix, this::addStoredRelation);
+            ? new TableFiles.Selection(Map.of(), List.of())
+            : tableFiles.selectFiles(name, prefix, covered, ReadScope.createWithoutDeadline());
+    Map<DataFile, Summary> files = selection.files();
     if (relistingCount > 0
         && files.values().stream().allMatch(summary -> summary.columns().isEmpty())
         && files.values().stream()
@@ -507,8 +367,6 @@ public final class TableDiscovery {
       listed.forEach(object -> objects.remove(object.path()));
       DataPaths.listCoveredObjects(store, prefix)
           .forEach(object -> objects.put(object.path(), object));
-      stemIndexesByDirectory.clear();
-      stemGroupsByDirectory.clear();
       addParquetTable(name, prefix, relistingCount - 1);
       return;
     }
@@ -523,34 +381,18 @@ public final class TableDiscovery {
     }
     files.forEach(
         (file, summary) -> {
-          if (summary.hasFieldIds() && icebergDataPaths.containsPath(file.object().path())) {
+          if (summary.hasFieldIds()
+              && !layout.isPlainParquet(prefix)
+              && icebergDataPaths.containsPath(file.object().path())) {
             throw new UnservedTableException(TableFormat.ICEBERG.describeRefusal());
           }
           unusedObjects.remove(file.object());
         });
+    tableFiles.requireOneTable(name, prefix, selection, true);
     for (StoredObject object : unusedObjects) {
       addUnserved(
           prefix + object.getFileName().replaceFirst(".*\\.", "*."),
           "it is not Parquet, so it is no part of table " + name);
-    }
-    String stem =
-        requireCommonStem(prefix, TableFiles.selectParquetFiles(files), this::addStoredRelation);
-    tableFiles.rejectExcludedFiles(prefix, files.keySet());
-    String directory = DataPaths.removeStem(prefix);
-    tableFiles.rejectConflicts(
-        name, prefix, stem, files, () -> listFiles(directory), ReadScope.createWithoutDeadline());
-    if (DataPaths.findStem(prefix) instanceof String ownStem) {
-      stemGroupsByDirectory
-          .computeIfAbsent(
-              directory,
-              _ ->
-                  tableFiles.groupByStem(
-                      directory,
-                      DataPaths.removePendingReplacements(listCoveredObjects(directory)),
-                      ReadScope.createWithoutDeadline()))
-          .rejectRelatedStems(name, ownStem);
-    } else if (stem != null) {
-      reportFormerStemTable(name, prefix, files.keySet().iterator().next().object());
     }
     reportEmptyFiles(name, prefix, covered);
     for (StoredObject object : Sets.difference(new LinkedHashSet<>(listed), Set.copyOf(covered))) {
@@ -562,19 +404,9 @@ public final class TableDiscovery {
     SchemaChanges schemaChanges = tableFiles.getSchemaChanges();
     Map<DataFile, Summary> restoredFiles = schemaChanges.restoreSummaries(prefix, covered, files);
     schemaChanges.recordDiscovery(prefix, restoredFiles);
-    tables.add(schemas.createTable(name, prefix, stem, restoredFiles));
+    tables.add(schemas.createTable(name, prefix, restoredFiles));
+    servedPrefixes.add(prefix);
     warnings.addAll(schemas.listWarnings(name, restoredFiles));
-  }
-
-  /** The table of a stem takes the name of its directory when the other stems are removed. */
-  private void reportFormerStemTable(String name, String directory, StoredObject file) {
-    String prefix = DataPaths.createStemPrefix(directory, FileStems.computeStem(file.path()));
-    if (schemas.hasCreatedTable(prefix)) {
-      fallbackReasons.put(
-          getTableName(prefix),
-          "\"%s\" holds no other dataset any more, so its files are table %s; to keep this name, declare %s"
-              .formatted(directory, name, declareTable(getTableName(prefix), prefix)));
-    }
   }
 
   /** Reports each empty Parquet file, and the first other empty file with a data file's name. */

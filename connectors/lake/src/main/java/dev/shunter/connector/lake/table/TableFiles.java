@@ -2,7 +2,6 @@ package dev.shunter.connector.lake.table;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.shunter.connector.lake.parquet.ParquetFile;
 import dev.shunter.connector.lake.store.ObjectStore;
@@ -20,14 +19,13 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Selects a table's data files from a listing. Discovery and queries apply the same rules, so a
@@ -36,13 +34,21 @@ import org.jspecify.annotations.Nullable;
 public final class TableFiles {
   private static final Pattern COMMIT_MARKER = Pattern.compile("(.*/|)_(started|committed)_(\\d+)");
 
+  /**
+   * The files in a listing of a table.
+   *
+   * @param files the data files, including those whose footer cannot be read
+   * @param omittedFiles those that are not Parquet, and whose names do not make them data files
+   */
+  record Selection(Map<DataFile, Summary> files, List<StoredObject> omittedFiles) {}
+
   private final LakeLayout layout;
   private final ObjectStore store;
   private final FileSummaries summaries;
   private final TableVersions versions;
   private final UnfinishedFiles unfinishedFiles;
   private final SchemaChanges schemaChanges;
-  private final FileExclusions exclusions;
+  private final FileExclusions exclusions = new FileExclusions();
 
   public TableFiles(
       LakeLayout layout,
@@ -54,14 +60,13 @@ public final class TableFiles {
     this.layout = layout;
     this.store = store;
     schemaChanges = new SchemaChanges(store, summaries, unfinishedFiles);
-    exclusions = new FileExclusions(layout);
     this.summaries = summaries;
     this.unfinishedFiles = unfinishedFiles;
   }
 
   /** Tests whether an object that {@code prefix} covers can affect which files are selected. */
   public static boolean isSignificant(StoredObject object, String prefix) {
-    return !DataPaths.isHidden(object.path().substring(DataPaths.removeStem(prefix).length()))
+    return !DataPaths.isHidden(object.path().substring(DataPaths.removePatterns(prefix).length()))
         || TableFormat.findRoot(object.path()) != null
         || COMMIT_MARKER.matcher(object.path()).matches();
   }
@@ -118,7 +123,8 @@ public final class TableFiles {
       List<StoredObject> objects =
           DataPaths.removePendingReplacements(DataPaths.listCoveredObjects(store, prefix));
       Map<DataFile, Summary> files =
-          schemaChanges.restoreSummaries(prefix, objects, selectFiles(prefix, objects, scope));
+          schemaChanges.restoreSummaries(
+              prefix, objects, selectFiles(table.name(), prefix, objects, scope).files());
       List<TableColumn> columns = TableSchemas.deriveColumns(files);
       SchemaChanges.rejectChangedColumns(table, columns);
       schemaChanges.updateDefiningFiles(prefix, files);
@@ -166,17 +172,16 @@ public final class TableFiles {
       ReadScope scope) {
     String prefix = handle.prefix();
     List<StoredObject> objects =
-        DataPaths.removeStem(prefix).equals(prefix)
+        DataPaths.removePatterns(prefix).equals(prefix)
             ? listing
             : listing.stream()
                 .filter(object -> DataPaths.isCovered(object.path(), prefix))
                 .toList();
     boolean isStable =
         objects.stream().allMatch(object -> object.isDirectory() || store.hasStableVersion(object));
-    Map<DataFile, Summary> files = selectFiles(prefix, objects, scope);
-    rejectExcludedFiles(prefix, files.keySet());
-    rejectOtherStems(table.name(), handle, selectParquetFiles(files));
-    rejectConflicts(table.name(), prefix, handle.stem(), files, () -> listFiles(prefix), scope);
+    Selection selection = selectFiles(table.name(), prefix, objects, scope);
+    Map<DataFile, Summary> files = selection.files();
+    requireOneTable(table.name(), prefix, selection, isWholeTable);
     for (StoredObject object : objects) {
       if (!DataPaths.isFileCandidate(object)
           && !object.isDirectory()
@@ -185,13 +190,11 @@ public final class TableFiles {
         unfinishedFiles.awaitWriter(object, scope);
       }
     }
-    if (files.isEmpty() && !DataPaths.removeStem(prefix).equals(prefix)) {
-      throw new UnservedTableException("its files were removed or renamed");
-    }
     if (DataPaths.hasPatterns(prefix)) {
-      rejectUnselectedFiles(table.name(), prefix, listing);
-    } else if (objects.size() < listing.size()) {
-      isStable &= verifyOtherStems(table.name(), prefix, listing, scope);
+      if (files.isEmpty()) {
+        throw new UnservedTableException("its files were removed or renamed");
+      }
+      rejectUnselectedFiles(table.name(), listing);
     }
     Set<String> newNames = new HashSet<>();
     files.forEach(
@@ -203,6 +206,12 @@ public final class TableFiles {
             throw change;
           } else if (summary.hasFailed(ParquetFile.INCOMPLETE_STATE)) {
             unfinishedFiles.awaitWriter(file.object(), scope);
+          } else if (layout.needsEvidence(prefix)
+              && summary.hasReadableRows()
+              && !file.partitionValues().keySet().containsAll(handle.listingNames())) {
+            throw new UnservedTableException(
+                "\"%s\" is not partitioned by %s, as its other files are"
+                    .formatted(file.object().path(), handle.listingNames()));
           } else if (!Collections.disjoint(summary.independentNames(), handle.listingNames())) {
             throw new UnservedTableException(
                 "directories define the columns %s, but \"%s\" stores values of %s that may differ; rewrite the file, or set the table's partitioned_by to a list without them"
@@ -219,7 +228,7 @@ public final class TableFiles {
           newNames.addAll(file.partitionValues().keySet());
         });
     table.columns().forEach(column -> newNames.remove(column.name()));
-    if (!layout.isDeclared(prefix)
+    if (layout.needsEvidence(prefix)
         && handle.columnOrigin() != TableHandle.ColumnOrigin.DECLARATION) {
       SchemaChanges.rejectRespelledColumns(table, newNames);
     }
@@ -257,116 +266,82 @@ public final class TableFiles {
   }
 
   /**
-   * Throws if a file of another stem in {@code listing} may belong to the table at {@code prefix}.
-   * Returns false if the result can change without the listing.
+   * Throws for a file that no declaration selects, and whose path starts with the name of a table
+   * that patterns declare. They may omit a file with a suffix such as {@code .bak}.
    */
-  private boolean verifyOtherStems(
-      String tableName, String prefix, List<StoredObject> listing, ReadScope scope) {
-    String directory = DataPaths.removeStem(prefix);
-    String stem = requireNonNull(DataPaths.findStem(prefix));
-    Map<String, StoredObject> currentObjects =
-        Maps.uniqueIndex(store.listObjects(directory, true), StoredObject::path);
-    // A file that has vanished since the listing counts as empty.
-    StemGroups groups =
-        groupByStem(
-            directory,
-            listing.stream()
-                .map(object -> currentObjects.getOrDefault(object.path(), object))
-                .toList(),
-            scope);
-    groups.rejectRelatedStems(tableName, stem);
-    List<StoredObject> unreadableObjects = groups.findUnreadableRelatedFiles(stem);
-    if (!unreadableObjects.isEmpty()) {
-      unfinishedFiles.awaitWriter(unreadableObjects.getFirst(), scope);
-      throw groups.createConflict(
-          tableName, stem, unreadableObjects, "has a similar name and no readable footer");
-    }
-    return !groups.hasUnreadableFile();
-  }
-
-  /**
-   * Throws for a file that no declaration selects, and whose own table would have the name that
-   * {@code prefix} has taken. Patterns may omit a file with a suffix such as {@code .bak}.
-   */
-  private void rejectUnselectedFiles(String tableName, String prefix, List<StoredObject> listing) {
+  private void rejectUnselectedFiles(String tableName, List<StoredObject> listing) {
     for (StoredObject object : listing) {
       if (!object.isDirectory()
-          && DataPaths.hasDataName(object)
-          && FileName.parseName(object.getFileName()).suffix().isEmpty()
+          && (DataPaths.hasParquetExtension(object)
+              || GeneratedNames.isFileName(object.getFileName()))
           && layout.findTablePrefix(object.path()) instanceof String owner
           && !layout.isDeclared(owner)
-          && (layout.getStemTableName(owner, object).equals(tableName)
-              || (layout.getTableName(owner).equals(tableName)
-                  && (!owner.equals(DataPaths.removeStem(prefix))
-                      || FileStems.hasStem(owner, DataFile.parsePath(object, owner), ""))))) {
+          && isNamedAfter(tableName, owner, object)) {
         throw new UnservedTableException(
             "\"%s\" may belong to it, but no declaration selects that file; add its name to tables.%s.files, or declare %s"
-                .formatted(
-                    object.path(),
-                    tableName,
-                    new Declarations().addInnerTable(List.of(object), List.of())));
+                .formatted(object.path(), tableName, new Declarations().addFile(object)));
       }
     }
   }
 
-  /** Groups the Parquet files among {@code objects} that are neither declared nor excluded. */
-  StemGroups groupByStem(String directory, List<StoredObject> objects, ReadScope scope) {
-    List<DataFile> candidates =
-        objects.stream()
-            .filter(
-                object ->
-                    object.size() >= 0
-                        && DataPaths.isFileCandidate(object)
-                        && layout.findTablePrefix(object.path()) instanceof String owner
-                        && !layout.isDeclared(owner)
-                        && !exclusions.isExcludedFromOwner(object, owner))
-            .map(object -> DataFile.parsePath(object, directory))
-            .toList();
-    return new StemGroups(
-        directory,
-        Maps.filterValues(
-            summaries.summarizeFiles(
-                candidates.stream().filter(file -> !DataPaths.hasTextName(file.object())).toList(),
-                scope),
-            summary -> !summary.hasFailed(ParquetFile.OTHER_FORMAT_STATE)),
-        candidates);
+  private boolean isNamedAfter(String tableName, String owner, StoredObject file) {
+    String ownerName = layout.getTableName(owner);
+    if (ownerName.equals(tableName)) {
+      return true;
+    }
+    String name = ownerName + "_" + TableSplit.removeNumbers(file.getFileName());
+    return tableName.startsWith(ownerName + "_")
+        && !GeneratedNames.isFileName(file.getFileName())
+        && name.matches(Pattern.quote(tableName) + "(\\P{L}.*)?");
   }
 
   /**
-   * Throws if two of a table's {@code files} may hold the same rows or different datasets. A
-   * declaration states that they are one dataset, and its patterns that none is a copy.
+   * Throws unless the files of {@code selection} are one table. A declared path states that they
+   * are one dataset, and declared patterns that none is a backup.
    */
-  void rejectConflicts(
-      String tableName,
-      String prefix,
-      @Nullable String commonStem,
-      Map<DataFile, Summary> files,
-      Supplier<List<StoredObject>> directoryFiles,
-      ReadScope scope) {
-    if (!DataPaths.isDirectory(DataPaths.removeStem(prefix))) {
+  void requireOneTable(String tableName, String prefix, Selection selection, boolean isWholeTable) {
+    String directory = DataPaths.removePatterns(prefix);
+    if (!DataPaths.isDirectory(directory)) {
       return;
     }
-    FileConflicts conflicts =
-        new FileConflicts(
-            tableName,
-            prefix,
-            files,
-            directoryFiles,
-            (file, other) -> summaries.hasEqualFooters(file, other, scope));
+    if (!layout.isDeclared(prefix)
+        && selection.files().keySet().stream()
+            .anyMatch(file -> exclusions.isExcluded(file.object(), directory))) {
+      throw new UnservedTableException(
+          "\"%s\" holds a file whose own table name is excluded; declare the paths that are tables under tables"
+              .formatted(prefix));
+    }
+    FileCopies copies = new FileCopies(tableName, directory, selection.files());
     if (store.hasLinks()) {
-      conflicts.rejectLinks();
+      copies.rejectLinks();
     }
     if (!DataPaths.hasPatterns(prefix)) {
-      conflicts.rejectCopies();
+      copies.rejectBackups();
     }
-    if (!layout.isDeclared(prefix)) {
-      conflicts.rejectDifferences(commonStem);
+    if (layout.needsEvidence(prefix)) {
+      createRule(tableName, directory, selection).requireOneTable(isWholeTable);
+    } else if (!layout.isDeclared(prefix)) {
+      createRule(tableName, directory, selection).requireOneFormat();
     }
   }
 
-  /** Lists the files in the directory of {@code prefix} that no inner declaration selects. */
-  private List<StoredObject> listFiles(String prefix) {
-    return layout.selectFiles(prefix, store.listObjects(DataPaths.removeStem(prefix), true));
+  /** A file with a Parquet extension and other content is damaged, and fails its readers. */
+  private static DirectoryRule createRule(String tableName, String directory, Selection selection) {
+    Map<DataFile, Summary> parquetFiles = new LinkedHashMap<>();
+    List<StoredObject> otherFiles = new ArrayList<>(selection.omittedFiles());
+    otherFiles.removeIf(DataPaths::hasAuxiliaryName);
+    selection
+        .files()
+        .forEach(
+            (file, summary) -> {
+              if (summary.hasFailed(ParquetFile.OTHER_FORMAT_STATE)
+                  && !DataPaths.hasParquetExtension(file.object())) {
+                otherFiles.add(file.object());
+              } else {
+                parquetFiles.put(file, summary);
+              }
+            });
+    return new DirectoryRule(tableName, directory, parquetFiles, otherFiles);
   }
 
   /** Tests for a value of which only the footers show whether it is NULL or a text. */
@@ -399,29 +374,19 @@ public final class TableFiles {
   }
 
   /**
-   * Returns the data files among the {@code objects} under a table's prefix, including those whose
-   * footer cannot be read, or throws {@link UnservedTableException}.
+   * Selects among the {@code objects} under a table's prefix, or throws {@link
+   * UnservedTableException}.
    */
-  Map<DataFile, Summary> selectFiles(
-      String prefix, Collection<StoredObject> objects, ReadScope scope) {
-    String directory = DataPaths.removeStem(prefix);
+  Selection selectFiles(
+      String tableName, String prefix, Collection<StoredObject> objects, ReadScope scope) {
     List<StoredObject> ownObjects =
-        objects.stream()
-            .filter(object -> !layout.isInNestedDeclaration(object.path(), prefix))
-            .toList();
-    rejectOverwrittenOutput(ownObjects);
+        objects.stream().filter(object -> !layout.isInNestedTable(object.path(), prefix)).toList();
+    if (!layout.isPlainParquet(prefix)) {
+      rejectOverwrittenOutput(ownObjects);
+      ownObjects.forEach(object -> rejectFormatMarker(prefix, object));
+    }
     List<DataFile> candidates = new ArrayList<>();
     for (StoredObject object : ownObjects) {
-      if (TableFormat.findRoot(object.path()) instanceof TableFormat.Root root) {
-        throw root.prefix().length() > directory.length() && !layout.isDeclared(prefix)
-            ? new UnservedTableException(
-                "\"%s\" holds another table; declare %s"
-                    .formatted(
-                        root.prefix(),
-                        new Declarations()
-                            .addPath(layout.getTableName(root.prefix()), root.prefix())))
-            : new UnservedTableException(root.format().describeRefusal());
-      }
       if (DataPaths.isFileCandidate(object)
           && layout.findTablePrefix(object.path()) != null
           && !DataPaths.isDirectoryMarker(object, ownObjects)) {
@@ -431,7 +396,7 @@ public final class TableFiles {
       }
     }
     Map<DataFile, Summary> files = summaries.summarizeFiles(candidates, scope);
-    List<DataFile> otherFiles =
+    List<DataFile> omittedFiles =
         List.copyOf(
             Maps.filterEntries(
                     files,
@@ -439,96 +404,40 @@ public final class TableFiles {
                         entry.getValue().hasFailed(ParquetFile.OTHER_FORMAT_STATE)
                             && !DataPaths.hasDataName(entry.getKey().object()))
                 .keySet());
-    otherFiles.forEach(files::remove);
-    files.forEach(
-        (file, summary) -> {
-          if (summary.format() != null) {
-            throw new UnservedTableException(summary.format().describeRefusal());
-          }
-          if (!layout.isDeclared(prefix)) {
-            if (summary.mayBeIcebergData()) {
-              throw new UnservedTableException(
-                  "\"%s\" has field ids, like the data files of Iceberg, which include deleted rows; set iceberg_catalog, or if it is plain Parquet, declare %s"
-                      .formatted(file.object().path(), declareTable(prefix, files.keySet())));
-            }
-            rejectNamedDirectory(prefix, file.object().path(), files.keySet());
-          }
-        });
-    if (!layout.isDeclared(prefix)) {
-      OtherFormats.rejectOmittedFile(
-          Lists.transform(List.copyOf(files.keySet()), DataFile::object),
-          Lists.transform(otherFiles, DataFile::object),
-          () -> declareTable(prefix, files.keySet()));
+    omittedFiles.forEach(files::remove);
+    if (!layout.isPlainParquet(prefix)) {
+      files.forEach((file, summary) -> rejectFormatFile(tableName, prefix, file, summary));
     }
-    return files;
+    return new Selection(files, omittedFiles.stream().map(DataFile::object).toList());
   }
 
-  /** Omits the files of other formats, which fail the table that they lie in. */
-  static Set<DataFile> selectParquetFiles(Map<DataFile, Summary> files) {
-    return Maps.filterValues(files, summary -> !summary.hasFailed(ParquetFile.OTHER_FORMAT_STATE))
-        .keySet();
-  }
-
-  private static void rejectOtherStems(String tableName, TableHandle handle, Set<DataFile> files) {
-    for (DataFile file : files) {
-      if (handle.stem() instanceof String stem && !FileStems.hasStem(handle.prefix(), file, stem)) {
-        throw new UnservedTableException(
-            "the name of \"%s\" differs from those of its other files, so it may be another dataset; %s"
-                .formatted(
-                    file.object().path(),
-                    "to read them as one table, declare "
-                        + new Declarations().addPath(tableName, handle.prefix())));
-      }
+  private void rejectFormatMarker(String prefix, StoredObject object) {
+    if (TableFormat.findRoot(object.path()) instanceof TableFormat.Root root) {
+      throw root.prefix().length() > DataPaths.removePatterns(prefix).length()
+              && !layout.isDeclared(prefix)
+          ? new UnservedTableException(
+              "\"%s\" holds another table; declare %s"
+                  .formatted(
+                      root.prefix(),
+                      new Declarations()
+                          .addPath(layout.getTableName(root.prefix()), root.prefix())))
+          : new UnservedTableException(root.format().describeRefusal());
     }
   }
 
-  /** Records that each stem of {@code files}, which are under {@code directory}, is a table. */
-  void recordSeparateTables(String directory, Collection<DataFile> files) {
-    files.forEach(file -> exclusions.recordSeparateTable(file.object(), directory));
-  }
-
-  /** The other files decide whether a file is a table, but must not decide whether it is hidden. */
-  void rejectExcludedFiles(String prefix, Set<DataFile> files) {
-    String directory = DataPaths.removeStem(prefix);
-    if (DataPaths.isDirectory(directory)
-        && !layout.isDeclared(prefix)
-        && files.stream().anyMatch(file -> exclusions.isExcluded(file.object(), directory))) {
+  private void rejectFormatFile(String tableName, String prefix, DataFile file, Summary summary) {
+    if (summary.format() != null) {
+      throw new UnservedTableException(summary.format().describeRefusal());
+    }
+    if (summary.mayBeIcebergData()) {
       throw new UnservedTableException(
-          "\"%s\" holds a file whose own table name is excluded; declare the paths that are tables under tables"
-              .formatted(prefix));
+          "\"%s\" has field ids, like the data files of Iceberg, which include deleted rows; set iceberg_catalog, or if it is plain Parquet, %s"
+              .formatted(
+                  file.object().path(),
+                  layout.isDeclared(prefix)
+                      ? "add format: parquet to tables." + tableName
+                      : "declare " + new Declarations().addPlainParquet(tableName, prefix)));
     }
-  }
-
-  private void rejectNamedDirectory(String prefix, String path, Set<DataFile> files) {
-    String directory = DataPaths.removeStem(prefix);
-    for (String name : DataPaths.splitDirectories(path.substring(directory.length()))) {
-      directory += name + "/";
-      if (!DataPaths.isPartition(name) && !DataPaths.isAnonymous(name)) {
-        String innerName = layout.getTableName(directory);
-        boolean isNameTaken =
-            files.stream()
-                .map(file -> layout.getStemTableName(DataPaths.removeStem(prefix), file.object()))
-                .anyMatch(innerName::equals);
-        throw new UnservedTableException(
-            "\"%s\" may be a part of \"%s\" or another table; %s"
-                .formatted(
-                    directory,
-                    DataPaths.removeStem(prefix),
-                    Declarations.describeChoice(
-                        declareTable(prefix, files),
-                        new Declarations()
-                            .addPath(innerName + (isNameTaken ? "_2" : ""), directory))));
-      }
-    }
-  }
-
-  private Declarations declareTable(String prefix, Set<DataFile> files) {
-    return new Declarations()
-        .addTable(
-            layout.getTableName(prefix),
-            prefix,
-            files.stream().map(DataFile::object).toList(),
-            DataPaths.findStem(prefix) == null ? List.of() : listFiles(prefix));
   }
 
   /** Databricks leaves replaced and uncommitted files in place, and lists the valid ones. */

@@ -11,15 +11,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The physical description of a table.
  *
- * @param prefix the table's directory with a trailing slash, the path of its only file, or the
- *     pattern of its files' stem
+ * @param prefix the table's directory with a trailing slash, the path of its only file, or its
+ *     declared patterns
  * @param partitionNames the columns whose directories state their values, so that no file differs
  * @param inferredTypes the types of the partition columns that no file stores
  * @param listingNames the partition names by which listings are narrowed. An unlisted file could
  *     store any value, so their directories define these columns, and a file that differs is an
  *     error
  * @param isSplittable whether the files suffice for two splits
- * @param stem the stem of all files of an undeclared directory; null for any other table
  * @param columnOrigin which files determine the columns
  * @param log null for plain Parquet files
  */
@@ -29,7 +28,6 @@ public record TableHandle(
     Map<String, Type> inferredTypes,
     Set<String> listingNames,
     boolean isSplittable,
-    @Nullable String stem,
     ColumnOrigin columnOrigin,
     @Nullable TableLog log)
     implements Table.DerivedTypes, Table.ColumnVerification, Table.Stored, ReadGuarantees.Handle {
@@ -68,7 +66,7 @@ public record TableHandle(
     return columnOrigin == origin || columnOrigin == ColumnOrigin.DECLARATION
         ? this
         : new TableHandle(
-            prefix, partitionNames, inferredTypes, listingNames, isSplittable, stem, origin, log);
+            prefix, partitionNames, inferredTypes, listingNames, isSplittable, origin, log);
   }
 
   @Override

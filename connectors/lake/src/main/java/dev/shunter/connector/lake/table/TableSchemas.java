@@ -60,8 +60,7 @@ public final class TableSchemas {
     this.declaredPartitionNames = declaredPartitionNames;
   }
 
-  Table createTable(
-      String tableName, String prefix, @Nullable String stem, Map<DataFile, Summary> files) {
+  Table createTable(String tableName, String prefix, Map<DataFile, Summary> files) {
     if (files.values().stream().allMatch(summary -> summary.columns().isEmpty())) {
       SqlException failure = files.values().iterator().next().failure();
       // A table does not vanish while its only file is replaced; reading a bad file still fails.
@@ -90,7 +89,6 @@ public final class TableSchemas {
             Map.copyOf(inferredTypes),
             listingNames,
             TableHandle.canSplitFiles(files.keySet()),
-            stem,
             columns.isEmpty()
                 ? TableHandle.ColumnOrigin.LISTED_FILES
                 : TableHandle.ColumnOrigin.DECLARATION,
@@ -154,11 +152,6 @@ public final class TableSchemas {
                 "tables.%s.columns declares \"%s\", which is always NULL, since the files have only the columns %s"
                     .formatted(tableName, column.name(), names))
         .toList();
-  }
-
-  /** Tests whether an earlier discovery of this planner found a table at {@code prefix}. */
-  boolean hasCreatedTable(String prefix) {
-    return previousTables.containsKey(prefix);
   }
 
   /** Returns the columns of a table that consists of {@code files}. */

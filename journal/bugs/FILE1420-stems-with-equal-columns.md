@@ -1,5 +1,7 @@
 # FILE1420: one dataset under unrelated names was served as several tables (partly open)
 
+Closed by [one rule for the tables of a lake](../lake-table-rule.md), which replaced the comparison of names that this entry describes.
+
 **Found by** independent testing of exports as people name them, and reproduced by the developer with 148 naming schemes on a real planner. `north`, `south` and `east` were three tables,
 and `t_orders` lacked the rows of `late.parquet` or of `backfill_2025_02.parquet`.
 

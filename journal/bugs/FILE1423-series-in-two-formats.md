@@ -1,5 +1,7 @@
 # FILE1423: a table lacked the month that was exported as CSV
 
+Closed by [one rule for the tables of a lake](../lake-table-rule.md), which replaced the comparison of names that this entry describes.
+
 **Found by** the developer, with mixed extensions on a real planner. Beside `sales_2025_01.parquet`, only `check-config` mentioned `sales_2025_02.csv`, and the total lacked February.
 
 **Cause.** A file in another format failed its table only if it had one of a few extensions.

@@ -1,5 +1,7 @@
 # FILE857: files that are named after their day and their day of export are refused
 
+Closed by [one rule for the tables of a lake](../lake-table-rule.md), which replaced the comparison of names that this entry describes.
+
 **Found by** independent testing of the second fix of [FILE561](FILE561-periods-in-other-spellings.md), which caused it. c60665fa serves these tables.
 
 **Cause.** Any two dates of one precision are read as a range. The range of a directory was also compared with those of its own files.

@@ -1,5 +1,7 @@
 # FILE859: one write with the partition values `2024` and `2024-25`, or `Jun` and `June`, was refused
 
+Closed by [one rule for the tables of a lake](../lake-table-rule.md), which replaced the comparison of names that this entry describes.
+
 **Found by** independent testing of the second fix of [FILE560](FILE560-second-partitioning.md), which caused it. c60665fa serves these tables.
 
 **Cause.** A value that starts with a year could never be shown to be separate, and months and dates were recognized in any column.

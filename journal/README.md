@@ -84,6 +84,7 @@ A partly superseded entry says which claims no longer hold.
 - [configuration-reload](configuration-reload.md): Rejecting a reload that would break a backend.
 - [query-history](query-history.md): One view of all planners' queries.
 - [planner-cpu](planner-cpu.md): CPU per query, and the JVM's options. *Partly superseded.*
+- [local-plans](local-plans.md): Running a covered query without a search, and how it learns.
 - [waits-per-query](waits-per-query.md): What a query waits for, and the cost of thread wake-ups.
 - [resident-memory](resident-memory.md): A heap that follows its live data.
 - [cold-start](cold-start.md): The first seconds of a new planner.

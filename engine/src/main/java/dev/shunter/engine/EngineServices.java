@@ -6,7 +6,9 @@ import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.probe.ProbeScheduler;
 import dev.shunter.engine.report.QueryLog;
 import dev.shunter.engine.run.QueryRunner;
+import dev.shunter.executor.local.LocalPlanException;
 import dev.shunter.model.Model;
+import dev.shunter.planner.Coverage;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.estimation.ValueHasher;
@@ -22,13 +24,22 @@ record EngineServices(
     ProbeScheduler probes,
     QueryLog log) {
 
-  Decision choosePlan(QueryRequest request, Model model) {
+  Decision choosePlan(QueryRequest request, Model model, Coverage coverage) {
     return planner.choosePlan(
         request.template(),
         request.context().parameters(),
         request.session().selectModel(request.policy(), model),
         hasher.get(),
         request.policy(),
+        coverage,
         System.nanoTime());
+  }
+
+  Coverage findCoverage(QueryRequest request) {
+    return runner.getLocalRunner().findCoverage(request);
+  }
+
+  static Coverage getCoverageAfter(LocalPlanException abandonment) {
+    return abandonment.isCovered() ? Coverage.COSTLY : Coverage.NONE;
   }
 }

@@ -30,8 +30,10 @@ import dev.shunter.engine.report.TableRow;
 import dev.shunter.engine.report.TextRows;
 import dev.shunter.engine.run.QueryRunner;
 import dev.shunter.executor.QueryExecutor;
+import dev.shunter.executor.local.LocalPlanException;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
+import dev.shunter.planner.Coverage;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.estimation.ValueHasher;
@@ -101,9 +103,8 @@ public final class QueryEngine implements AutoCloseable {
         () -> {
           if (!analyze) {
             VersionedModel<Model> model = cluster.beginStatement().finish();
-            Decision decision = services.choosePlan(createBoundRequest(requests), model.model());
-            return createExplanation(
-                decision, new RunTrace(decision.plan()), model.version(), null, isJson);
+            QueryRequest request = createBoundRequest(requests);
+            return explainPlan(request, model, services.findCoverage(request), isJson);
           }
           QueryLifecycle.Answer answer = new QueryLifecycle(services, requests).runQuery();
           QueryResult result = answer.result();
@@ -153,6 +154,7 @@ public final class QueryEngine implements AutoCloseable {
                     getModel(),
                     services.hasher().get(),
                     Policy.LEARNED,
+                    Coverage.NONE,
                     System.nanoTime()),
         services.runner());
   }
@@ -224,6 +226,21 @@ public final class QueryEngine implements AutoCloseable {
     }
   }
 
+  private QueryResult explainPlan(
+      QueryRequest request, VersionedModel<Model> model, Coverage coverage, boolean isJson) {
+    Decision decision = services.choosePlan(request, model.model(), coverage);
+    RunTrace trace;
+    try {
+      trace =
+          decision.plan().isLocal()
+              ? services.runner().getLocalRunner().predictRun(request, decision)
+              : new RunTrace(decision.plan());
+    } catch (LocalPlanException abandonment) {
+      return explainPlan(request, model, EngineServices.getCoverageAfter(abandonment), isJson);
+    }
+    return createExplanation(decision, trace, model.version(), null, isJson);
+  }
+
   private QueryResult createExplanation(
       Decision decision,
       RunTrace trace,
@@ -233,7 +250,7 @@ public final class QueryEngine implements AutoCloseable {
     PlanDescription description =
         new PlanDescriber(trace.getLastRun())
             .describePlan(
-                decision.reason().getDescription(),
+                decision.describeReason(),
                 decision.subject().listAlternatives(),
                 getModel().histories().find(decision.subject().classKey()));
     int replanCount = Math.max(0, trace.getRunCount() - 1);

@@ -16,10 +16,12 @@ import dev.shunter.engine.report.QueryLog;
 import dev.shunter.engine.report.QueryProgress;
 import dev.shunter.engine.report.QueryTimes;
 import dev.shunter.engine.run.RunOutcome;
+import dev.shunter.executor.local.LocalPlanException;
 import dev.shunter.model.Model;
 import dev.shunter.model.Observation;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.codec.ObservationCodec;
+import dev.shunter.planner.Coverage;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Decision.Reason;
 import dev.shunter.planner.search.PhysicalPlan;
@@ -72,7 +74,8 @@ final class QueryLifecycle {
   Answer runQuery() {
     while (true) {
       try {
-        if (runRequest(requests.createRequest()) instanceof Answer answer) {
+        QueryRequest request = requests.createRequest();
+        if (runRequest(request, services.findCoverage(request)) instanceof Answer answer) {
           return answer;
         }
       } catch (SqlException error) {
@@ -82,9 +85,9 @@ final class QueryLifecycle {
   }
 
   /** Returns null if a model that was published meanwhile forbids the plan that answered. */
-  private @Nullable Answer runRequest(QueryRequest request) {
+  private @Nullable Answer runRequest(QueryRequest request, Coverage coverage) {
     requests.getProgress().startPlanning(request.template().getTables());
-    Decision decision = services.choosePlan(request, model.model());
+    Decision decision = services.choosePlan(request, model.model(), coverage);
     if (!readsBackend(decision.plan())) {
       return runUnobserved(request, decision);
     }
@@ -98,7 +101,7 @@ final class QueryLifecycle {
             .runQuery(
                 request,
                 decision,
-                createLimits(request),
+                Attempt.Limits.createForQuery(request, admission),
                 attempt -> {
                   attempt.setPinnedSnapshots(request.pinnedSnapshots());
                   requests.getProgress().startAttempt(attempt);
@@ -106,6 +109,9 @@ final class QueryLifecycle {
     times.finishExecution(outcome.trace().getConnectionWaitNanos());
     discardedRuns = finishedRuns.addRuns(outcome.trace().getDiscardedRuns());
     finishedRuns = discardedRuns.addRun(outcome.trace().getLastRun());
+    if (outcome.failure() instanceof LocalPlanException abandonment) {
+      return runRequest(request, EngineServices.getCoverageAfter(abandonment));
+    }
     if (outcome.failure() instanceof SqlException error) {
       verifyAccessAfter(error);
       times.finishMajorityWait();
@@ -150,16 +156,6 @@ final class QueryLifecycle {
     return plan.getBackends().size() > systemCount;
   }
 
-  private Attempt.Limits createLimits(QueryRequest request) {
-    return new Attempt.Limits(
-        request.deadlineNanos(),
-        request.cancellation(),
-        0,
-        Attempt.Kind.QUERY,
-        request.user(),
-        admission);
-  }
-
   private Answer runUnobserved(QueryRequest request, Decision decision) {
     Attempt attempt =
         new Attempt(
@@ -168,7 +164,7 @@ final class QueryLifecycle {
             decision.plan(),
             request.context(),
             request.policy(),
-            createLimits(request));
+            Attempt.Limits.createForQuery(request, admission));
     requests.getProgress().startAttempt(attempt);
     BatchSource rows;
     try {

@@ -2,17 +2,12 @@ package dev.shunter.executor;
 
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
-import dev.shunter.core.connector.BackendUnavailableException;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import dev.shunter.core.vector.BatchSource;
-import dev.shunter.executor.memory.BatchBuffer;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
 import dev.shunter.scheduler.queue.CpuFlow;
-import dev.shunter.segments.file.DamagedFileException;
 import dev.shunter.segments.load.SegmentStore;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -26,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * can only be closed.
  */
 public final class Execution implements AutoCloseable {
-  private static final long MAXIMUM_RESULT_MEMORY_BYTE_COUNT = 64 << 20;
-
   private final ExecutionRequest request;
   private final QueryResources resources;
   private final CpuSite cpu;
@@ -58,7 +51,8 @@ public final class Execution implements AutoCloseable {
   public BatchSource run(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
     while (true) {
       try {
-        if (runOnce(plan, controls) instanceof BatchSource result) {
+        if (copies.runAndValidate(() -> runUntilDeadline(plan, controls))
+            instanceof BatchSource result) {
           return result;
         }
       } finally {
@@ -66,32 +60,6 @@ public final class Execution implements AutoCloseable {
       }
       resetLeases();
     }
-  }
-
-  /** Returns null if neither the run's rows nor its error may be used. */
-  private @Nullable BatchSource runOnce(
-      ExecutablePlan plan, IntFunction<FragmentControl> controls) {
-    BatchSource result;
-    try {
-      result = runUntilDeadline(plan, controls);
-    } catch (DamagedFileException _) {
-      copies.forbidCopies();
-      return null;
-    } catch (SqlException error) {
-      if (needsNoProof(error) || copies.validateRun()) {
-        throw error;
-      }
-      return null;
-    }
-    boolean isValid = false;
-    try {
-      isValid = copies.validateRun();
-    } finally {
-      if (!isValid) {
-        result.close();
-      }
-    }
-    return isValid ? result : null;
   }
 
   /** Prepares a run that is independent of the sessions, results and error of an earlier one. */
@@ -111,18 +79,6 @@ public final class Execution implements AutoCloseable {
     if (cancellationListener != null) {
       request.cancellation().removeListener(cancellationListener);
     }
-  }
-
-  /**
-   * Tests whether {@code error} reports a cancellation or the state of a backend. Any other error
-   * may be due to an outdated copy, whose rows also become the arguments of statements.
-   */
-  private boolean needsNoProof(SqlException error) {
-    return request.cancellation().isCancelled()
-        || System.nanoTime() - request.deadlineNanos() >= 0
-        || error.getState() == SqlState.INSUFFICIENT_RESOURCES
-        || error instanceof BackendUnavailableException
-        || error instanceof SnapshotChangedException;
   }
 
   private BatchSource runUntilDeadline(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
@@ -198,36 +154,14 @@ public final class Execution implements AutoCloseable {
     WorkAccount account = createAccount(flow);
     PlanRun run = new PlanRun(request, plan, controls, leases, account);
     latestRun = run;
-    BatchBuffer result =
-        new BatchBuffer(
-            resources, Math.min(MAXIMUM_RESULT_MEMORY_BYTE_COUNT, resources.getMemoryLimit() / 4));
-    flow.startExecution();
-    try {
-      run.produceRows(
-          request.context().withCancellation(failure),
-          batch -> {
-            checkResultSize(result.getByteCount() + batch.estimateByteCount());
-            result.addBatch(batch);
-          });
-    } catch (RuntimeException | Error exception) {
-      flow.finishExecution(account.getUsedNanos(), false);
-      result.close();
-      throw exception;
-    }
-    flow.finishExecution(account.getUsedNanos(), true);
-    return result;
+    return ResultBuffers.collectResult(
+        account,
+        flow,
+        request.resultByteLimit(),
+        sink -> run.produceRows(request.context().withCancellation(failure), sink));
   }
 
   private void expireDeadline() {
     failure.cancel(SqlException.createStatementTimeout());
-  }
-
-  private void checkResultSize(long byteCount) {
-    if (byteCount > request.resultByteLimit()) {
-      throw new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "the result exceeds the limit of " + request.resultByteLimit() + " bytes")
-          .withHint("Add a LIMIT, or select fewer rows or columns.");
-    }
   }
 }

@@ -1,12 +1,21 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.core.vector.BatchSource;
+import dev.shunter.executor.local.LocalPlanException;
+import dev.shunter.segments.file.DamagedFileException;
 import dev.shunter.segments.load.SegmentStore;
 import dev.shunter.segments.read.CopyReads;
+import dev.shunter.segments.read.PlannedFragment;
 import dev.shunter.segments.read.QueryReads;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An execution's reads of copies in all backends. Used by the execution's own thread. */
@@ -35,7 +44,7 @@ final class ExecutionCopies {
   }
 
   /** Makes later runs send statements to all backends whose copies the current one could read. */
-  void forbidCopies() {
+  private void forbidCopies() {
     getReads()
         .getReadsByBackend()
         .keySet()
@@ -53,9 +62,24 @@ final class ExecutionCopies {
   /** Returns null unless {@code fragments}, all that the run has in a backend, may read copies. */
   @Nullable CopyReads createReads(
       Backend backend, List<FragmentRun> fragments, boolean isMultiStatement) {
+    CopyReads backendReads =
+        addBackend(
+            backend,
+            fragments.stream().map(FragmentRun::toPlannedFragment).toList(),
+            isMultiStatement);
+    // The barriers of all backends then run at once, beside any statements.
+    if (backendReads != null
+        && fragments.stream().anyMatch(run -> run.getLocalFragment().getScans().expectsHit())) {
+      var _ = backendReads.requestReadIndex(request.context());
+    }
+    return backendReads;
+  }
+
+  /** As {@link #createReads}, without a request for the read index. */
+  @Nullable CopyReads addBackend(
+      Backend backend, List<PlannedFragment> fragments, boolean isMultiStatement) {
     if (request.tableSizes() == null
-        || store.getByteLimit() == 0
-        || backend.getCopies().findSource() == null
+        || !allowsCopies(store, backend)
         || request.retainedSnapshots().containsKey(backend.getName())
         || invalidRunCounts.getOrDefault(backend.getName(), 0) >= MAXIMUM_INVALID_RUN_COUNT) {
       return null;
@@ -63,22 +87,58 @@ final class ExecutionCopies {
     if (reads == null) {
       reads = new QueryReads(request.tableSizes());
     }
-    CopyReads backendReads =
-        reads.addBackend(
-            backend.getName(),
-            backend.getCopies(),
-            backend.getReplica(store),
-            fragments.stream().map(FragmentRun::toPlannedFragment).toList(),
-            isMultiStatement);
-    // The barriers of all backends then run at once, beside any statements.
-    if (fragments.stream().anyMatch(run -> run.getLocalFragment().getScans().expectsHit())) {
-      var _ = backendReads.requestReadIndex(request.context());
+    return reads.addBackend(
+        backend.getName(),
+        backend.getCopies(),
+        backend.getReplica(store),
+        fragments,
+        isMultiStatement);
+  }
+
+  static boolean allowsCopies(SegmentStore store, Backend backend) {
+    return store.getByteLimit() > 0 && backend.getCopies().findSource() != null;
+  }
+
+  /** Returns the result of {@code run}, or null if neither its rows nor its error may be used. */
+  @Nullable BatchSource runAndValidate(Supplier<BatchSource> run) {
+    BatchSource result;
+    try {
+      result = run.get();
+    } catch (DamagedFileException _) {
+      forbidCopies();
+      return null;
+    } catch (SqlException error) {
+      if (needsNoProof(error) || validateRun()) {
+        throw error;
+      }
+      return null;
     }
-    return backendReads;
+    boolean isValid = false;
+    try {
+      isValid = validateRun();
+    } finally {
+      if (!isValid) {
+        result.close();
+      }
+    }
+    return isValid ? result : null;
+  }
+
+  /**
+   * Tests whether {@code error} reports a cancellation or the state of a backend. Any other error
+   * may be due to an outdated copy, whose rows also become the arguments of statements.
+   */
+  private boolean needsNoProof(SqlException error) {
+    return request.cancellation().isCancelled()
+        || System.nanoTime() - request.deadlineNanos() >= 0
+        || error.getState() == SqlState.INSUFFICIENT_RESOURCES
+        || error instanceof BackendUnavailableException
+        || error instanceof LocalPlanException
+        || error instanceof SnapshotChangedException;
   }
 
   /** Tests whether the run's rows or error may be used. Its sessions must have ended. */
-  boolean validateRun() {
+  private boolean validateRun() {
     if (reads == null) {
       return true;
     }

@@ -2,8 +2,10 @@ package dev.shunter.executor;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.executor.local.LocalPlan;
 import dev.shunter.executor.memory.NodeResources;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.merge.ShapeCache;
@@ -52,6 +54,20 @@ public final class QueryExecutor {
   public Execution createExecution(ExecutionRequest request) {
     cpu.recordQueryStart();
     return new Execution(request, createResources(request.user()), cpu, store);
+  }
+
+  /** Creates a run that is abandoned when its work would exceed {@code workLimitNanos}. */
+  public LocalExecution createLocalExecution(
+      ExecutionRequest request, LocalPlan plan, long workLimitNanos) {
+    cpu.recordQueryStart();
+    return new LocalExecution(
+        request, plan, workLimitNanos, createResources(request.user()), cpu, store);
+  }
+
+  /** Tests whether this planner holds any rows of {@code table}. */
+  public boolean hasCopy(Backend backend, Table table) {
+    return ExecutionCopies.allowsCopies(store, backend)
+        && backend.getReplica(store).findLatestVersion(table) != null;
   }
 
   /**

@@ -25,6 +25,12 @@ public record Decision(
     return Double.isNaN(bestKnownNanos) ? plan.getLatencyNanos() : bestKnownNanos;
   }
 
+  public String describeReason() {
+    return plan.isLocal() && reason == Reason.PREDICTED
+        ? "copies hold all rows of the query; no plan of this class is measured yet"
+        : reason.description;
+  }
+
   /** Replaces the plan by its counterpart in {@code plans}, whose prediction may be newer. */
   public Decision withCurrentPrediction(List<PhysicalPlan> plans) {
     PhysicalPlan current =
@@ -45,10 +51,6 @@ public record Decision(
 
     Reason(String description) {
       this.description = description;
-    }
-
-    public String getDescription() {
-      return description;
     }
   }
 }

@@ -15,6 +15,7 @@ import dev.shunter.planner.Decision.Reason;
 import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.Placement;
 import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.sql.QueryTemplate;
@@ -88,6 +89,7 @@ public final class Planner {
       Model model,
       ValueHasher hasher,
       Policy policy,
+      Coverage coverage,
       long nowNanos) {
     TemplateProfile profile =
         getOrCompute(
@@ -101,9 +103,17 @@ public final class Planner {
     PlanningSubject subject =
         new PlanningSubject(
             profile.getQuery(), profile.getTemplateId(), classKey, estimation, connectors);
+    PhysicalPlan localPlan =
+        mayUseCoveredClass(subject, policy, coverage) ? profile.findLocalPlan() : null;
+    if (localPlan != null) {
+      subject = subject.withCoveredClass();
+    }
     if (policy.kind() != Policy.Kind.LEARNED) {
-      return new Decision(
-          subject, forcePlan(template, subject, policy), Reason.FORCED, Double.NaN, null, null);
+      PhysicalPlan plan =
+          localPlan != null && isLocalPlanForced(subject, policy)
+              ? localPlan
+              : forcePlan(template, subject, policy);
+      return new Decision(subject, plan, Reason.FORCED, Double.NaN, null, null);
     }
     long epochHash = profile.hashEpochTimes(model);
     while (true) {
@@ -112,25 +122,49 @@ public final class Planner {
       QueryClass queryClass =
           classes.get(
               key,
-              _ -> new QueryClass(nowNanos, grown -> classes.asMap().replace(key, grown, grown)));
-      if (queryClass.choosePlan(subject, nowNanos, background) instanceof Decision decision) {
+              _ ->
+                  new QueryClass(
+                      localPlan, nowNanos, grown -> classes.asMap().replace(key, grown, grown)));
+      if (queryClass.choosePlan(subject, coverage, nowNanos, background)
+          instanceof Decision decision) {
         return decision;
       }
       subject = subject.withSuccessorClass();
     }
   }
 
+  /**
+   * A costly local plan gives way to a searched one as the first incumbent of the covered class.
+   * Once it is that incumbent, only pairs replace it, and a costly execution counts as uncovered.
+   */
+  private static boolean mayUseCoveredClass(
+      PlanningSubject subject, Policy policy, Coverage coverage) {
+    return switch (coverage) {
+      case NONE -> false;
+      case POSSIBLE -> policy.kind().usesLocalPlans();
+      case COSTLY ->
+          policy.kind() == Policy.Kind.LEARNED && subject.withCoveredClass().findHistory() == null;
+    };
+  }
+
+  private static boolean isLocalPlanForced(PlanningSubject subject, Policy policy) {
+    return policy.kind() == Policy.Kind.LOCAL
+        || !(findForcedRecord(subject, policy) instanceof PlanRecord record)
+        || record.planId() == Placement.LOCAL_PLAN_ID;
+  }
+
+  private static @Nullable PlanRecord findForcedRecord(PlanningSubject subject, Policy policy) {
+    if (!(subject.findHistory() instanceof PlanHistory history)) {
+      return null;
+    }
+    return policy.kind() == Policy.Kind.FROZEN ? history.getBestPlan() : history.getFastestPlan();
+  }
+
   private PhysicalPlan forcePlan(QueryTemplate template, PlanningSubject subject, Policy policy) {
     return switch (policy.kind()) {
       case RANDOM -> subject.replan(policy, Restrictions.NONE);
-      case FROZEN, PINNED -> {
-        PlanHistory history = subject.findHistory();
-        PlanRecord record =
-            history == null
-                ? null
-                : policy.kind() == Policy.Kind.PINNED
-                    ? history.getFastestPlan()
-                    : history.getBestPlan();
+      case FROZEN, PINNED, LOCAL -> {
+        PlanRecord record = findForcedRecord(subject, policy);
         long planId = record == null ? 0 : record.planId();
         yield getOrCompute(
             forcedPlans,

@@ -59,8 +59,11 @@ public record PlanningSubject(
    * Tests whether {@code plan} could be so much cheaper than {@code incumbent} as to replace it.
    */
   public boolean canReplace(PhysicalPlan incumbent, PhysicalPlan plan) {
-    return new SavingBound(estimation, incumbent, findHistory() != null, this::mayReadCopies)
-        .canWin(plan);
+    // The model does not predict the parts of a local plan.
+    return incumbent.isLocal()
+        || plan.isLocal()
+        || new SavingBound(estimation, incumbent, findHistory() != null, this::mayReadCopies)
+            .canWin(plan);
   }
 
   /** The store is likely to hold all rows of a table up to this size. */
@@ -101,6 +104,15 @@ public record PlanningSubject(
   PlanningSubject withSuccessorClass() {
     return new PlanningSubject(
         query, templateId, Hashes.combine(classKey, templateId), estimation, connectors);
+  }
+
+  /**
+   * Returns the subject in the class of the executions that copies cover. It has its own history,
+   * so that the best-known plan with statements remains for all others.
+   */
+  PlanningSubject withCoveredClass() {
+    long coveredKey = Hashes.combine(classKey, Placement.LOCAL_PLAN_ID);
+    return new PlanningSubject(query, templateId, coveredKey, estimation, connectors);
   }
 
   public PlanningSubject withEstimationContext(EstimationContext newEstimationContext) {

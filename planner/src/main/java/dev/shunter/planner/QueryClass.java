@@ -9,6 +9,7 @@ import dev.shunter.model.PlanRecord;
 import dev.shunter.model.SiteCosts;
 import dev.shunter.planner.Decision.Reason;
 import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.Placement;
 import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.search.StallSet;
@@ -42,6 +43,10 @@ public final class QueryClass {
 
   private static final String FIRST_SEARCH_KEY = "first search";
 
+  /** No statement is cheaper than a local run with this much work, so that needs no challenger. */
+  private static final long CHEAP_LOCAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private final @Nullable PhysicalPlan localPlan;
   private final long creationNanos;
   private final Consumer<QueryClass> changeListener;
   private final SingleFlight<Object> computations = new SingleFlight<>();
@@ -51,14 +56,23 @@ public final class QueryClass {
   /** The result of the latest search, in ascending order of predicted cost. */
   private volatile List<PhysicalPlan> candidates = List.of();
 
+  /** The work of the latest local run; infinite if that was abandoned for its cost. */
+  private volatile double localWorkNanos;
+
   private volatile long runCount;
   private volatile long searchNanos;
   private volatile int searchedDriftCount;
   private volatile long searchedSiteHash;
   private volatile long nextExperimentNanos;
 
-  /** {@code changeListener} receives this class whenever its retained plans have changed. */
-  QueryClass(long nowNanos, Consumer<QueryClass> changeListener) {
+  /**
+   * Creates a class without plans.
+   *
+   * @param localPlan null unless copies cover the class's executions
+   * @param changeListener receives this class whenever its retained plans have changed
+   */
+  QueryClass(@Nullable PhysicalPlan localPlan, long nowNanos, Consumer<QueryClass> changeListener) {
+    this.localPlan = localPlan;
     this.changeListener = changeListener;
     creationNanos = nowNanos;
     searchNanos = nowNanos;
@@ -69,8 +83,14 @@ public final class QueryClass {
   /**
    * Returns null if the placement of the incumbent no longer decodes, or does not fit the query.
    */
-  @Nullable Decision choosePlan(PlanningSubject subject, long nowNanos, Executor background) {
+  @Nullable Decision choosePlan(
+      PlanningSubject subject, Coverage coverage, long nowNanos, Executor background) {
     PlanHistory history = subject.findHistory();
+    if (coverage == Coverage.COSTLY) {
+      localWorkNanos = Double.POSITIVE_INFINITY;
+    } else if (history == null && localPlan != null && Double.isFinite(localWorkNanos)) {
+      return new Decision(subject, localPlan, Reason.PREDICTED, Double.NaN, this, null);
+    }
 
     PhysicalPlan plan =
         history == null
@@ -83,12 +103,21 @@ public final class QueryClass {
 
     long previousRunCount = runCount;
     runCount = previousRunCount + 1;
-    boolean shouldSearch = previousRunCount > 0 || history != null;
+    boolean shouldSearch = (previousRunCount > 0 || history != null) && needsChallengers(plan);
     CompletionStage<?> search =
         shouldSearch ? searchIfDue(subject, plan, history, nowNanos, background) : null;
     return history == null
         ? new Decision(subject, plan, Reason.PREDICTED, Double.NaN, this, search)
         : new Decision(subject, plan, Reason.BEST_KNOWN, history.getCostNanos(), this, search);
+  }
+
+  public void recordLocalWork(long nanos) {
+    localWorkNanos = (double) nanos;
+  }
+
+  /** Tests whether searches and experiments could find a better plan than {@code incumbent}. */
+  public boolean needsChallengers(PhysicalPlan incumbent) {
+    return !incumbent.isLocal() || localWorkNanos > CHEAP_LOCAL_NANOS;
   }
 
   private PhysicalPlan searchFirstPlan(PlanningSubject subject) {
@@ -110,6 +139,9 @@ public final class QueryClass {
   List<PhysicalPlan> listPlans() {
     List<PhysicalPlan> plans = new ArrayList<>(candidates);
     measuredPlans.values().forEach(plan -> plan.ifPresent(plans::add));
+    if (localPlan != null) {
+      plans.add(localPlan);
+    }
     return plans;
   }
 
@@ -167,6 +199,9 @@ public final class QueryClass {
   }
 
   private @Nullable PhysicalPlan findCandidate(long planId) {
+    if (planId == Placement.LOCAL_PLAN_ID) {
+      return localPlan;
+    }
     for (PhysicalPlan plan : candidates) {
       if (plan.getPlanId() == planId) {
         return plan;

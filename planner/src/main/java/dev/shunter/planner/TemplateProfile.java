@@ -1,5 +1,6 @@
 package dev.shunter.planner;
 
+import com.google.common.base.Suppliers;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.Expressions;
@@ -14,9 +15,14 @@ import dev.shunter.planner.estimation.EstimationContext;
 import dev.shunter.planner.estimation.Quantity;
 import dev.shunter.planner.estimation.RowEstimator;
 import dev.shunter.planner.search.LogicalQuery;
+import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.algebra.PlanProperties;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns the executions of one template to query classes. Parameter values that select similar
@@ -35,6 +41,8 @@ final class TemplateProfile {
   private final LogicalQuery query;
   private final long templateId;
   private final long[] tableKeys;
+  private final Supplier<Optional<PhysicalPlan>> localPlan =
+      Suppliers.memoize(this::createLocalPlan);
   private volatile Sizes sizes = new Sizes(0, List.of());
 
   TemplateProfile(QueryTemplate template, long templateId) {
@@ -50,6 +58,17 @@ final class TemplateProfile {
 
   long getTemplateId() {
     return templateId;
+  }
+
+  /** Returns null for a volatile query, since a local run that is abandoned would repeat it. */
+  @Nullable PhysicalPlan findLocalPlan() {
+    return localPlan.get().orElse(null);
+  }
+
+  private Optional<PhysicalPlan> createLocalPlan() {
+    return PlanProperties.isVolatile(query.plan()) || PlanProperties.hasSideEffects(query.plan())
+        ? Optional.empty()
+        : Optional.of(PhysicalPlan.createLocal(query));
   }
 
   long computeClassKey(EstimationContext estimation) {

@@ -153,13 +153,23 @@ public final class PlannerFixture implements Catalog, Connector {
 
   public Decision choosePlan(
       Planner nodePlanner, Model nodeModel, String text, Policy policy, long nowNanos) {
+    return choosePlan(nodePlanner, nodeModel, text, policy, Coverage.NONE, nowNanos);
+  }
+
+  Decision choosePlan(
+      Planner nodePlanner,
+      Model nodeModel,
+      String text,
+      Policy policy,
+      Coverage coverage,
+      long nowNanos) {
     AnalysisContext context = new AnalysisContext(this, List.of(), ZoneOffset.UTC, List.of());
     PreparedQuery query =
         ((Statement.Query) analyzer.analyze(new StatementText(text), context)).query();
     EvaluationContext bound =
         query.bindParameters(List.of(), new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null));
     return nodePlanner.choosePlan(
-        query.getTemplate(), bound.parameters(), nodeModel, HASHER, policy, nowNanos);
+        query.getTemplate(), bound.parameters(), nodeModel, HASHER, policy, coverage, nowNanos);
   }
 
   /** Describes each statement by its tables and operators, in alphabetical order. */

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * cancellation. Only the executor's subclass does either. Not thread-safe.
  */
 public class WorkMeter {
-  /** A step takes about 10 ns. */
+  /** The approximate duration of a step. */
+  protected static final int STEP_NANOS = 10;
+
   private static final int CHECK_INTERVAL_STEPS = 8192;
 
   /** Shorter loops are covered by the charge of their caller. */
@@ -60,6 +62,7 @@ public class WorkMeter {
   public final void chargeSteps(long addedStepCount) {
     stepCount += addedStepCount;
     if (stepCount >= CHECK_INTERVAL_STEPS) {
+      recordSteps(stepCount);
       stepCount = 0;
       checkLimits();
     }
@@ -115,6 +118,9 @@ public class WorkMeter {
   public long getByteLimit() {
     return UNACCOUNTED_BYTE_LIMIT;
   }
+
+  /** Receives the steps since the previous call, before each periodic check of the limits. */
+  protected void recordSteps(long newStepCount) {}
 
   /** Sets the memory that is reserved for this thread. */
   protected void reserveMemory(long byteCount) {

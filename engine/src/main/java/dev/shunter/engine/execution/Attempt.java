@@ -68,7 +68,17 @@ public final class Attempt {
       long rowCap,
       Kind kind,
       String user,
-      QueryAdmission admission) {}
+      QueryAdmission admission) {
+    public static Limits createForQuery(QueryRequest request, QueryAdmission admission) {
+      return new Limits(
+          request.deadlineNanos(),
+          request.cancellation(),
+          0,
+          Kind.QUERY,
+          request.user(),
+          admission);
+    }
+  }
 
   public record RunningPlan(
       PhysicalPlan plan, ExecutablePlan executable, Execution execution, long startNanos) {
@@ -153,6 +163,9 @@ public final class Attempt {
   }
 
   public BatchSource run() {
+    if (plan.isLocal()) {
+      return runner.getLocalRunner().runPlan(subject, plan, context, policy, limits, trace);
+    }
     if (isStaged()) {
       admitPlan();
       Start start = createStages().countInputs(new Start(plan, measured), restrictions);

@@ -38,6 +38,7 @@ public final class PlanRunner {
   private final BackendDirectory backends;
   private final long resultByteLimit;
   private final TableSamples tableSamples = new TableSamples();
+  private final LocalRunner localRunner = new LocalRunner(this);
   private final Cache<PhysicalPlan, CompiledPlan> compiledPlans =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -52,6 +53,10 @@ public final class PlanRunner {
     this.executor = executor;
     this.backends = backends;
     this.resultByteLimit = resultByteLimit;
+  }
+
+  public LocalRunner getLocalRunner() {
+    return localRunner;
   }
 
   public TableSamples getTableSamples() {
@@ -86,18 +91,25 @@ public final class PlanRunner {
       Attempt.Limits limits,
       Map<String, RetainedSnapshot> retainedSnapshots,
       @Nullable ToDoubleFunction<Table> tableSizes) {
-    return executor.createExecution(
-        new ExecutionRequest(
-            context,
-            backends::getBackend,
-            limits.deadlineNanos(),
-            limits.cancellation(),
-            resultByteLimit,
-            false,
-            retainedSnapshots,
-            limits.user(),
-            tableSizes,
-            limits.admission()));
+    return executor.createExecution(createRequest(context, limits, retainedSnapshots, tableSizes));
+  }
+
+  ExecutionRequest createRequest(
+      EvaluationContext context,
+      Attempt.Limits limits,
+      Map<String, RetainedSnapshot> retainedSnapshots,
+      @Nullable ToDoubleFunction<Table> tableSizes) {
+    return new ExecutionRequest(
+        context,
+        backends::getBackend,
+        limits.deadlineNanos(),
+        limits.cancellation(),
+        resultByteLimit,
+        false,
+        retainedSnapshots,
+        limits.user(),
+        tableSizes,
+        limits.admission());
   }
 
   /** Tests whether a backend of a plan is unavailable, or has statements that wait for a slot. */

@@ -2,6 +2,7 @@ package dev.shunter.engine.execution;
 
 import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentStatistics;
+import dev.shunter.executor.local.LocalStatistics;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.model.Observation;
@@ -38,6 +39,7 @@ public final class RunTrace {
    *
    * @param counts the measured value of each of the plan's counts, or -1
    * @param elapsedNanos {@code wallNanos} without the waits for connections
+   * @param local null unless the plan is local
    */
   public record Run(
       PhysicalPlan plan,
@@ -45,7 +47,13 @@ public final class RunTrace {
       long[] counts,
       long elapsedNanos,
       long wallNanos,
-      long workNanos) {}
+      long workNanos,
+      @Nullable LocalStatistics local) {
+    /** Returns the latency that was predicted before the run. */
+    public double getPredictedNanos() {
+      return local == null ? plan.getLatencyNanos() : (double) local.estimatedNanos();
+    }
+  }
 
   private final List<RowSample> rowSamples = new ArrayList<>();
   private final List<WorkSample> workSamples = new ArrayList<>();
@@ -59,7 +67,7 @@ public final class RunTrace {
   private double pricedWorkNanos;
 
   public RunTrace(PhysicalPlan plan) {
-    lastRun = new Run(plan, List.of(), new long[0], 0, 0, 0);
+    lastRun = new Run(plan, List.of(), new long[0], 0, 0, 0, null);
   }
 
   /**
@@ -113,11 +121,26 @@ public final class RunTrace {
             collector.collectCounts(),
             activeNanos,
             runNanos,
-            runWorkNanos);
+            runWorkNanos,
+            null);
     runCount++;
     elapsedNanos += activeNanos;
     connectionWaitNanos += runNanos - activeNanos;
     return newRowSamples;
+  }
+
+  /** Adds the only run of a local plan, which trains no row count and no unit cost. */
+  void addLocalRun(LocalStatistics statistics, EstimationContext estimation, long runNanos) {
+    long busyNanos = statistics.busyNanos();
+    PhysicalPlan plan = lastRun.plan();
+    pricedWorkNanos += busyNanos * estimation.getTraffic(SiteCosts.CENTRAL).getPrice();
+    lastRun = new Run(plan, List.of(), new long[0], runNanos, runNanos, busyNanos, statistics);
+    runCount++;
+    elapsedNanos += runNanos;
+  }
+
+  void setLocalPrediction(LocalStatistics statistics) {
+    lastRun = new Run(lastRun.plan(), List.of(), new long[0], 0, 0, 0, statistics);
   }
 
   /** Returns the states that the result was read from, by backend. */

@@ -20,6 +20,7 @@ import dev.shunter.engine.report.PlanDescription.Alternative;
 import dev.shunter.engine.report.PlanDescription.Interval;
 import dev.shunter.engine.report.PlanDescription.Node;
 import dev.shunter.executor.FragmentStatistics;
+import dev.shunter.executor.local.LocalStatistics;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanRecord;
 import dev.shunter.planner.estimation.Belief;
@@ -60,6 +61,17 @@ public final class PlanDescriber {
 
   /** Summarizes a plan in one line, such as {@code sales(orders) events(carrier_events keys)}. */
   public static String summarizePlacement(PhysicalPlan plan) {
+    if (plan.isLocal()) {
+      Set<String> tables = new LinkedHashSet<>();
+      Plans.visitAll(
+          plan.getRoot(),
+          node -> {
+            if (node instanceof Scan scan) {
+              tables.add(scan.table().getQualifiedName());
+            }
+          });
+      return "local(" + String.join("+", tables) + ")";
+    }
     return plan.getStatements().stream()
         .map(each -> summarizeStatement(each.remote()))
         .collect(joining(" "));
@@ -83,12 +95,14 @@ public final class PlanDescriber {
         QueryLog.formatId(plan.getPlanId()),
         summarizePlacement(plan),
         reason,
-        plan.getLatencyNanos() / 1e6,
+        run.getPredictedNanos() / 1e6,
         run.elapsedNanos() == 0 ? null : run.elapsedNanos() / 1e6,
         (run.workNanos() - run.fragments().stream().mapToLong(FragmentStatistics::workNanos).sum())
             / 1e6,
         run.fragments().stream().mapToLong(FragmentStatistics::slotWaitNanos).sum() / 1e6,
-        describeNode(plan.getRoot(), CENTRAL_SITE),
+        describeNode(
+            run.local() instanceof LocalStatistics local ? local.plan().root() : plan.getRoot(),
+            CENTRAL_SITE),
         List.copyOf(alternatives.values()));
   }
 
@@ -97,7 +111,7 @@ public final class PlanDescriber {
     return new Alternative(
         QueryLog.formatId(planId),
         plan == null ? null : summarizePlacement(plan),
-        plan == null ? null : plan.getLatencyNanos() / 1e6,
+        plan == null || plan.isLocal() ? null : plan.getLatencyNanos() / 1e6,
         measured == null ? null : Math.exp(measured.logElapsed()) / 1e6,
         measured == null || measured.comparison().pairCount() == 0
             ? null
@@ -125,7 +139,9 @@ public final class PlanDescriber {
 
   private Node describeNode(PlanNode node, String site) {
     if (node instanceof Remote remote) {
-      return describeRemote(remote);
+      return run.local() instanceof LocalStatistics local
+          ? describeCopyRead(remote, local)
+          : describeRemote(remote);
     }
     if (node instanceof Project project
         && project.assignments().stream().allMatch(each -> each.isIdentity())) {
@@ -133,8 +149,6 @@ public final class PlanDescriber {
     }
     Integer countIndex = countIndexes.get(node);
     Count count = countIndex == null ? null : run.plan().getCounts().get(countIndex);
-    boolean isMeasured =
-        countIndex != null && countIndex < run.counts().length && run.counts()[countIndex] >= 0;
     return new Node(
         site,
         node.getClass().getSimpleName(),
@@ -142,11 +156,38 @@ public final class PlanDescriber {
         null,
         count == null ? null : count.estimate().getValue(),
         findRowInterval(count),
-        countIndex != null && isMeasured ? run.counts()[countIndex] : null,
+        findActualRows(node),
         null,
         null,
         null,
         Plans.getChildren(node).stream().map(child -> describeNode(child, site)).toList());
+  }
+
+  private @Nullable Long findActualRows(PlanNode node) {
+    if (run.local() instanceof LocalStatistics local) {
+      return local.findRowCount(node);
+    }
+    return countIndexes.get(node) instanceof Integer index
+            && index < run.counts().length
+            && run.counts()[index] >= 0
+        ? run.counts()[index]
+        : null;
+  }
+
+  private Node describeCopyRead(Remote leaf, LocalStatistics local) {
+    long hitCount = local.countExecutions(leaf);
+    return new Node(
+        CENTRAL_SITE,
+        "Copy",
+        hitCount == 0 ? "" : formatHits(hitCount, local.waitNanos()),
+        null,
+        local.estimatedRowCounts()[leaf.fragmentId()],
+        null,
+        local.findRowCount(leaf),
+        null,
+        null,
+        null,
+        List.of(describeNode(leaf.fragment(), CENTRAL_SITE)));
   }
 
   private Node describeRemote(Remote remote) {
@@ -188,11 +229,12 @@ public final class PlanDescriber {
   private static String describeHits(@Nullable FragmentStatistics actual) {
     return actual == null || actual.hitCount() == 0
         ? ""
-        : String.format(
-            Locale.ROOT,
-            ", read from copies (hits=%d, barrier=%.1f ms)",
-            actual.hitCount(),
-            actual.barrierNanos() / 1e6);
+        : ", " + formatHits(actual.hitCount(), actual.barrierNanos());
+  }
+
+  private static String formatHits(long hitCount, long barrierNanos) {
+    return String.format(
+        Locale.ROOT, "read from copies (hits=%d, barrier=%.1f ms)", hitCount, barrierNanos / 1e6);
   }
 
   private static @Nullable Interval findRowInterval(@Nullable Count count) {

@@ -6,6 +6,7 @@ import dev.shunter.core.text.Texts;
 import dev.shunter.engine.execution.DiscardedRuns;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.execution.RunTrace;
+import dev.shunter.executor.local.LocalStatistics;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.search.PhysicalPlan;
 import java.time.Instant;
@@ -110,7 +111,8 @@ public final class QueryLog {
     for (RunTrace.Run retained : listRetainedRuns(run, completion)) {
       byteCount +=
           (long) FRAGMENT_BYTE_COUNT * retained.fragments().size()
-              + (long) Long.BYTES * retained.counts().length;
+              + (long) Long.BYTES * retained.counts().length
+              + (retained.local() instanceof LocalStatistics local ? local.estimateByteCount() : 0);
       plans.addReference(retained.plan().getRoot());
     }
     plans.addReference(parameters.getPlan());
@@ -258,7 +260,7 @@ public final class QueryLog {
         completion.planningNanos() / NANOS_PER_MILLI,
         completion.executionNanos() / NANOS_PER_MILLI,
         completion.durabilityNanos() / NANOS_PER_MILLI,
-        plan.getLatencyNanos() / NANOS_PER_MILLI,
+        entry.run().getPredictedNanos() / NANOS_PER_MILLI,
         Double.isNaN(entry.bestKnownNanos()) ? null : entry.bestKnownNanos() / NANOS_PER_MILLI,
         completion.rowCount(),
         entry.usage().statementCount(),

@@ -6,9 +6,12 @@ import dev.shunter.engine.execution.PlanRunner;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.report.BackendMetrics;
 import dev.shunter.engine.report.QueryLog;
+import dev.shunter.executor.local.LocalPlanException;
+import dev.shunter.executor.local.LocalStatistics;
 import dev.shunter.model.Model;
 import dev.shunter.model.PlanSample;
 import dev.shunter.planner.Decision;
+import dev.shunter.planner.QueryClass;
 import dev.shunter.planner.RunResult.Status;
 import dev.shunter.planner.fallback.PlanSequence;
 import dev.shunter.planner.fallback.StatementTimeouts;
@@ -38,13 +41,16 @@ public final class QueryRunner implements AutoCloseable {
       Decision decision,
       Attempt.Limits limits,
       Consumer<Attempt> startListener) {
+    boolean isLocal = decision.plan().isLocal();
     boolean isRepeatable =
         decision.queryClass() != null
-            && !recorder.runner().compilePlan(decision.plan()).isVolatile();
+            && (isLocal || !recorder.runner().compilePlan(decision.plan()).isVolatile());
+    // A limit of work bounds a local plan.
+    boolean hasFallbacks = isRepeatable && !isLocal;
     var sequence =
         new PlanSequence(
             decision,
-            isRepeatable,
+            hasFallbacks,
             findLongestRoundTrip(decision),
             monitor.getTickDelayNanos(),
             timeouts,
@@ -60,12 +66,17 @@ public final class QueryRunner implements AutoCloseable {
     attempt.setPlanSequence(sequence);
     startListener.accept(attempt);
     RunRecorder.EndedAttempt end;
-    try (var _ = isRepeatable ? monitor.registerQuery(sequence, attempt) : null) {
+    try (var _ = hasFallbacks ? monitor.registerQuery(sequence, attempt) : null) {
       end = recorder.runAttempt(request, decision, attempt, limits);
     }
     List<PlanSample> samples = sequence.finishQuery(end.result());
     Status status = end.result().status();
-    if (status != Status.COMPLETED) {
+    if (attempt.getTrace().getLastRun().local() instanceof LocalStatistics statistics
+        && decision.queryClass() instanceof QueryClass queryClass
+        && status == Status.COMPLETED) {
+      queryClass.recordLocalWork(statistics.workNanos());
+    }
+    if (status != Status.COMPLETED && !(end.failure() instanceof LocalPlanException)) {
       recorder.appendObservation(request, attempt.getTrace(), status, samples);
     }
     if (isRepeatable

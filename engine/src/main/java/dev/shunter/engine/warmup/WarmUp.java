@@ -26,6 +26,7 @@ import dev.shunter.model.Model;
 import dev.shunter.model.Observation;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.codec.ObservationCodec;
+import dev.shunter.planner.Coverage;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.Planner;
 import dev.shunter.planner.estimation.ValueHasher;
@@ -271,6 +272,7 @@ public final class WarmUp implements AutoCloseable {
             model,
             hasher,
             Policy.LEARNED,
+            Coverage.NONE,
             System.nanoTime()),
         context);
   }

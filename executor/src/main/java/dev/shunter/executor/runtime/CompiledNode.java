@@ -48,7 +48,8 @@ public record CompiledNode(
 
   /** Runs a separately compiled plan whose fragments come from {@code leaves}. */
   public void runOver(LeafSource leaves, Scope scope, int nodeCount, BatchSink sink) {
-    RunContext nestedRun = scope.run().createNestedRun(leaves, nodeCount);
+    RunContext nestedRun =
+        RunContext.createOverLeaves(scope.run().getAccount(), leaves, new NodeCounters(nodeCount));
     run(new Scope(nestedRun, scope.context(), scope.stopFlag(), null), sink);
   }
 

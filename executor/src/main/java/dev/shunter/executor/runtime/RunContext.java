@@ -102,8 +102,9 @@ public final class RunContext {
     return exception;
   }
 
-  /** Creates the context of another plan within this run, whose fragments are {@code leaves}. */
-  RunContext createNestedRun(LeafSource leaves, int nodeCount) {
+  /** Creates the context of a plan whose fragments are {@code leaves}, which never block. */
+  public static RunContext createOverLeaves(
+      WorkAccount account, LeafSource leaves, NodeCounters nodeCounters) {
     FragmentRunner replay =
         new FragmentRunner() {
           @Override
@@ -115,7 +116,7 @@ public final class RunContext {
           public void runFragment(
               int fragmentIndex, FragmentInputs inputs, Scope scope, BatchSink sink) {
             throw new IllegalStateException(
-                "fragment " + fragmentIndex + " of a nested run has no backend");
+                "fragment " + fragmentIndex + " is a leaf without a backend");
           }
 
           @Override
@@ -128,7 +129,7 @@ public final class RunContext {
           @Override
           public void abortStoppedStatements() {}
         };
-    return new RunContext(account, replay, SEQUENTIAL_MASKS, new NodeCounters(nodeCount));
+    return new RunContext(account, replay, SEQUENTIAL_MASKS, nodeCounters);
   }
 
   /** Runs a wait, which needs no CPU slot and does not count as busy. */

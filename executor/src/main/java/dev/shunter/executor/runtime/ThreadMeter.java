@@ -108,6 +108,11 @@ final class ThreadMeter extends WorkMeter {
   }
 
   @Override
+  protected void recordSteps(long newStepCount) {
+    account.addWorkNanos(newStepCount * STEP_NANOS);
+  }
+
+  @Override
   protected void reserveMemory(long byteCount) {
     if (reservation == null) {
       reservation = account.getResources().createReservation();

@@ -24,9 +24,12 @@ public final class WorkAccount {
   private final long deadlineNanos;
   private final CpuDelay delay;
   private final AtomicLong usedNanos = new AtomicLong();
+  private final AtomicLong workNanos = new AtomicLong();
   private final AtomicLong queuedNanos = new AtomicLong();
   private final AtomicBoolean hasQueued = new AtomicBoolean();
   private final Set<CompletableFuture<Boolean>> pendingGrants = ConcurrentHashMap.newKeySet();
+  private long workLimitNanos = Long.MAX_VALUE;
+  private Supplier<SqlException> workLimitError = SqlException::createStatementTimeout;
 
   /** Creates an account that uses the share of {@code user}. */
   public WorkAccount(
@@ -43,6 +46,26 @@ public final class WorkAccount {
     this.user = user;
     this.flow = flow;
     delay = new CpuDelay(site.getSlotCount());
+  }
+
+  /**
+   * Cancels the work with {@code error} once {@link #getWorkNanos} exceeds the limit. Precedes all
+   * work.
+   */
+  public void limitWork(long limitNanos, Supplier<SqlException> error) {
+    workLimitNanos = limitNanos;
+    workLimitError = error;
+  }
+
+  /** Returns the nominal duration of the counted steps, which no load or pause changes. */
+  public long getWorkNanos() {
+    return workNanos.get();
+  }
+
+  void addWorkNanos(long nanos) {
+    if (workNanos.addAndGet(nanos) > workLimitNanos) {
+      cancellation.cancel(workLimitError.get());
+    }
   }
 
   /** Runs {@code action} on this thread, with a meter that charges this account. */

@@ -45,6 +45,7 @@ public final class ExperimentSampler {
   public boolean trySampleQuery(Decision decision, long nowNanos) {
     if (decision.reason() != Decision.Reason.BEST_KNOWN
         || !(decision.queryClass() instanceof QueryClass queryClass)
+        || !queryClass.needsChallengers(decision.plan())
         || (decision.search() == null && !queryClass.isExperimentDue(nowNanos))) {
       return false;
     }

@@ -49,6 +49,7 @@ final class FallbackSelector {
       for (PhysicalPlan plan : plans) {
         double nanos = estimateNanos(decision, plan);
         if ((best == null || nanos < best.expectedNanos)
+            && !plan.isLocal()
             && isEligible.test(plan)
             && !stalls.matchesAnyStatement(plan)) {
           best = new Fallback(plan, nanos, stalls);

@@ -493,6 +493,7 @@ public final class PlanSequence {
             && decision.queryClass() instanceof QueryClass queryClass
             && queryClass.findOrBuildPlan(decision.subject(), history.getFastestPlan())
                 instanceof PhysicalPlan plan
+            && !plan.isLocal()
         ? plan
         : decision.plan();
   }

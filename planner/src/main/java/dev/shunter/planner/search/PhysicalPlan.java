@@ -71,6 +71,31 @@ public final class PhysicalPlan {
             + statements.stream().mapToDouble(each -> each.work().getPriorNanos()).sum();
   }
 
+  /**
+   * Creates the local plan of {@code query}, which reads only copies. It has no statements, and its
+   * root is a logical plan, whose joins each run orders by its own row counts.
+   */
+  public static PhysicalPlan createLocal(LogicalQuery query) {
+    double nanos = WorkFeature.STATEMENT.getPriorNanos();
+    PlanNode root = copyScans(query.plan());
+    PhysicalPlan plan =
+        new PhysicalPlan(
+            new BlockPlan(Placement.LOCAL, root, nanos, nanos, 0, List.of()), Placement.LOCAL);
+    query.tables().forEach(table -> plan.backends.add(table.backend()));
+    return plan;
+  }
+
+  /** Gives each occurrence of a scan its own object, which identifies it in every join order. */
+  private static PlanNode copyScans(PlanNode node) {
+    return node instanceof PlanNode.Scan(var table, var columns, var columnIndexes)
+        ? new PlanNode.Scan(table, columns, columnIndexes)
+        : Plans.mapChildren(node, PhysicalPlan::copyScans);
+  }
+
+  public boolean isLocal() {
+    return planId == Placement.LOCAL_PLAN_ID;
+  }
+
   public PlanNode getRoot() {
     return root;
   }

@@ -28,6 +28,11 @@ public record Placement(List<Step> steps, int formNumber) {
    */
   private static final byte FORMAT_VERSION = 3;
 
+  /** That of a local plan. Every other placement has a step. */
+  static final Placement LOCAL = new Placement(List.of());
+
+  public static final long LOCAL_PLAN_ID = LOCAL.getPlanId();
+
   public Placement(List<Step> steps) {
     this(steps, PlanForms.DEFAULT);
   }

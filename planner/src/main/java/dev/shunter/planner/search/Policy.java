@@ -17,7 +17,7 @@ public record Policy(Kind kind, int candidateNumber) {
 
   private static final Pattern SYNTAX =
       Pattern.compile(
-          "learned|pull|push|bind|ordered|prior|frozen|pinned|random|(candidate|random):(\\d{1,6})");
+          "learned|pull|push|bind|ordered|prior|frozen|pinned|local|random|(candidate|random):(\\d{1,6})");
 
   /** Every kind but {@link #LEARNED} is diagnostic: its runs are logged and train nothing. */
   public enum Kind {
@@ -36,6 +36,8 @@ public record Policy(Kind kind, int candidateNumber) {
     FROZEN,
     /** The fastest measured plan of the current model, without a timeout; the reference of P3. */
     PINNED,
+    /** The local plan at any cost; if copies do not cover the query, as {@link #PINNED}. */
+    LOCAL,
     /** A random valid plan that is expected to stay within the row cap. */
     RANDOM,
     /** One plan of a wide enumeration, for finding the fastest plan by trying each. */
@@ -43,11 +45,11 @@ public record Policy(Kind kind, int candidateNumber) {
 
     /** Fixed policies measure the backends, so they read no table copies. */
     public boolean readsCopies() {
-      return this == LEARNED
-          || this == FROZEN
-          || this == PINNED
-          || this == RANDOM
-          || this == CANDIDATE;
+      return usesLocalPlans() || this == RANDOM || this == CANDIDATE;
+    }
+
+    public boolean usesLocalPlans() {
+      return this == LEARNED || this == FROZEN || this == PINNED || this == LOCAL;
     }
   }
 
@@ -58,7 +60,7 @@ public record Policy(Kind kind, int candidateNumber) {
               SqlState.INVALID_PARAMETER_VALUE,
               "invalid value for parameter \"shunter.policy\": \"" + text + "\"")
           .withHint(
-              "Available values: learned, pull, push, bind, ordered, prior, frozen, pinned, random, random:N, candidate:N.");
+              "Available values: learned, pull, push, bind, ordered, prior, frozen, pinned, local, random, random:N, candidate:N.");
     }
     return matcher.group(1) == null
         ? new Policy(Kind.valueOf(matcher.group().toUpperCase(Locale.ROOT)), 0)

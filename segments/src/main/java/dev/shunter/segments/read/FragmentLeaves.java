@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +28,15 @@ final class FragmentLeaves {
   record Reduction(LeafColumn source, LeafColumn target) {}
 
   /**
-   * The leaf that a node's output column takes its values from.
+   * The leaves behind a node's output column.
    *
-   * @param isReducible whether removing the leaf's rows with some value changes the node's output
-   *     only in rows that have this value or NULL
+   * @param source has all values of the column but NULL; null if no single leaf does
+   * @param targets removing their rows with some value changes the node's output only in rows that
+   *     have this value or NULL
    */
-  private record Origin(LeafColumn leaf, boolean isReducible) {
+  private record Origin(@Nullable LeafColumn source, List<LeafColumn> targets) {
     Origin preventReduction() {
-      return new Origin(leaf, false);
+      return new Origin(source, List.of());
     }
   }
 
@@ -42,6 +44,7 @@ final class FragmentLeaves {
   private final List<Reduction> reductions = new ArrayList<>();
   private final Set<Integer> correlatedIndexes = new HashSet<>();
   private final Map<Integer, LeafColumn> parameterSources = new HashMap<>();
+  private final Map<Integer, List<@Nullable Origin>> originsByRelationId = new HashMap<>();
 
   FragmentLeaves(PlanNode fragment) {
     visitNode(fragment);
@@ -88,6 +91,9 @@ final class FragmentLeaves {
       case PlanNode.Limit _, PlanNode.Window _ ->
           visitNode(Plans.getChildren(node).getFirst())
               .forEach((column, origin) -> origins.put(column, origin.preventReduction()));
+      case PlanNode.Union union -> origins.putAll(visitUnion(union));
+      case PlanNode.With with -> origins.putAll(visitWith(with));
+      case PlanNode.Reference reference -> origins.putAll(visitReference(reference));
       default -> Plans.getChildren(node).forEach(this::visitNode);
     }
     if (node instanceof PlanNode.Aggregate aggregate) {
@@ -99,9 +105,11 @@ final class FragmentLeaves {
   private Map<Column, Origin> visitLeaf(PlanNode leaf) {
     Map<Column, Origin> origins = new HashMap<>();
     for (Column column : leaf.columns()) {
+      LeafColumn leafColumn = new LeafColumn(leaves.size(), column);
       origins.put(
           column,
-          new Origin(new LeafColumn(leaves.size(), column), !(leaf instanceof PlanNode.SentTable)));
+          new Origin(
+              leafColumn, leaf instanceof PlanNode.SentTable ? List.of() : List.of(leafColumn)));
     }
     leaves.add(leaf);
     if (leaf instanceof PlanNode.Filter filter) {
@@ -127,9 +135,9 @@ final class FragmentLeaves {
           if (kind != JoinKind.FULL
               && left.get(KeyCondition.findColumn(leftValue)) instanceof Origin leftOrigin
               && right.get(KeyCondition.findColumn(rightValue)) instanceof Origin rightOrigin) {
-            addReduction(leftOrigin.leaf, rightOrigin);
+            addReduction(leftOrigin.source, rightOrigin);
             if (kind == JoinKind.INNER || kind == JoinKind.SEMI) {
-              addReduction(rightOrigin.leaf, leftOrigin);
+              addReduction(rightOrigin.source, leftOrigin);
             }
           }
         });
@@ -149,7 +157,7 @@ final class FragmentLeaves {
       parameterSources.compute(
           correlation.parameterIndex(),
           (_, _) ->
-              origins.get(correlation.column()) instanceof Origin origin ? origin.leaf : null);
+              origins.get(correlation.column()) instanceof Origin origin ? origin.source : null);
     }
     visitNode(apply.right())
         .forEach((column, origin) -> origins.putIfAbsent(column, origin.preventReduction()));
@@ -159,11 +167,55 @@ final class FragmentLeaves {
     return origins;
   }
 
-  private void addReduction(LeafColumn source, @Nullable Origin target) {
-    if (target != null
-        && target.isReducible
-        && SearchKeys.areComparable(source.column.type(), target.leaf.column.type())) {
-      reductions.add(new Reduction(source, target.leaf));
+  private Map<Column, Origin> visitUnion(PlanNode.Union union) {
+    Map<Column, Origin> origins = new HashMap<>();
+    union.columns().forEach(column -> origins.put(column, new Origin(null, new ArrayList<>())));
+    for (PlanNode input : union.inputs()) {
+      List<@Nullable Origin> inputOrigins = listOrigins(input);
+      for (int index = 0; index < inputOrigins.size(); index++) {
+        if (inputOrigins.get(index) instanceof Origin origin) {
+          Objects.requireNonNull(origins.get(union.columns().get(index)))
+              .targets
+              .addAll(origin.targets);
+        }
+      }
+    }
+    return origins;
+  }
+
+  private Map<Column, Origin> visitWith(PlanNode.With with) {
+    originsByRelationId.put(with.relationId(), listOrigins(with.definition()));
+    Map<Column, Origin> origins = visitNode(with.body());
+    originsByRelationId.remove(with.relationId());
+    return origins;
+  }
+
+  /** Other references may need the rows that this one does not. */
+  private Map<Column, Origin> visitReference(PlanNode.Reference reference) {
+    Map<Column, Origin> origins = new HashMap<>();
+    List<@Nullable Origin> definition = originsByRelationId.get(reference.relationId());
+    for (int index = 0; definition != null && index < reference.columns().size(); index++) {
+      if (definition.get(reference.columnIndexes().get(index)) instanceof Origin origin) {
+        origins.put(reference.columns().get(index), origin.preventReduction());
+      }
+    }
+    return origins;
+  }
+
+  /** Visits {@code node}, and returns the origin of each of its columns. */
+  private List<@Nullable Origin> listOrigins(PlanNode node) {
+    Map<Column, Origin> origins = visitNode(node);
+    return node.columns().stream().<@Nullable Origin>map(origins::get).toList();
+  }
+
+  private void addReduction(@Nullable LeafColumn source, @Nullable Origin origin) {
+    if (source == null || origin == null) {
+      return;
+    }
+    for (LeafColumn target : origin.targets) {
+      if (SearchKeys.areComparable(source.column.type(), target.column.type())) {
+        reductions.add(new Reduction(source, target));
+      }
     }
   }
 

@@ -71,14 +71,19 @@ final class QueryChecker implements AutoCloseable {
    * other literals under that policy, which reuses the cached template.
    */
   Optional<Mismatch> checkSeed(long seed) throws SQLException {
-    Choices choices = drawChoices(seed);
     String otherPolicy = OTHER_POLICIES.get(Math.floorMod(seed, OTHER_POLICIES.size()));
-    List<String> policies =
+    return checkSeed(
+        seed,
         Stream.concat(
                 Stream.of(otherPolicy), Collections.nCopies(RANDOM_RUN_COUNT, "random").stream())
-            .toList();
+            .toList());
+  }
+
+  /** Checks the query under all {@code policies}, and then with other literals under the first. */
+  Optional<Mismatch> checkSeed(long seed, List<String> policies) throws SQLException {
+    Choices choices = drawChoices(seed);
     Optional<Mismatch> mismatch = check(choices, 0, policies, counters);
-    return mismatch.isPresent() ? mismatch : check(choices, 1, List.of(otherPolicy), counters);
+    return mismatch.isPresent() ? mismatch : check(choices, 1, policies.subList(0, 1), counters);
   }
 
   /** Redraws a few times, because half of all queries return no rows and so reveal little. */

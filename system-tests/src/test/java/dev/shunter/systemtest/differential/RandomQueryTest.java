@@ -1,5 +1,8 @@
 package dev.shunter.systemtest.differential;
 
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static dev.shunter.systemtest.support.Queries.readRows;
+import static dev.shunter.systemtest.support.Queries.readValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.sandbox.Engines;
@@ -9,7 +12,9 @@ import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.sandbox.data.Dataset;
 import dev.shunter.sandbox.support.Tasks;
 import dev.shunter.systemtest.support.SharedFixtures;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +39,10 @@ class RandomQueryTest {
       Integer.getInteger("shunter.differential.mismatches", 10);
 
   private static final int PROGRESS_INTERVAL = 5000;
+
+  private interface SeedCheck {
+    Optional<QueryChecker.Mismatch> checkSeed(QueryChecker checker, long seed) throws SQLException;
+  }
 
   private static Dataset dataset;
   private static ReferenceDatabase reference;
@@ -60,6 +69,40 @@ class RandomQueryTest {
     checkQueries(Engines.REAL);
   }
 
+  @Test
+  void localPlansAgreeWithPostgresql() throws Exception {
+    try (Sandbox sandbox =
+            Sandbox.up(
+                createOptions(Engines.STANDIN)
+                    .plannerSetting("limits.copy_memory", "64MB")
+                    .build());
+        Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      for (Relation table : listRelations()) {
+        waitForLocalPlan(connection, table);
+      }
+      checkQueries(
+          sandbox, (checker, seed) -> checker.checkSeed(seed, List.of("local", "learned")));
+      assertThat(
+              readValue(
+                  connection,
+                  "SELECT avg((placement LIKE 'local(%')::int) FROM shunter.queries"
+                      + " WHERE policy = 'local'"))
+          .asDouble()
+          .as("share of local plans")
+          .isGreaterThan(0.9);
+    }
+  }
+
+  private static void waitForLocalPlan(Connection connection, Relation table) throws Exception {
+    waitUntil(
+        "copies hold " + table.sql(),
+        Duration.ofMinutes(2),
+        () ->
+            readRows(connection, "EXPLAIN ANALYZE SELECT * FROM " + table.sql())
+                .toString()
+                .contains("Placement: local("));
+  }
+
   private static List<Relation> listRelations() {
     return dataset.getTables().stream()
         .map(
@@ -72,47 +115,52 @@ class RandomQueryTest {
         .toList();
   }
 
+  private static SandboxOptions.Builder createOptions(Engines engines) {
+    return SandboxOptions.createBuilder(SharedFixtures.createDirectory("differential"))
+        .schema(dataset.schema())
+        .dataDirectory(dataset.directory())
+        .engines(engines)
+        .plannerCount(1);
+  }
+
   private static void checkQueries(Engines engines) throws Exception {
-    SandboxOptions options =
-        SandboxOptions.createBuilder(SharedFixtures.createDirectory("differential"))
-            .schema(dataset.schema())
-            .dataDirectory(dataset.directory())
-            .engines(engines)
-            .plannerCount(1)
-            .build();
+    try (Sandbox sandbox = Sandbox.up(createOptions(engines).build())) {
+      checkQueries(sandbox, QueryChecker::checkSeed);
+    }
+  }
+
+  private static void checkQueries(Sandbox sandbox, SeedCheck check) throws Exception {
     QueryChecker.Counters counters = new QueryChecker.Counters();
     Collection<String> reports = new ConcurrentLinkedQueue<>();
     AtomicInteger nextNumber = new AtomicInteger();
-    try (Sandbox sandbox = Sandbox.up(options)) {
-      Tasks.runConcurrently(
-          "check queries",
-          IntStream.range(0, THREAD_COUNT).boxed().toList(),
-          _ -> {
-            try (QueryChecker checker =
-                new QueryChecker(
-                    listRelations(),
-                    reference.openConnection(),
-                    SharedFixtures.openConnection(sandbox, 0),
-                    counters)) {
-              for (int number;
-                  reports.size() < MAXIMUM_MISMATCH_COUNT
-                      && (number = nextNumber.getAndIncrement()) < QUERY_COUNT; ) {
-                if (number > 0 && number % PROGRESS_INTERVAL == 0) {
-                  System.out.println(engines + ": starting query " + number);
-                }
-                Optional<QueryChecker.Mismatch> mismatch = checker.checkSeed(SEED + number);
-                if (mismatch.isPresent()) {
-                  String report = "query " + number + ": " + checker.shrink(mismatch.get());
-                  System.out.println(report);
-                  reports.add(report);
-                }
+    Tasks.runConcurrently(
+        "check queries",
+        IntStream.range(0, THREAD_COUNT).boxed().toList(),
+        _ -> {
+          try (QueryChecker checker =
+              new QueryChecker(
+                  listRelations(),
+                  reference.openConnection(),
+                  SharedFixtures.openConnection(sandbox, 0),
+                  counters)) {
+            for (int number;
+                reports.size() < MAXIMUM_MISMATCH_COUNT
+                    && (number = nextNumber.getAndIncrement()) < QUERY_COUNT; ) {
+              if (number > 0 && number % PROGRESS_INTERVAL == 0) {
+                System.out.println("Starting query " + number);
+              }
+              Optional<QueryChecker.Mismatch> mismatch = check.checkSeed(checker, SEED + number);
+              if (mismatch.isPresent()) {
+                String report = "query " + number + ": " + checker.shrink(mismatch.get());
+                System.out.println(report);
+                reports.add(report);
               }
             }
-          });
-    }
+          }
+        });
     System.out.printf(
-        "%s: %d queries, %d mismatches, %s%n",
-        engines, Math.min(nextNumber.get(), QUERY_COUNT), reports.size(), counters);
+        "%d queries, %d mismatches, %s%n",
+        Math.min(nextNumber.get(), QUERY_COUNT), reports.size(), counters);
     assertThat(reports).isEmpty();
     assertThat(counters.referenceRejections().sum())
         .as("queries that the reference rejected")

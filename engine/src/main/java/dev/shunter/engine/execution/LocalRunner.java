@@ -1,0 +1,126 @@
+package dev.shunter.engine.execution;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.catalog.backend.BackendDirectory;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.CacheLimit;
+import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.vector.BatchSource;
+import dev.shunter.executor.LocalExecution;
+import dev.shunter.executor.local.LocalPlan;
+import dev.shunter.executor.local.LocalStatistics;
+import dev.shunter.model.PlanHistory;
+import dev.shunter.planner.Coverage;
+import dev.shunter.planner.Decision;
+import dev.shunter.planner.PlanningSubject;
+import dev.shunter.planner.graph.JoinOrder;
+import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.Policy;
+import dev.shunter.scheduler.queue.QueryAdmission;
+import dev.shunter.sql.algebra.PlanSizes;
+import java.time.Duration;
+import java.util.Map;
+
+/** Runs the plans that read only copies. Thread-safe. */
+public final class LocalRunner {
+  /** The work that a local plan may always do, and so the most that trying it can waste. */
+  private static final long MINIMUM_WORK_LIMIT_NANOS = Duration.ofMillis(25).toNanos();
+
+  private static final CacheLimit COMPILED_LIMIT = CacheLimit.createFromHeap(32, 8_000);
+
+  private final PlanRunner runner;
+  private final Cache<PhysicalPlan, LocalPlan> compiledPlans =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .maximumWeight(COMPILED_LIMIT.byteLimit())
+          .weigher(
+              (PhysicalPlan plan, LocalPlan _) ->
+                  COMPILED_LIMIT.computeWeight(4 * PlanSizes.estimateByteCount(plan.getRoot())))
+          .build();
+
+  LocalRunner(PlanRunner runner) {
+    this.runner = runner;
+  }
+
+  /** Tells, without looking at the parameters, whether copies may cover {@code request}. */
+  public Coverage findCoverage(QueryRequest request) {
+    if (!request.pinnedSnapshots().isEmpty() || request.template().getTables().isEmpty()) {
+      return Coverage.NONE;
+    }
+    BackendDirectory backends = runner.getBackends();
+    for (Table table : request.template().getTables()) {
+      if (!runner.getExecutor().hasCopy(backends.getBackend(table.backend()), table)) {
+        return Coverage.NONE;
+      }
+    }
+    return Coverage.POSSIBLE;
+  }
+
+  /**
+   * Returns the run that the present copies would give, without running it.
+   *
+   * @throws dev.shunter.executor.local.LocalPlanException if that run would be abandoned
+   */
+  public RunTrace predictRun(QueryRequest request, Decision decision) {
+    var limits = Attempt.Limits.createForQuery(request, new QueryAdmission(0));
+    RunTrace trace = new RunTrace(decision.plan());
+    trace.setLocalPrediction(
+        createExecution(
+                decision.subject(), decision.plan(), request.context(), request.policy(), limits)
+            .predictRun());
+    return trace;
+  }
+
+  /** Runs {@code plan}, and adds the run to {@code trace} if copies cover it. */
+  BatchSource runPlan(
+      PlanningSubject subject,
+      PhysicalPlan plan,
+      EvaluationContext context,
+      Policy policy,
+      Attempt.Limits limits,
+      RunTrace trace) {
+    long startNanos = System.nanoTime();
+    LocalExecution execution = createExecution(subject, plan, context, policy, limits);
+    try {
+      return execution.run();
+    } finally {
+      if (execution.findStatistics() instanceof LocalStatistics statistics) {
+        trace.addLocalRun(statistics, subject.estimation(), System.nanoTime() - startNanos);
+      }
+    }
+  }
+
+  private LocalExecution createExecution(
+      PlanningSubject subject,
+      PhysicalPlan plan,
+      EvaluationContext context,
+      Policy policy,
+      Attempt.Limits limits) {
+    PlanNode root = plan.getRoot();
+    LocalPlan compiled = compiledPlans.getIfPresent(plan);
+    if (compiled == null) {
+      compiled = new LocalPlan(sizes -> JoinOrder.orderJoins(root, sizes));
+      compiledPlans.put(plan, compiled);
+    }
+    boolean isUnlimited =
+        policy.kind() == Policy.Kind.LOCAL || limits.kind() == Attempt.Kind.EXPERIMENT;
+    return runner
+        .getExecutor()
+        .createLocalExecution(
+            runner.createRequest(context, limits, Map.of(), subject.estimation()::findRowCount),
+            compiled,
+            isUnlimited ? Long.MAX_VALUE : computeWorkLimit(subject));
+  }
+
+  /** The cost is the mean of latency and work, so the usual work is at most twice the cost. */
+  private static long computeWorkLimit(PlanningSubject subject) {
+    double usualNanos =
+        subject.findHistory() instanceof PlanHistory history
+            ? 2 * Math.exp(history.getUsualLogCost())
+            : 0;
+    return Math.max(MINIMUM_WORK_LIMIT_NANOS, (long) (PlanHistory.SLOWDOWN_BOUND * usualNanos));
+  }
+}

@@ -1,0 +1,43 @@
+# Local plans
+
+## Problem
+
+On copies, a query of the dispatch mix cost a planner 3.75 ms of CPU at saturation (`ec65f4c2`), and a new shape 7.25 ms, although the operators needed 0.4.
+The rest paid for machinery that only statements need: the search, the counts of a staged run, leases, a fallback's timer, and plans that were shaped for backends.
+A prototype that ran the logical plan directly doubled the rate. It had no class, observation, log entry, cancellation or limit, and kept the logical join order.
+
+## Options for the join order
+
+| Option | Verdict |
+|---|---|
+| The prototype's: each join runs the input with the smallest leaf, and passes its keys to the other | Rejected by reasoning. In `dimension JOIN facts JOIN few_rows`, one dimension row selects a million facts before the ten selective rows are read |
+| A bind join for each table, in an order from the estimates | Rejected by reasoning. It buffers each intermediate result and boxes its keys |
+| **Reduce the leaves first, then join** | Chosen. `FragmentRead` already did this within one backend's fragment: the smallest scan is resolved, and its keys constrain all its neighbours. A scan between two selective ones gets both constraints |
+
+After the reduction, the order matters little. `JoinOrder` streams the largest input through hash tables of the others, and takes joins that cannot add rows first.
+It uses the search's own `JoinGraph`, so conditions that can fail keep their position. Compiled orders are cached by the ranks of the leaves' row counts; all inputs of one batch have rank 0, so a look-up has one order.
+
+Only the keys of scans reduce other scans. The result of a top-N or an aggregate does not, nor does a key that an expression computes. Such a query exceeds the limit below if its inputs are large, and is searched.
+
+## How it learns
+
+A miss must fall back to a plan with statements, and that plan must keep its own measurements. With one class, the local plan's time would be the baseline from which the statement plan "drifts".
+So executions that copies may cover have a **second class**, derived from the first. Its first incumbent is the local plan. No stored format changes: the recipe is a placement without steps, which only this class holds.
+
+- Below 3 ms of work, a class gets no search and no experiment, since no statement is cheaper.
+- Above that, searched plans challenge it in pairs, as in any class.
+- A first run may do 25 ms of work. Beyond that, a searched plan becomes the first incumbent, and the local plan a challenger.
+
+The limit is checked twice: against the estimate from the reduced row counts, and against the steps that the operators charge, which catches joins that multiply rows.
+Elapsed time was rejected as the measure. Under overload it would abandon local plans, and the searches would add to the overload.
+
+## What was left out
+
+- A work sample for the site `shunter`. All local runs would share one shape with times from 0.05 to 25 ms, which the trainer would take for drift. So local runs do not yet raise the price of the planners' CPU.
+- Row samples. A covered class does not use the row model.
+- Volatile queries, since an abandoned run would repeat their calls.
+
+## Checks
+
+`RandomQueryTest.localPlansAgreeWithPostgresql` with 1,500 queries (4,500 executions) had no mismatch.
+In the first run on real engines at scale 1, local plans answered 90% of the dispatch mix and 98% of the stationary mix; most of the others read a table that was not yet held whole.

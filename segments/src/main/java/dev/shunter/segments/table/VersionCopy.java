@@ -5,6 +5,7 @@ import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +61,7 @@ final class VersionCopy extends TableCopy {
       }
       advanceTo(loadedState);
       startAt(loadedState);
-      addSegments(load.segments(), loadedState);
+      addSegments(load.segments(), Objects.requireNonNull(findState()));
     }
   }
 

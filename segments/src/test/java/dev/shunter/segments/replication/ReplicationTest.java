@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -112,6 +113,22 @@ final class ReplicationTest {
           overloadBackend(isFeedLate, 80 * SECOND);
 
           assertThat(replica.replica.findLatestVersion(TABLE)).isNull();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void addsASegmentBesideAnEarlierOne(Tracking tracking) {
+    runScenario(
+        tracking,
+        () -> {
+          publisher.copiesByTable.get(TABLE).resetCopy(DropCause.EVICTION);
+          publisher.loadSegments(TABLE, List.of(new Region(0, 0, 3)));
+          publisher.loadSegments(TABLE, List.of(new Region(0, 4, 7)));
+          scheduler.pauseTask(SECOND);
+
+          assertThat(LongStream.of(1, 5, 9).mapToObj(id -> runLookup(TABLE, id, SECOND)))
+              .containsExactly(Outcome.HIT, Outcome.HIT, Outcome.STATEMENTS);
         });
   }
 

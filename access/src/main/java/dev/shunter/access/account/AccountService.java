@@ -116,9 +116,11 @@ public final class AccountService implements AutoCloseable {
     LOGGER.info("Committed {}", change);
   }
 
-  /** Awaits the majority's accounts, and throws 55000 before the import of the users file. */
+  /** Throws 55000 before the import of the users file. The caller has awaited the majority. */
   public AccountWriter openWriter() {
-    requireImport();
+    if (!getUsers().isCommitted()) {
+      requireImport();
+    }
     return writer;
   }
 

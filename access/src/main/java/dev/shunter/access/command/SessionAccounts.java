@@ -48,7 +48,6 @@ public final class SessionAccounts {
   private @Nullable AccountWriter writer;
   private @Nullable Preview preview;
 
-  /** {@code writerSource} awaits the majority's accounts. */
   public SessionAccounts(Supplier<AccountWriter> writerSource) {
     this.writerSource = writerSource;
   }
@@ -71,7 +70,8 @@ public final class SessionAccounts {
   }
 
   /**
-   * Adds the edit of {@code statement} if it is valid after the earlier ones.
+   * Adds the edit of {@code statement} if it is valid after the earlier ones. The caller has
+   * awaited the majority's accounts.
    *
    * @param user the current user
    * @param sessionUser the user who signed in

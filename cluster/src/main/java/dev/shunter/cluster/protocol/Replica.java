@@ -209,6 +209,9 @@ public final class Replica<M> {
       store.setTrained(state.control().trained());
       retention.handleNewVersion(state.control());
     }
+    boolean hasNewDefinitions =
+        state.control().definitions().getRevision()
+            != applied.control().definitions().getRevision();
     applied = state;
     trainer.handleAppliedState(state);
     versions.stageState(state);
@@ -217,6 +220,10 @@ public final class Replica<M> {
     recoveryQuorum.handleAppliedView(state.control().view());
     raftRecovery.handleAppliedState(state.control());
     permitGrantor.handleAppliedState(state.control());
+    if (hasNewDefinitions && isRecovered) {
+      sendHeartbeat();
+      versions.activateChangedDefinitions();
+    }
     startRound();
   }
 
@@ -320,6 +327,7 @@ public final class Replica<M> {
       clusterSelector.adoptFirstCluster(peerStatus.getClusterId());
     }
     peers.recordStatus(sender, peerStatus, isRelayed);
+    versions.activateChangedDefinitions();
     boolean needsView =
         peers.isForeignCluster(peerStatus.getClusterId())
             ? peerStatus.raft().isLogEmpty() && !peers.getRaftStatus().isLogEmpty()

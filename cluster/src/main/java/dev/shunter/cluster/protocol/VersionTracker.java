@@ -77,9 +77,20 @@ final class VersionTracker<M> {
 
   void handleTick() {
     behindTicks = active.getVersion() < floor ? behindTicks + 1 : 0;
-    if (staged.isEmpty()) {
-      return;
+    if (!staged.isEmpty()) {
+      activateStagedVersion();
     }
+  }
+
+  /** A client waits for a change of the definitions, so its activation awaits no tick. */
+  void activateChangedDefinitions() {
+    if (getNewestState().control().definitions().getRevision()
+        != active.control().definitions().getRevision()) {
+      activateStagedVersion();
+    }
+  }
+
+  private void activateStagedVersion() {
     Collection<Status> members = peers.getReachableMembers().values();
     for (Map.Entry<Long, Staged<M>> entry : staged.descendingMap().entrySet()) {
       long version = entry.getKey();

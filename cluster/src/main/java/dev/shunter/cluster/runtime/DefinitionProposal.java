@@ -17,6 +17,8 @@ final class DefinitionProposal {
     SUPERSEDED
   }
 
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
   private final ChangeDefinitions change;
   private final Supplier<Definitions> reader;
   private Outcome outcome = Outcome.UNKNOWN;
@@ -37,7 +39,7 @@ final class DefinitionProposal {
     try {
       while (!isDecided() && System.nanoTime() - deadlineNanos < 0) {
         sender.run();
-        Polling.waitUntil(this::isDecided, interval);
+        Polling.waitUntil(this::isDecided, interval, POLL_INTERVAL);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -72,6 +72,7 @@ A partly superseded entry says which claims no longer hold.
 
 ## The planner process
 
+- [catalog-commit-latency](catalog-commit-latency.md): Why a commit took 250 ms.
 - [catalog-per-table](catalog-per-table.md): Listing names, reading each definition on its first use, and polling from one planner.
 - [wire-protocol](wire-protocol.md): The server side of PostgreSQL's protocol. *Partly superseded.*
 - [system-catalogs](system-catalogs.md): Serving `pg_catalog` to real clients.

@@ -53,7 +53,7 @@ final class OwnedObjects {
                         AccountId.getUserName(ownerId),
                         String.join(", ", Iterables.limit(descriptions, REPORTED_OBJECT_COUNT)),
                         descriptions.size() > REPORTED_OBJECT_COUNT ? " and others" : ""))
-            .withHint("First run REASSIGN OWNED or DROP OWNED.");
+            .withHint("First drop them, or run REASSIGN OWNED.");
       }
     }
   }

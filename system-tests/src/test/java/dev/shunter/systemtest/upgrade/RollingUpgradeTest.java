@@ -70,6 +70,10 @@ class RollingUpgradeTest extends UpgradeFixture {
           .hasMessageContaining("earlier release");
     }
 
+    assertThat(cluster.runSql(upgraded, "ana", "CREATE TEMPORARY TABLE t AS SELECT 3", "TABLE t"))
+        .containsExactly("3");
+    verifyNewBackendTable();
+
     String query = "SELECT min(customer_id) FROM sales.customers";
     cluster.runSql(upgraded, "admin", "GRANT SELECT (customer_id) ON sales.customers TO ana");
     assertThat(cluster.runSql(earlier, "ana", query)).containsExactly("1");
@@ -82,6 +86,16 @@ class RollingUpgradeTest extends UpgradeFixture {
       viewNames.add(name);
     }
     verifyViews();
+  }
+
+  private void verifyNewBackendTable() throws Exception {
+    String name = "table_" + viewNames.size();
+    cluster.changeBackend("CREATE TABLE sales.%s AS SELECT 4 AS value".formatted(name));
+    String listing = "SELECT tablename FROM pg_tables WHERE schemaname = 'sales'";
+    for (int planner : PLANNERS) {
+      assertThat(cluster.runSql(planner, "admin", "TABLE sales." + name)).containsExactly("4");
+      assertThat(cluster.runSql(planner, "admin", listing)).contains(name);
+    }
   }
 
   private void verifyViews() throws Exception {

@@ -19,13 +19,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
  * Three planner processes, each of either {@link Release}, over PostgreSQL and MongoDB. Unlike a
- * sandbox's, their configuration has only keys of the previous release.
+ * sandbox's, each one's configuration has only keys of its release.
  */
 final class UpgradeCluster implements AutoCloseable {
   static final List<Integer> PLANNERS = List.of(0, 1, 2);
@@ -40,6 +41,7 @@ final class UpgradeCluster implements AutoCloseable {
               .plannerCount(0)
               .build());
   private final Path directory = SharedFixtures.createDirectory("planners");
+  private final Path workspace = SharedFixtures.createDirectory("workspace");
   private final int firstPort = PortAllocator.allocateRange(3 * PLANNERS.size());
   private final Release[] releases = new Release[PLANNERS.size()];
 
@@ -47,11 +49,11 @@ final class UpgradeCluster implements AutoCloseable {
     var administrator =
         Map.of(
             "password", ScramVerifier.createFromPassword(PASSWORD).format(), "administrator", true);
+    LocalFiles.writeText(workspace.resolve(".shunter-workspace"), "");
     // JSON is valid YAML.
     Json.writeFile(
         directory.resolve("users.yaml"),
         Map.of("format_version", 1, "users", Map.of("admin", administrator)));
-    PLANNERS.forEach(this::writeConfiguration);
   }
 
   /** Starts all planners, and waits until they are ready. */
@@ -69,6 +71,7 @@ final class UpgradeCluster implements AutoCloseable {
 
   void launch(int planner, Release release) {
     releases[planner] = release;
+    writeConfiguration(planner);
     getProcess(planner)
         .launch(release.createCommand("server", "--config", getConfigurationFile(planner)));
   }
@@ -137,6 +140,20 @@ final class UpgradeCluster implements AutoCloseable {
     return values;
   }
 
+  /** Runs {@code text} in the PostgreSQL backend. */
+  void changeBackend(String text) throws SQLException {
+    Map<String, Object> sales = backends.getBackendConfiguration("sales");
+    String url =
+        "jdbc:postgresql://%s:%s/%s"
+            .formatted(sales.get("host"), sales.get("port"), sales.get("database"));
+    try (Connection connection =
+            DriverManager.getConnection(
+                url, (String) sales.get("user"), (String) sales.get("password"));
+        Statement statement = connection.createStatement()) {
+      statement.execute(text);
+    }
+  }
+
   @Override
   public void close() {
     killAll();
@@ -178,27 +195,31 @@ final class UpgradeCluster implements AutoCloseable {
                         firstPort + 2 * count + member))
             .toList();
     Path ownDirectory = LocalFiles.createDirectories(getDirectory(planner));
-    Json.writeFile(
-        getConfigurationFile(planner),
-        Map.of(
-            "node",
+    Map<String, Object> root =
+        new HashMap<>(
             Map.of(
-                "name",
-                formatName(planner),
-                "data_directory",
-                ownDirectory.resolve("data").toString()),
-            "listen",
-            Map.of("port", firstPort + planner),
-            "console",
-            Map.of("port", firstPort + count + planner),
-            "cluster",
-            Map.of("members", members),
-            "security",
-            Map.of("users_file", directory.resolve("users.yaml").toString()),
-            "backends",
-            Map.of(
-                "sales", backends.getBackendConfiguration("sales"),
-                "events", backends.getBackendConfiguration("events"))));
+                "node",
+                Map.of(
+                    "name",
+                    formatName(planner),
+                    "data_directory",
+                    ownDirectory.resolve("data").toString()),
+                "listen",
+                Map.of("port", firstPort + planner),
+                "console",
+                Map.of("port", firstPort + count + planner),
+                "cluster",
+                Map.of("members", members),
+                "security",
+                Map.of("users_file", directory.resolve("users.yaml").toString()),
+                "backends",
+                Map.of(
+                    "sales", backends.getBackendConfiguration("sales"),
+                    "events", backends.getBackendConfiguration("events"))));
+    if (releases[planner] == Release.CURRENT) {
+      root.put("workspace", Map.of("location", workspace.toString()));
+    }
+    Json.writeFile(getConfigurationFile(planner), root);
   }
 
   private Path getDirectory(int planner) {

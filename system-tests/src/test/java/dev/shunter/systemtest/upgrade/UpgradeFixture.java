@@ -22,7 +22,12 @@ abstract class UpgradeFixture {
       List.of(
           "ALTER ROLE analysts SET shunter.team_queries = 5",
           "GRANT IMPERSONATE ON ROLE analysts TO ana",
-          "SET ROLE analysts; CREATE VIEW reports.of_role AS SELECT 1");
+          "SET ROLE analysts; CREATE VIEW reports.of_role AS SELECT 1",
+          "CREATE SCHEMA drafts",
+          "COMMENT ON VIEW reports.events IS 'kept'",
+          "ALTER VIEW reports.events OWNER TO analysts",
+          "SET ROLE ana; CREATE TABLE reports.saved AS SELECT 2",
+          "SET ROLE ana; CREATE MATERIALIZED VIEW reports.refreshed AS TABLE reports.events");
 
   private static final String QUERY =
       "SELECT count(*) FROM events.carrier_events e JOIN sales.carriers c USING (carrier_id)"
@@ -82,6 +87,12 @@ abstract class UpgradeFixture {
                   planner, "admin", "SELECT rolconfig FROM pg_roles WHERE rolname = 'analysts'"))
           .containsExactly("{statement_timeout=5min,shunter.team_queries=5}");
       assertThat(cluster.runSql(planner, "ana", "TABLE reports.of_role")).containsExactly("1");
+      assertThat(cluster.runSql(planner, "ana", "TABLE reports.saved")).containsExactly("2");
+      assertThat(cluster.runSql(planner, "ana", "TABLE reports.refreshed"))
+          .containsExactly(expectedCount);
+      assertThat(
+              cluster.runSql(planner, "ana", "SELECT obj_description('reports.events'::regclass)"))
+          .containsExactly("kept");
     }
   }
 

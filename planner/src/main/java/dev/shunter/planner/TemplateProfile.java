@@ -60,7 +60,9 @@ final class TemplateProfile {
     return templateId;
   }
 
-  /** Returns null for a volatile query, since a local run that is abandoned would repeat it. */
+  /**
+   * Returns null if the plan has no scan, or is volatile, since an abandoned run would repeat it.
+   */
   @Nullable PhysicalPlan findLocalPlan() {
     return localPlan.get().orElse(null);
   }
@@ -68,7 +70,8 @@ final class TemplateProfile {
   private Optional<PhysicalPlan> createLocalPlan() {
     return PlanProperties.isVolatile(query.plan()) || PlanProperties.hasSideEffects(query.plan())
         ? Optional.empty()
-        : Optional.of(PhysicalPlan.createLocal(query));
+        : Optional.of(PhysicalPlan.createLocal(query))
+            .filter(plan -> !plan.getBackends().isEmpty());
   }
 
   long computeClassKey(EstimationContext estimation) {

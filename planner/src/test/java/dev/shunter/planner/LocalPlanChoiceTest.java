@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a query gets its local plan, and in which order that joins its tables. */
 class LocalPlanChoiceTest {
@@ -107,10 +108,10 @@ class LocalPlanChoiceTest {
     assertThat(choosePlan(policy, Coverage.NONE).plan().isLocal()).isFalse();
   }
 
-  @Test
-  void volatileQueryHasNoLocalPlan() {
-    String text = "SELECT random() FROM sales.customers";
-
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SELECT random() FROM sales.customers", "SELECT 1 FROM sales.orders HAVING true"})
+  void queryThatIsVolatileOrScansNothingHasNoLocalPlan(String text) {
     assertThat(choosePlan(text, "learned", Coverage.POSSIBLE).plan().isLocal()).isFalse();
   }
 

@@ -81,7 +81,13 @@ public final class PhysicalPlan {
     PhysicalPlan plan =
         new PhysicalPlan(
             new BlockPlan(Placement.LOCAL, root, nanos, nanos, 0, List.of()), Placement.LOCAL);
-    query.tables().forEach(table -> plan.backends.add(table.backend()));
+    Plans.visitAll(
+        root,
+        node -> {
+          if (node instanceof PlanNode.Scan scan) {
+            plan.backends.add(scan.table().backend());
+          }
+        });
     return plan;
   }
 

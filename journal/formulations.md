@@ -18,7 +18,7 @@ Real engines at scale 1, single runs on a busy machine. The first round had 43 q
 
 | Formulation | ms; the best of its group | Rows | Change |
 |---|---|---|---|
-| `x >= ALL (subquery)` | A **wrong answer**, or over 10 minutes | 2 million | [PLAN4](bugs/PLAN4-join-without-an-equality.md). The subquery is reduced to its extremum, grouped by `IS NULL` so that NULL and no row keep their effects |
+| `x >= ALL (subquery)` | A **wrong answer**, or over 10 minutes | 2 million | [QRY302](bugs/QRY302-join-without-an-equality-loses-matches.md). The subquery is reduced to its extremum, grouped by `IS NULL` so that NULL and no row keep their effects |
 | `x = ANY (ARRAY(subquery))` | 359; 49 | 1.5 million | Bound as `IN` |
 | `NOT IN` on a nullable column | 1,257; 28 | 126,512 | A costed form: an anti join with keys, and searches for one NULL. It reads the subquery up to three times, so it is not always applied |
 | `rank() <= 10` over a join | 2,033; 103 | 2.5 million | A limit with ties, which can drive a batch loop |

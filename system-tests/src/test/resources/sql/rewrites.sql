@@ -84,3 +84,16 @@ select to_char(delivered_at, 'MI:SS'), count(*) from warehouse.shipments group b
 -- The domain of a correlated subquery
 select e.event_id, (select count(*) from sales.carriers k where k.carrier_id < e.carrier_id + e.hub_id) from events.carrier_events e where e.delay_minutes > 200;
 select s.shipment_id, (select max(k.name) from sales.carriers k where k.carrier_id > s.lane_id or k.carrier_id = s.carrier_id) from warehouse.shipments s left join sales.orders o on o.order_id = s.order_id and o.priority = 1 where s.cost > 2500;
+-- Arms of a CASE whose condition the backend cannot evaluate, also over no rows
+select sum(case when (select code from routes.hubs where hub_id = 2) > '' then 5 else priority end), count(case when (select hub_id from routes.hubs where hub_id = 2) = 2 then 5 else priority end) from sales.orders where priority = 99;
+select avg(case when (select hub_id from routes.hubs where hub_id = 2) = 1 then priority else 7 end), sum(case when (select hub_id from routes.hubs where hub_id = 2) = 2 then total_amount end) from sales.orders where priority = 99;
+select k.mode, sum(case when k.name > 'M' then s.revenue else 0 end), avg(case when k.carrier_id % 3 = 0 then s.cost when k.carrier_id % 3 = 1 then 1.5 end), count(case when k.carrier_id > 9 then s.delivered_at end) from sales.carriers k left join warehouse.shipments s on s.carrier_id = k.carrier_id and s.lane_id < 9 group by 1;
+select k.mode, sum(case when k.carrier_id > 1 then s.revenue / (s.carrier_id - 1) else s.cost end) from warehouse.shipments s join sales.carriers k using (carrier_id) group by 1;
+-- Differences of timestamps of both signs, and over no rows
+select k.mode, sum(s.delivered_at - timestamp '2025-06-01 13:30'), avg(timestamp '2025-03-01 01:02:03.5' - s.delivered_at), min(s.delivered_at - s.ship_date::timestamp), max(s.ship_date::timestamp - s.delivered_at) from sales.carriers k left join warehouse.shipments s on s.carrier_id = k.carrier_id and s.lane_id < 9 group by 1;
+select sum(delivered_at - ship_date::timestamp), avg(delivered_at - ship_date::timestamp), max(delivered_at - ship_date::timestamp) from warehouse.shipments where carrier_id < 0;
+select max(timestamp 'infinity' - delivered_at), sum(delivered_at - timestamp 'infinity') from warehouse.shipments;
+-- Lists of equalities, with NULLs, wide constants and an arm that no row reaches
+select count(*) filter (where priority = 1 or priority = null or priority = 3), count(*) filter (where (priority = 1 or priority = null::int) is null), count(*) filter (where not (priority = 5000000000 or priority = 6000000000)) from sales.orders;
+select count(*) from sales.orders where order_id = 7 and (order_id = 7 or order_id = current_setting('TimeZone')::bigint);
+select count(*) from events.carrier_events where not (hub_id = 1 or hub_id = 2) or event_type = 'picked_up' or event_type = '';

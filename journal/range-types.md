@@ -18,3 +18,8 @@ Six concrete overloads for each operator would have accepted `int8range @> integ
 `PostgresValueTest` found that a pushed `x <@ '(,)'` is true for a NULL `x`: PostgreSQL 17 and later simplify it while planning. The answer would have depended on the placement, so the pushed form tests for NULL.
 
 Multiranges and a database's own range types remain opaque.
+
+## Containment in a constant range
+
+Only PostgreSQL evaluates range operators. `occurred_at <@ tsrange(...)` for one hour therefore read a whole MongoDB collection: 1,420 ms, against 32 for the two comparisons (scale 0.5, one run on a busy machine).
+`RangeBounds` adds those comparisons, and keeps the containment, which decides exclusive bounds and empty ranges. A `numrange` gets none.

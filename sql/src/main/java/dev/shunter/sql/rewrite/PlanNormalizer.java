@@ -149,7 +149,8 @@ public final class PlanNormalizer {
                 plan -> CommonFilters.addDisjunctions(HavingFilters.deriveFilters(plan))))
         .mapPlans(
             withNormalization(
-                plan -> TimeRanges.deriveRanges(plan, factory.getParameters(), hasFixedOffset)));
+                plan -> TimeRanges.deriveRanges(plan, factory.getParameters(), hasFixedOffset)))
+        .mapPlans(withNormalization(new RangeBounds(factory)::addBounds));
   }
 
   /** Extends a rewrite of normalized plans so that its result is normalized too. */

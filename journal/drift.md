@@ -72,3 +72,46 @@ could cost that much; this was not tested.
 | A class's best-known plan becomes twice as costly | Its own runs | Its other plans are measured again. A displaced plan is [tested again](../docs/exploration.md#promotion), in case the slowdown ends |
 | Two or more statement shapes change 3 times, and one unit cost explains it | The trainer | That cost and all shapes that contain it are rescaled. A class that was idle meanwhile searches at its next run, and races the result |
 | Most shapes of a backend change together | The trainer | Only the backend's load factor changes, so a spike erases nothing |
+
+## Why plans changed late, or not at all
+
+These runs were made on the way to commit `37bdf6f0`, without copies. That commit also repeated denied requests for experiments, which gained nothing and was not kept.
+All runs below had stand-ins at scale 0.2, on 7 cores of a machine with two to five times more runnable threads than cores,
+so their plans mean more than their times.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| An idle class kept its incumbent | 190 ms against 72. Since races were removed, nothing could replace a plan before its run | `ObsoleteHistories` moves the class to its successor, as a table's epoch does. The old class returns when the prediction does |
+| Any drift made all of a site's summaries yield to the prior (WEB21) | A cost was measured at one reading, and unmeasured 10 s later, after an unrelated statement's drift | A stale summary loses weight only for the unit costs that have been measured since. `CostLearningTest` covers it; the ranking of 30 pairs was not measured again |
+
+| Option for idle classes | Verdict |
+|---|---|
+| New classes for all templates of a backend that drifts | Rejected on paper: false drift is frequent, and would erase every measured plan |
+| Compare the incumbent's prediction with its measurement | Too broad by itself. Stale residuals count half, so a plan that exploration found looks slow after any drift. Summaries are fully trusted in this test |
+| Check every idle class | 2.4% of the planners' CPU in an overload, where copies put most classes far below their prediction. Classes under 25 ms are skipped |
+| Require the alternative's prediction and its measurement to be low | One of two idle templates changed its plan in a reproduction with one backend, and neither in the benchmark. The alternative was predicted at 143 ms and measured at 81. Its measurement now decides |
+
+**Still open.** In that reproduction the trainer first blamed the fixed cost, which went from 3.5 to 123 ms for a few seconds. Shapes count as unchanged
+only for 1 s after they ran, so a low rate leaves too little evidence against a wrong cause. The rescaled summaries of idle shapes keep that error.
+
+**No run of the final version is conclusive.** In two runs the machine had five times more runnable threads than cores. Mean latency rose to 3 to 7 s while the cluster adapted,
+and no sensitive template changed its plan. The version before these changes reached 1.1 s in one such phase. Whether the changes contribute was not isolated.
+
+## On a quiet machine
+
+The latency of 3 to 7 s did not recur. One run of each version, at the same time on 16 cores each, with stand-ins:
+
+```sh
+bin/shunter bench drift --planners 3 --scale 0.2 --rate 200 --train 30 --adapt 24 --change slow_operator
+```
+
+| | Before, slowdown | Undone | After, slowdown | Undone | Limit |
+|---|---|---|---|---|---|
+| Mean latency while adapting, ms | 14.2 | 11.6 | 13.6 | 10.9 | |
+| All queries, adapted over scratch | 0.89 | 0.91 | 0.92 | 0.78 | At most 1.25 |
+| Sensitive templates, stale over adapted | 2.73 | **1.22** | 2.73 | 1.55 | At least 1.25 |
+| Sensitive templates, adapted over scratch | 0.98 | **1.58** | 0.99 | 1.03 | At most 1.25 |
+| Sensitive idle templates, first run over scratch | **2.59** | 1.00 | 0.99 | **1.72** | At most 1.5 |
+
+Neither run had an error or a wrong answer. The new version fails 1 of 16 checks, and the old one 3.
+Both idle templates now change their plan after the slowdown, but keep that plan when the slowdown ends. The old version passes there only because it never changed them.

@@ -224,3 +224,9 @@ On 32 cores at saturation, as parts of the planners' 2.1 ms per query of the mix
 - The lake connector takes 12%, and searching for plans 9%.
 - Replication takes 6% there, but 0.85 of 3.5 ms at 1,200 queries/s, where most queries pay for a
   round of their own.
+
+## Repeated searches
+
+Measured on commit `37bdf6f0`. The drift of any one statement marks its whole backend, so under load every class searched again each 15 s. On one planner with the peak mix on a busy machine,
+changes of backends caused 422 of the 474 searches after the first minute, and searches took 11% of the CPU.
+The interval now doubles, up to 2 minutes, while searches confirm the cheapest plan. A class's own drift still searches at once. The gain was not measured by itself.

@@ -46,6 +46,7 @@ public final class Planner {
   private final Function<String, Connector> connectors;
   private final Executor background;
   private final SingleFlight<Object> computations = new SingleFlight<>();
+  private final ObsoleteHistories obsoleteHistories = new ObsoleteHistories();
   private final Cache<QueryTemplate, TemplateProfile> profiles =
       createBuilder(PROFILE_LIMIT)
           .weigher(
@@ -105,9 +106,10 @@ public final class Planner {
             profile.getQuery(), profile.getTemplateId(), classKey, estimation, connectors);
     PhysicalPlan localPlan =
         mayUseCoveredClass(subject, policy, coverage) ? profile.findLocalPlan() : null;
-    if (localPlan != null) {
-      subject = subject.withCoveredClass();
-    }
+    subject =
+        localPlan != null
+            ? subject.withCoveredClass()
+            : obsoleteHistories.skipObsoleteClasses(subject);
     if (policy.kind() != Policy.Kind.LEARNED) {
       PhysicalPlan plan =
           localPlan != null && isLocalPlanForced(subject, policy)

@@ -39,7 +39,9 @@ public final class QueryClass {
   private static final long LONGEST_SEARCH_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   /** Limits the searches while the costs of a backend keep changing. */
-  private static final long DRIFT_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final long SHORTEST_SITE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private static final long LONGEST_SITE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(120);
 
   private static final String FIRST_SEARCH_KEY = "first search";
 
@@ -63,6 +65,7 @@ public final class QueryClass {
   private volatile long searchNanos;
   private volatile int searchedDriftCount;
   private volatile long searchedSiteHash;
+  private volatile long siteIntervalNanos = SHORTEST_SITE_INTERVAL_NANOS;
   private volatile long nextExperimentNanos;
 
   /**
@@ -210,7 +213,11 @@ public final class QueryClass {
     return null;
   }
 
-  /** Searches after drift, and otherwise whenever the age of the class has tripled. */
+  /**
+   * Searches after the class's own drift, whenever its age has tripled, and after a change of its
+   * backends. Any statement's drift is such a change, so its interval doubles with each search that
+   * confirms the cheapest plan.
+   */
   private @Nullable CompletionStage<?> searchIfDue(
       PlanningSubject subject,
       PhysicalPlan incumbent,
@@ -224,16 +231,21 @@ public final class QueryClass {
             2 * (searchNanos - creationNanos),
             SHORTEST_SEARCH_INTERVAL_NANOS,
             LONGEST_SEARCH_INTERVAL_NANOS);
-    if (driftCount == searchedDriftCount
-        && idleNanos < intervalNanos
-        && (idleNanos < DRIFT_SEARCH_INTERVAL_NANOS
-            || hashSites(subject, incumbent) == searchedSiteHash)) {
+    boolean hasDrifted = driftCount != searchedDriftCount;
+    boolean hasSiteChanged =
+        idleNanos >= siteIntervalNanos && hashSites(subject, incumbent) != searchedSiteHash;
+    if (!hasDrifted && !hasSiteChanged && idleNanos < intervalNanos) {
       return null;
     }
+    long confirmedIntervalNanos =
+        hasDrifted
+            ? SHORTEST_SITE_INTERVAL_NANOS
+            : Math.min((hasSiteChanged ? 2 : 1) * siteIntervalNanos, LONGEST_SITE_INTERVAL_NANOS);
     try {
       long seed = Hashes.combine(subject.classKey(), nowNanos);
       CompletionStage<?> search =
-          CompletableFuture.runAsync(() -> replaceCandidates(subject, seed), background);
+          CompletableFuture.runAsync(
+              () -> replaceCandidates(subject, seed, confirmedIntervalNanos), background);
       searchNanos = nowNanos;
       searchedDriftCount = driftCount;
       searchedSiteHash = hashSites(subject, incumbent);
@@ -244,9 +256,14 @@ public final class QueryClass {
     }
   }
 
-  private void replaceCandidates(PlanningSubject subject, long seed) {
+  private void replaceCandidates(PlanningSubject subject, long seed, long confirmedIntervalNanos) {
     try {
+      PhysicalPlan previous = findCheapestPlan();
       candidates = CandidateSearch.searchCandidates(subject, seed);
+      siteIntervalNanos =
+          previous != null && previous.getPlanId() == candidates.getFirst().getPlanId()
+              ? confirmedIntervalNanos
+              : SHORTEST_SITE_INTERVAL_NANOS;
       measuredPlans.clear();
       fallbackPlans.clear();
       changeListener.accept(this);

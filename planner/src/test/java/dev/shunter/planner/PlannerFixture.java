@@ -115,7 +115,21 @@ public final class PlannerFixture implements Catalog, Connector {
   }
 
   void setUnitNanos(String backend, WorkFeature feature, float nanos) {
-    SiteCosts site = SiteCosts.createPrior(backend);
+    setUnitNanos(backend, feature, nanos, 0);
+  }
+
+  /** Sets a unit cost that has drifted at the model time {@code driftTime}. */
+  void setUnitNanos(String backend, WorkFeature feature, float nanos, long driftTime) {
+    SiteCosts prior = SiteCosts.createPrior(backend);
+    SiteCosts site =
+        new SiteCosts(
+            backend,
+            prior.unitNanos(),
+            prior.logDeviations(),
+            0,
+            prior.traffic(),
+            driftTime,
+            driftTime);
     site.unitNanos()[feature.ordinal()] = nanos;
     ModelDelta delta = ModelDelta.createEmpty();
     delta.sites().put(Hashes.hashText(backend), site);
@@ -124,6 +138,10 @@ public final class PlannerFixture implements Catalog, Connector {
 
   /** Trains one run of a plan in the class of {@code decision}. */
   void addRun(Decision decision, long planId, byte[] placement) {
+    addRun(decision, planId, placement, 1000);
+  }
+
+  void addRun(Decision decision, long planId, byte[] placement, long nanos) {
     PlanningSubject subject = decision.subject();
     PlanSample sample =
         new PlanSample(
@@ -131,8 +149,8 @@ public final class PlannerFixture implements Catalog, Connector {
             subject.classKey(),
             planId,
             placement,
-            1000,
-            1000,
+            nanos,
+            nanos,
             0,
             false,
             0,

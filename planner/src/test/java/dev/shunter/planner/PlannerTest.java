@@ -109,6 +109,26 @@ class PlannerTest {
   }
 
   @Test
+  void slowedOperatorReplansAnIdleClassUntilItRecovers() {
+    String text = "SELECT kind, count(*) FROM rows.orders GROUP BY 1";
+    Decision first = fixture.choosePlan(text, "learned");
+    PhysicalPlan plan = first.plan();
+    fixture.addRun(first, plan.getPlanId(), plan.getRecipe(), (long) plan.getCostNanos());
+    assertThat(summarize(text)).isEqualTo("Aggregate+orders");
+
+    fixture.setUnitNanos("rows", WorkFeature.AGGREGATED_ROW, 4000, 5_000);
+    assertThat(summarize(text)).as("while in use").isEqualTo("Aggregate+orders");
+    fixture.setUnitNanos("rows", WorkFeature.AGGREGATED_ROW, 4000, 60_000);
+    assertThat(summarize(text)).as("while idle").isEqualTo("orders");
+    assertThat(summarizePlan(fixture.choosePlan(text, "pinned").plan())).isEqualTo("orders");
+
+    fixture.setUnitNanos("rows", WorkFeature.AGGREGATED_ROW, 40, 120_000);
+    Decision recovered = fixture.choosePlan(text, "learned");
+    assertThat(recovered.reason()).isEqualTo(Decision.Reason.BEST_KNOWN);
+    assertThat(recovered.plan().getPlanId()).isEqualTo(plan.getPlanId());
+  }
+
+  @Test
   void driftReplansATemplateThatHasNotRunSince() {
     String text =
         "SELECT t.kind FROM rows.orders o JOIN files.small t ON t.id = o.parent WHERE o.id = 3";

@@ -95,5 +95,5 @@ select sum(delivered_at - ship_date::timestamp), avg(delivered_at - ship_date::t
 select max(timestamp 'infinity' - delivered_at), sum(delivered_at - timestamp 'infinity') from warehouse.shipments;
 -- Lists of equalities, with NULLs, wide constants and an arm that no row reaches
 select count(*) filter (where priority = 1 or priority = null or priority = 3), count(*) filter (where (priority = 1 or priority = null::int) is null), count(*) filter (where not (priority = 5000000000 or priority = 6000000000)) from sales.orders;
-select count(*) from sales.orders where order_id = 7 and (order_id = 7 or order_id = current_setting('TimeZone')::bigint);
+select order_id = 7 or order_id = current_setting('TimeZone')::bigint from sales.orders where order_id = 7;
 select count(*) from events.carrier_events where not (hub_id = 1 or hub_id = 2) or event_type = 'picked_up' or event_type = '';

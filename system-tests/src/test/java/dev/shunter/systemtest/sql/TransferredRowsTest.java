@@ -51,7 +51,7 @@ class TransferredRowsTest {
           lag; 10; SELECT count(*), max(gap) FROM (SELECT ship_date - lag(ship_date) OVER (PARTITION BY lane_id ORDER BY ship_date, shipment_id) AS gap FROM warehouse.shipments) gaps WHERE gap > 30
           a multiple of an interval; 10; SELECT count(*) FROM warehouse.shipments WHERE delivered_at > ship_date + (distance_km / 500)::int * interval '1 day'
           differences of timestamps; 500; SELECT carrier_id, avg(delivered_at - ship_date::timestamp), sum(ship_date::timestamp - delivered_at) FILTER (WHERE is_late), min(delivered_at - timestamp '2025-06-01 10:00:00.25'), max(delivered_at - ship_date::timestamp) FROM warehouse.shipments GROUP BY 1 ORDER BY 1
-          a constant range in MongoDB; 500; SELECT event_id FROM events.carrier_events WHERE occurred_at <@ tsrange('2025-01-01', '2025-01-01 06:00') ORDER BY 1
+          a constant range in MongoDB; 500; SELECT event_id FROM events.carrier_events WHERE occurred_at <@ tsrange('2025-06-01', '2025-06-04') ORDER BY 1
           an unbounded range in ClickHouse; 100; SELECT revenue FROM warehouse.shipments WHERE int8range(NULL, 50) @> shipment_id ORDER BY shipment_id
           buckets of a float; 500; SELECT count(*) FROM warehouse.shipments GROUP BY floor(distance_km / 100) ORDER BY 1
           NOT IN over a nullable column; 200; SELECT count(*) FROM warehouse.shipments WHERE shipment_id IN (5, 7001, 14000) AND order_id NOT IN (SELECT nullif(event_id, -1) FROM events.carrier_events)

@@ -23,4 +23,17 @@ Accounts could be changed only with commands on a planner's host. A BI tool had 
 
 ## Cost
 
-Queries of users without a team limit send nothing new. The latency of a team's round trip was not measured.
+Single runs through psql, with three planners on four cores of a busy machine, 5,000 tables, and PostgreSQL 18 on the same cores:
+
+| | Shunter | PostgreSQL |
+|---|---|---|
+| 600 users in one transaction | 9.0 s | 2.2 s |
+| 5,000 grants in one transaction | 14.5 s | 0.6 s |
+| `GRANT ON ALL TABLES` | 0.24 s | 0.18 s |
+| `table_privileges`, `\dp`, `pg_dump --schema-only` | 0.08, 0.25, 1.1 s | 0.06, 0.09, 0.4 s |
+| 50 users, each committed | 12.5 s | 0.23 s |
+
+The last gap was the largest; see [the latency of a commit](catalog-commit-latency.md). Each statement of a transaction awaited two majority rounds. It now awaits one, which was not measured again.
+
+Queries of users without a team limit send nothing new. With one, a look-up through a planner other than the coordinator took 8.6 to 9.2 ms instead of 4.1 to 4.9 ms (three alternating runs of one client).
+24 clients on three planners with a limit of 2 completed 24 queries of 50 ms per second, of at most 40.

@@ -33,7 +33,7 @@ final class QueryRows {
 
   static Stream<Row> createFinishedRows(SessionContext session, List<QueryRecord> queries) {
     UserDirectory users = session.readUsers();
-    User user = session.getUser();
+    User user = session.getActivityUser();
     return queries.stream()
         .filter(
             query ->

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalogs of users and roles. An administrator sees all, and any other user itself and its
@@ -44,15 +45,29 @@ final class RoleTables {
     }
     for (String name : listVisibleNames(session)) {
       rows.putIfAbsent(name, createRoleRow(getRoleOid(name), name, false));
-      if (session.readUsers().getRoles().get(name) instanceof RoleEntry role) {
-        List<String> settings = RoleLimits.formatSettings(role);
-        Objects.requireNonNull(rows.get(name))
-            .set("rolconfig", settings.isEmpty() ? null : settings);
-      }
+      Objects.requireNonNull(rows.get(name)).set("rolconfig", findSettings(session, name));
     }
     return Stream.concat(
         Stream.of(createRoleRow(ServerTables.OWNER_OID, ServerTables.OWNER_NAME, false)),
         rows.values().stream());
+  }
+
+  static Stream<Row> listSettings(SessionContext session) {
+    return listVisibleNames(session).stream()
+        .flatMap(
+            name ->
+                Stream.ofNullable(findSettings(session, name))
+                    .map(
+                        settings ->
+                            new Row().set("setrole", getRoleOid(name)).set("setconfig", settings)));
+  }
+
+  private static @Nullable List<String> findSettings(SessionContext session, String name) {
+    List<String> settings =
+        session.readUsers().getRoles().get(name) instanceof RoleEntry role
+            ? RoleLimits.formatSettings(role)
+            : List.of();
+    return settings.isEmpty() ? null : settings;
   }
 
   static Stream<Row> listLoginRoles(SessionContext session) {

@@ -32,6 +32,7 @@ final class ServerTables {
             session -> Stream.of(new Row().set("datname", session.getDatabaseName()))),
         createEntry("pg_tablespace", _ -> Stream.of(new Row())),
         createEntry("pg_language", _ -> Stream.of(new Row())),
+        createEntry("pg_db_role_setting", RoleTables::listSettings),
         createEntry("pg_roles", RoleTables::listRoles),
         createEntry("pg_auth_members", RoleTables::listMemberships),
         createEntry("pg_user", RoleTables::listLoginRoles),
@@ -88,7 +89,8 @@ final class ServerTables {
   private static Stream<Row> listActivity(SessionContext session) {
     return session
         .getActivityDirectory()
-        .applyToSessions(session.getUser(), ActivityDirectory.Action.LIST, 0, session::addWarning)
+        .applyToSessions(
+            session.getActivityUser(), ActivityDirectory.Action.LIST, 0, session::addWarning)
         .stream()
         .map(
             row ->

@@ -42,6 +42,9 @@ public interface SessionContext extends ObjectNameResolver, UserSession {
 
   User getUser();
 
+  /** Returns the user whose sessions and queries are this session's own. A role has none. */
+  User getActivityUser();
+
   @Override
   default String getUserName() {
     return getUser().name();

@@ -55,7 +55,7 @@ final class ShunterTables {
             RunningQuery.class,
             session ->
                 QueryRows.createRunningRows(
-                    session.getUser(),
+                    session.getActivityUser(),
                     getQueries(session).listRunning(createFilter(session), session::addWarning))),
         SystemTable.createFromRecords(
             "shunter.query_history",
@@ -70,7 +70,7 @@ final class ShunterTables {
                             session
                                 .readUsers()
                                 .canSeeQuery(
-                                    session.getUser(),
+                                    session.getActivityUser(),
                                     query.accountId(),
                                     query.finishedAt(),
                                     query.elapsedMs()))
@@ -111,7 +111,7 @@ final class ShunterTables {
   }
 
   private static QueryFilter createFilter(SessionContext session, int limit) {
-    User user = session.getUser();
+    User user = session.getActivityUser();
     return new QueryFilter(user.isAdministrator() ? null : user.name(), "", limit);
   }
 }

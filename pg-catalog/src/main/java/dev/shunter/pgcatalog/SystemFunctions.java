@@ -170,7 +170,7 @@ public final class SystemFunctions {
   private static boolean signalSession(SessionContext session, Action action, Long processId) {
     session.recordStatementStart();
     ActivityDirectory directory = session.getActivityDirectory();
-    User user = session.getUser();
+    User user = session.getActivityUser();
     int targetId = processId.intValue();
     if (!session.readsUnprovenRows()) {
       session.recordIrreversibleEffect();

@@ -62,6 +62,14 @@ public sealed interface AccountStatement {
     }
   }
 
+  /** DROP OWNED, which only revokes grants. */
+  record DropOwned(List<String> names) implements AccountStatement {
+    @Override
+    public String getTag() {
+      return "DROP OWNED";
+    }
+  }
+
   /** GRANT or REVOKE of {@code roles}. */
   record ChangeMembership(boolean isGrant, List<String> roles, List<String> grantees)
       implements AccountStatement {

@@ -29,7 +29,7 @@ record RoleStatements(Map<String, UserEntry> users, Map<String, RoleEntry> roles
   /** The verifier is null unless the statement sets a password. */
   void createRole(AccountStatement.CreateRole create, @Nullable ScramVerifier verifier) {
     String name = create.name();
-    if (name.matches(PUBLIC + "|none|pg_.*")) {
+    if (name.matches(PUBLIC + "|none|shunter|pg_.*")) {
       throw new SqlException(SqlState.RESERVED_NAME, "role name \"" + name + "\" is reserved");
     }
     if (exists(name)) {

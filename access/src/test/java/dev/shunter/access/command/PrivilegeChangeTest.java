@@ -90,4 +90,9 @@ class PrivilegeChangeTest implements GrantTargets {
   public boolean hasUncommittedObjects() {
     return false;
   }
+
+  @Override
+  public boolean ownsRelations(String name) {
+    return false;
+  }
 }

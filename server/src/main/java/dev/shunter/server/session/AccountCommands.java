@@ -1,6 +1,8 @@
 package dev.shunter.server.session;
 
+import dev.shunter.access.User;
 import dev.shunter.access.command.GrantTargets;
+import dev.shunter.access.view.SessionViews;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.Relation;
 import dev.shunter.pgwire.StatementResult;
@@ -46,5 +48,12 @@ record AccountCommands(ClientSession session) implements GrantTargets {
         .streamListedRelations()
         .filter(relation -> relation.schema().equals(schema))
         .toList();
+  }
+
+  @Override
+  public boolean ownsRelations(String name) {
+    return session.readUsers().findOwner(name) instanceof User owner
+        && !session.getCatalog().getOwnedViews(owner.accountId()).stream()
+            .allMatch(SessionViews::isTemporary);
   }
 }

@@ -547,6 +547,12 @@ final class ClientSession implements Session, TableSession {
     return user.getUser().withOwnedViews(getPinnedOrLatestCatalog());
   }
 
+  @Override
+  public User getActivityUser() {
+    User current = user.getUser();
+    return current.isRole() ? user.getSessionUser().withoutRights() : current;
+  }
+
   /** A function or system table sees every change of views that preceded its statement. */
   @Override
   public CatalogSnapshot getCatalog() {

@@ -84,5 +84,8 @@ class AccessReviewTest extends AuditedNodeFixture {
         "ALTER ROLE \"pay roll\" SET shunter.team_queries TO 7");
     assertThat(runSql(admin, "SELECT rolconfig FROM pg_roles WHERE rolname = 'pay roll'"))
         .containsExactly("{statement_timeout=90s,shunter.team_queries=7}");
+    assertThat(
+            runSql(admin, "SELECT pg_get_userbyid(setrole), setconfig[2] FROM pg_db_role_setting"))
+        .containsExactly("pay roll|shunter.team_queries=7");
   }
 }

@@ -168,6 +168,7 @@ class AccountStatementTest extends AuditedNodeFixture {
     Map<String, String> statesByText =
         ImmutableMap.<String, String>builder()
             .put("CREATE ROLE ana", "42710")
+            .put("CREATE ROLE shunter", "42939")
             .put("CREATE ROLE pg_x", "42939")
             .put("CREATE USER x LOGIN NOLOGIN", "42601")
             .put("CREATE USER x VALID UNTIL '2030-01-01'", "0A000")
@@ -250,6 +251,25 @@ class AccountStatementTest extends AuditedNodeFixture {
     try (Connection ana = node.connect("ana")) {
       assertThat(catchState(ana, "TABLE sales.salaries")).isEqualTo("42501");
       assertThat(runSql(ana, "TABLE reports.total_pay")).hasSize(1);
+    }
+  }
+
+  @Test
+  void removesAUserAsPostgresqlsManualDescribes() throws Exception {
+    runSql(
+        admin,
+        CREATE_BOB,
+        "GRANT CREATE ON SCHEMA team TO bob",
+        "SET ROLE bob",
+        "CREATE VIEW team.own AS SELECT 1",
+        "RESET ROLE");
+    assertThat(catchState(admin, "DROP OWNED BY bob")).isEqualTo("0A000");
+    runSql(admin, "BEGIN", "REASSIGN OWNED BY bob TO analysts", "DROP OWNED BY bob", "COMMIT");
+    assertThat(runSql(admin, "SELECT has_schema_privilege('bob', 'team', 'create')"))
+        .containsExactly("f");
+    runSql(admin, "DROP USER bob");
+    try (Connection ana = node.connect("ana")) {
+      assertThat(runSql(ana, "TABLE team.own")).containsExactly("1");
     }
   }
 }

@@ -146,6 +146,17 @@ class SetRoleTest extends AuditedNodeFixture {
     }
   }
 
+  @Test
+  void showsOnlyTheOwnSessionsAndQueriesUnderARole() throws Exception {
+    try (Connection ana = node.connect("ana")) {
+      runSql(ana, "TABLE sales.orders");
+      runSql(admin, "SET ROLE analysts", "TABLE sales.orders");
+      assertThat(runSql(admin, "SELECT usename FROM pg_stat_activity")).containsExactly("admin");
+      assertThat(runSql(admin, "SELECT DISTINCT user_name FROM shunter.queries"))
+          .containsExactly("admin");
+    }
+  }
+
   private Connection connectTool() throws SQLException {
     runSql(admin, "CREATE USER tool PASSWORD '" + TestNode.PASSWORD + "'");
     return node.connect("tool");

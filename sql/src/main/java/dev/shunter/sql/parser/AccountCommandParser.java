@@ -54,6 +54,11 @@ record AccountCommandParser(TokenCursor cursor) {
       throw createUnsupported(cursor.getOffset(), "ALTER DEFAULT PRIVILEGES")
           .withHint("GRANT SELECT ON SCHEMA covers a schema's present and future tables.");
     }
+    if (cursor.accept("drop", "owned", "by")) {
+      List<String> names = parseNames();
+      skipDropBehavior();
+      return new AccountStatement.DropOwned(names);
+    }
     for (String keyword : ROLE_KEYWORDS) {
       if (cursor.isAt(cursor.peek().text(), "user", "mapping", "for")) {
         return null;
@@ -217,10 +222,17 @@ record AccountCommandParser(TokenCursor cursor) {
             });
     if (isGrant) {
       cursor.rejectUnsupported("an option of GRANT", "with");
-    } else if (!cursor.accept("cascade")) {
-      cursor.accept("restrict");
+    } else {
+      skipDropBehavior();
     }
     return grantees;
+  }
+
+  /** No grant depends on another. */
+  private void skipDropBehavior() {
+    if (!cursor.accept("cascade")) {
+      cursor.accept("restrict");
+    }
   }
 
   private List<String> parseNames() {

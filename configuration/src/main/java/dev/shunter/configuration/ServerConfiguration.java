@@ -104,6 +104,7 @@ public record ServerConfiguration(
    * @param statementTimeout the default of the session setting; 0 for none
    * @param queryMemory null for a share of the heap
    * @param copyMemory null for a share of the heap
+   * @param copyDisk null for a share of the free space, or in a cluster for none
    */
   public record Limits(
       @Default("10min") Duration statementTimeout,
@@ -112,7 +113,8 @@ public record ServerConfiguration(
       @Default("100GB") ByteSize spillSize,
       @Default("10GB") ByteSize temporaryTableSize,
       @Nullable ByteSize queryMemory,
-      @Nullable ByteSize copyMemory) {
+      @Nullable ByteSize copyMemory,
+      @Nullable ByteSize copyDisk) {
     public Limits {
       if (Arrays.asList(resultSize, spillSize, queryMemory).contains(new ByteSize(0))) {
         throw new IllegalArgumentException(

@@ -1,5 +1,7 @@
 package dev.shunter.executor;
 
+import dev.shunter.segments.file.CopyLimits;
+import dev.shunter.segments.file.FileStorage;
 import java.nio.file.Path;
 
 /**
@@ -10,7 +12,7 @@ import java.nio.file.Path;
  * @param spillDirectory created on first use; its files are unlinked as soon as they are open
  * @param spillByteLimit the bytes that all queries together may hold on disk
  * @param workerCount the concurrency of the CPU's queue
- * @param copyMemoryLimit the part of {@code nodeMemoryLimit} that copies may take
+ * @param copyStorage holds the copies, whose heap is a part of {@code nodeMemoryLimit}
  */
 public record ExecutorOptions(
     long nodeMemoryLimit,
@@ -18,7 +20,7 @@ public record ExecutorOptions(
     Path spillDirectory,
     long spillByteLimit,
     int workerCount,
-    long copyMemoryLimit) {
+    FileStorage copyStorage) {
   private static final long DEFAULT_SPILL_BYTE_LIMIT = 100L << 30;
 
   public ExecutorOptions {
@@ -35,7 +37,13 @@ public record ExecutorOptions(
       Path spillDirectory,
       long spillByteLimit,
       int workerCount) {
-    this(nodeMemoryLimit, queryMemoryLimit, spillDirectory, spillByteLimit, workerCount, 0);
+    this(
+        nodeMemoryLimit,
+        queryMemoryLimit,
+        spillDirectory,
+        spillByteLimit,
+        workerCount,
+        new FileStorage(CopyLimits.NONE));
   }
 
   /**
@@ -49,7 +57,7 @@ public record ExecutorOptions(
         spillDirectory,
         DEFAULT_SPILL_BYTE_LIMIT,
         runtime.availableProcessors(),
-        runtime.maxMemory() / 8);
+        new FileStorage(CopyLimits.createInMemory(runtime.maxMemory() / 8)));
   }
 
   private static void requirePositive(String name, long value) {

@@ -39,7 +39,7 @@ public final class QueryExecutor {
         new NodeResources(
             options.nodeMemoryLimit(), options.spillDirectory(), options.spillByteLimit());
 
-    store = new SegmentStore(options.copyMemoryLimit(), resources::setCopyByteCount);
+    store = new SegmentStore(options.copyStorage(), resources::setCopyByteCount);
     cpu = new CpuSite(options.workerCount(), userShares, taskOptions);
   }
 

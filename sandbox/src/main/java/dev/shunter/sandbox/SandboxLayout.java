@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * A sandbox on several machines then has the port of their monitors, and that of the reference.
  */
 final class SandboxLayout {
+  private static final long MAXIMUM_COPY_MEMORY_KILOBYTES = 256 << 10;
+
   private final Path directory;
   private final SandboxSpecification specification;
   private final List<PlannerServer> planners = new ArrayList<>();
@@ -236,7 +238,10 @@ final class SandboxLayout {
     return configurations;
   }
 
-  /** Returns the keys of a planner's section {@code limits} that bound its copies. */
+  /**
+   * Returns the keys of a planner's section {@code limits} that bound its copies together. In a
+   * cluster, none are on disk by default.
+   */
   Map<String, String> createCopyLimits() {
     if (!(specification.copyShare() instanceof Double share)) {
       return Map.of();
@@ -253,7 +258,11 @@ final class SandboxLayout {
             .sum();
     // An uncompressed value counts as eight bytes.
     long kilobytes = (long) (share * valueCount * Long.BYTES) / 1024;
-    return Map.of("copy_memory", kilobytes + "KB");
+    long memoryKilobytes = Math.min(kilobytes, MAXIMUM_COPY_MEMORY_KILOBYTES);
+    return kilobytes == memoryKilobytes && getPlanners().size() > 1
+        ? Map.of("copy_memory", kilobytes + "KB")
+        : Map.of(
+            "copy_memory", memoryKilobytes + "KB", "copy_disk", kilobytes - memoryKilobytes + "KB");
   }
 
   private ServerAddress createAddress(String name, String host, int port) {

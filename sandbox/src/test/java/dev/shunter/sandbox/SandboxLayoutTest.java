@@ -9,6 +9,7 @@ import dev.shunter.sandbox.machine.MachineMonitor;
 import dev.shunter.sandbox.process.HostAssignment;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +24,16 @@ final class SandboxLayoutTest {
     assertThat(createLayout(createBuilder().copyShare(0.5).scale(0.01)).createCopyLimits())
         .isNotEmpty()
         .isEqualTo(withData.createCopyLimits());
+  }
+
+  @Test
+  void dividesTheCopyLimitBetweenMemoryAndDisk() {
+    assertThat(
+            createLayout(createBuilder().copyShare(0.1).scale(1).plannerCount(1))
+                .createCopyLimits())
+        .isEqualTo(Map.of("copy_memory", "81245KB", "copy_disk", "0KB"));
+    assertThat(createLayout(createBuilder().copyShare(1.0).scale(1)).createCopyLimits())
+        .isEqualTo(Map.of("copy_memory", "262144KB", "copy_disk", "550308KB"));
   }
 
   @Test

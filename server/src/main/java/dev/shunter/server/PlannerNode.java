@@ -43,6 +43,7 @@ import dev.shunter.pgcatalog.SystemFunctions;
 import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.pgwire.PgServer;
 import dev.shunter.pgwire.PgServerOptions;
+import dev.shunter.segments.file.FileStorage;
 import dev.shunter.server.console.ConsoleServer;
 import dev.shunter.server.membership.MemberWarnings;
 import dev.shunter.server.membership.MemberZones;
@@ -308,7 +309,7 @@ public final class PlannerNode implements AutoCloseable {
         exploration.concurrentExperiments());
   }
 
-  private static ExecutorOptions createExecutorOptions(ServerConfiguration root) {
+  private ExecutorOptions createExecutorOptions(ServerConfiguration root) {
     ExecutorOptions defaults =
         ExecutorOptions.createDefault(root.node().dataDirectory().resolve("spill"));
     ServerConfiguration.Limits limits = root.limits();
@@ -320,9 +321,7 @@ public final class PlannerNode implements AutoCloseable {
         defaults.spillDirectory(),
         limits.spillSize().byteCount(),
         defaults.workerCount(),
-        limits.copyMemory() == null
-            ? defaults.copyMemoryLimit()
-            : Math.min(limits.copyMemory().byteCount(), defaults.nodeMemoryLimit() / 2));
+        own(new FileStorage(CopySettings.createLimits(root, defaults))));
   }
 
   private static PgServerOptions createSqlOptions(

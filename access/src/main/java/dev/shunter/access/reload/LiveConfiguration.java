@@ -200,6 +200,7 @@ public final class LiveConfiguration {
         .put("limits.spill_size", root.limits().spillSize())
         .put("limits.query_memory", Optional.ofNullable(root.limits().queryMemory()))
         .put("limits.copy_memory", Optional.ofNullable(root.limits().copyMemory()))
+        .put("limits.copy_disk", Optional.ofNullable(root.limits().copyDisk()))
         .put("exploration.row_cap", root.exploration().rowCap())
         .buildOrThrow();
   }

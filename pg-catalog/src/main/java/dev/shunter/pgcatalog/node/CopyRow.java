@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rangeColumn null for a copy of the whole table
  * @param savedMs the backend time that they have recently saved
+ * @param diskBytes the part of {@code bytes} that is on disk
  */
 public record CopyRow(
     String tableName,
@@ -23,7 +24,8 @@ public record CopyRow(
     int segmentCount,
     long rowCount,
     long bytes,
-    double savedMs) {
+    double savedMs,
+    long diskBytes) {
   public static List<CopyRow> listRows(NodeServices services) {
     List<CopyRow> rows = new ArrayList<>();
     for (TableCopy copy : services.backends().listCopies()) {
@@ -44,6 +46,7 @@ public record CopyRow(
         segments.size(),
         segments.stream().mapToLong(Segment::getRowCount).sum(),
         segments.stream().mapToLong(Segment::getByteCount).sum(),
-        segments.stream().mapToLong(Segment::getBenefitNanos).sum() / 1e6);
+        segments.stream().mapToLong(Segment::getBenefitNanos).sum() / 1e6,
+        segments.stream().mapToLong(segment -> segment.getChunks().getDiskByteCount()).sum());
   }
 }

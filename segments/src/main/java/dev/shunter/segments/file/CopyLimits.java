@@ -1,5 +1,6 @@
 package dev.shunter.segments.file;
 
+import com.google.common.math.LongMath;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ public record CopyLimits(
   private static final long MINIMUM_RESERVED_BYTE_COUNT = 2L << 30;
 
   private static final int RESERVED_SHARE_DIVISOR = 20;
+
+  /** The heap holds a few objects for each column of each chunk on disk. */
+  private static final int DISK_BYTES_PER_HEAP_BYTE = 128;
 
   public static CopyLimits createInMemory(long memoryByteCount) {
     return new CopyLimits(memoryByteCount, null, 0L);
@@ -38,8 +42,10 @@ public record CopyLimits(
         Math.max(MINIMUM_RESERVED_BYTE_COUNT, totalByteCount / RESERVED_SHARE_DIVISOR);
     long unreservedByteCount = Math.max(0, availableByteCount - reservedByteCount);
     // The other half is for spill files and saved tables.
-    return diskByteCount == null
-        ? unreservedByteCount / 2
-        : Math.min(diskByteCount, unreservedByteCount);
+    return Math.min(
+        LongMath.saturatedMultiply(DISK_BYTES_PER_HEAP_BYTE, memoryByteCount),
+        diskByteCount == null
+            ? unreservedByteCount / 2
+            : Math.min(diskByteCount, unreservedByteCount));
   }
 }

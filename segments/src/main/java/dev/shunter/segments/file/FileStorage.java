@@ -36,7 +36,7 @@ public final class FileStorage implements AutoCloseable {
   private static final int MAXIMUM_HEAP_FILE_BYTE_COUNT = 32 << 20;
   private static final long FAILURE_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long SHORTEST_COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final long LONGEST_COLLECTION_INTERVAL_NANOS = Duration.ofHours(1).toNanos();
+  private static final long LONGEST_COLLECTION_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
 
   private final CopyLimits limits;
   private final @Nullable FileDirectory directory;
@@ -85,6 +85,11 @@ public final class FileStorage implements AutoCloseable {
     return directory == null || isPaused() || !directory.canMapFile()
         ? 0
         : Math.max(0, diskByteLimit - directory.getOccupiedByteCount());
+  }
+
+  /** Tests whether deleted files still occupy the disk. */
+  public boolean hasDeletedFiles() {
+    return directory != null && directory.getDeletedByteCount() > 0;
   }
 
   /** Returns the size at which a file ends. */

@@ -16,29 +16,37 @@ import org.jspecify.annotations.Nullable;
 /** The held segments at one moment, from which victims of eviction are chosen. Not thread-safe. */
 final class Inventory {
   /** A segment with its size and benefit at that moment. */
-  record Item(TableDemand table, Segment segment, long byteCount, long benefitNanos) {}
+  record Item(
+      TableDemand table, Segment segment, long byteCount, long heapByteCount, long benefitNanos) {}
 
   private final List<Item> items = new ArrayList<>();
   private final Object2LongOpenHashMap<BackendCopies> backendByteCounts =
       new Object2LongOpenHashMap<>();
   private long byteCount;
+  private long heapByteCount;
   private boolean isSorted;
 
   Inventory(Collection<TableDemand> tables) {
     for (TableDemand table : tables) {
       for (Segment segment : table.getCopy().getSegmentMap().getSegments()) {
-        items.add(new Item(table, segment, segment.getByteCount(), segment.getBenefitNanos()));
+        items.add(
+            new Item(
+                table,
+                segment,
+                segment.getByteCount(),
+                segment.getHeapByteCount(),
+                segment.getBenefitNanos()));
         addByteCount(items.getLast(), 1);
       }
     }
   }
 
-  static long sumBenefit(List<Item> victims) {
-    return victims.stream().mapToLong(Item::benefitNanos).sum();
-  }
-
   long getByteCount() {
     return byteCount;
+  }
+
+  long getHeapByteCount() {
+    return heapByteCount;
   }
 
   long getByteCount(BackendCopies backend) {
@@ -85,6 +93,22 @@ final class Inventory {
         : Stream.concat(victims.stream().limit(bestCount), Stream.of(bestLast)).toList();
   }
 
+  /** Returns the segments of least benefit per byte of heap, without which the rest fit it. */
+  List<Item> findHeapVictims(long heapByteLimit) {
+    List<Item> victims = new ArrayList<>();
+    long remainingByteCount = heapByteCount - heapByteLimit;
+    if (remainingByteCount > 0) {
+      List<Item> sorted = new ArrayList<>(items);
+      sorted.sort(
+          Comparator.comparingDouble(item -> (double) item.benefitNanos / item.heapByteCount));
+      while (remainingByteCount > 0) {
+        victims.add(sorted.get(victims.size()));
+        remainingByteCount -= victims.getLast().heapByteCount;
+      }
+    }
+    return victims;
+  }
+
   void evictItems(List<Item> victims) {
     if (!victims.isEmpty()) {
       items.removeAll(Set.copyOf(victims));
@@ -99,6 +123,7 @@ final class Inventory {
 
   private void addByteCount(Item item, int sign) {
     byteCount += sign * item.byteCount;
+    heapByteCount += sign * item.heapByteCount;
     backendByteCounts.addTo(item.table.getBackend(), sign * item.byteCount);
   }
 }

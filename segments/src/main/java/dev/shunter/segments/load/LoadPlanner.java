@@ -1,9 +1,14 @@
 package dev.shunter.segments.load;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.segments.chunk.Chunk;
+import dev.shunter.segments.file.FileStorage;
 import dev.shunter.segments.table.BackendCopies;
+import dev.shunter.segments.table.RangedLoad;
 import dev.shunter.segments.table.Segment;
 import dev.shunter.segments.table.SegmentLoad;
 import dev.shunter.segments.table.TableCopy;
@@ -11,18 +16,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which segments are held: those that save the most backend time per byte. Each backend has
- * at most one load of ranges and one of a whole table at a time. Does no I/O, and is not
- * thread-safe.
+ * at most one load of a whole table, and one short and one long load of regions, at a time. Does no
+ * I/O, and is not thread-safe.
  */
 final class LoadPlanner {
   /** The rest of the budget is for the indexes and inserted rows between two calls. */
@@ -36,15 +41,23 @@ final class LoadPlanner {
   /** A candidate must save this many times what its victims do, so that equals do not alternate. */
   private static final double EVICTION_RATIO = 1.5;
 
-  private static final long NEGLIGIBLE_BENEFIT_NANOS = 1000;
   private static final int MINIMUM_SEGMENT_ROW_COUNT = 2048;
+
+  /** The file of a smaller segment would stay on the heap. */
+  private static final int MINIMUM_DISK_SEGMENT_ROW_COUNT = Chunk.MAXIMUM_ROW_COUNT;
 
   /** With rows of 16 bytes, a full store has about 8,000 segments. */
   private static final int BUDGET_BYTES_PER_SEGMENT_ROW = 1 << 17;
 
   private static final int MAXIMUM_BATCH_REGION_COUNT = 32;
   private static final long MAXIMUM_BATCH_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int MAXIMUM_REJECTION_COUNT = 4;
+  private static final long LONG_LOAD_NANOS = Duration.ofMillis(300).toNanos();
+
+  /** Ranges bridge the time until a whole table is loaded only if that takes longer than this. */
+  private static final long SHORT_LOAD_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** A full store always has candidates, so a selection that starts none is seldom repeated. */
+  private static final long IDLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
   /** The time between two loads of a backend. */
   private static final long LOAD_OVERHEAD_NANOS = Duration.ofMillis(100).toNanos();
@@ -53,25 +66,37 @@ final class LoadPlanner {
   private static final int SIZE_TOLERANCE = 4;
 
   private static final long MINIMUM_LOAD_BYTE_LIMIT = 1 << 18;
-  private static final int TIMEOUT_RATIO = 5;
-  private static final long SHORTEST_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final long LONGEST_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
-  /** One statement for {@code candidates}, which are regions on the same column of a table. */
-  record PlannedLoad(TableDemand table, List<Candidate> candidates, SegmentLoad load) {}
+  /** Only a whole table that follows its changes may be expected to take longer. */
+  private static final long LONGEST_LOAD_NANOS = Duration.ofSeconds(30).toNanos();
 
-  private record LoadKind(BackendCopies backend, boolean isWholeTable) {
+  /** A load that keeps receiving rows has this multiple of its estimate, and the minimum. */
+  private static final int TIMEOUT_RATIO = 10;
+
+  private static final long SHORTEST_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
+
+  /** Loads of different kinds run concurrently, so that a long one delays no short one. */
+  private record LoadKind(BackendCopies backend, boolean isWholeTable, boolean isLong) {
     LoadKind(Candidate candidate) {
-      this(candidate.table().getBackend(), candidate.region().isWholeTable());
+      this(
+          candidate.table().getBackend(),
+          candidate.region().isWholeTable(),
+          !candidate.region().isWholeTable()
+              && candidate.loadNanos() + candidate.scanNanos() > LONG_LOAD_NANOS);
     }
   }
 
-  private final long byteLimit;
+  private final FileStorage storage;
   private final Map<TableCopy, TableDemand> tables = new HashMap<>();
   private final Map<LoadKind, PlannedLoad> runningLoads = new HashMap<>();
 
-  LoadPlanner(long byteLimit) {
-    this.byteLimit = (long) (FILL_RATIO * byteLimit);
+  private final UnusedSegments unusedSegments = new UnusedSegments();
+  private long byteLimit;
+  private long nextSelectionNanos = System.nanoTime();
+
+  LoadPlanner(FileStorage storage) {
+    this.storage = storage;
+    byteLimit = (long) (FILL_RATIO * storage.getByteLimit());
   }
 
   boolean isIdle() {
@@ -82,11 +107,21 @@ final class LoadPlanner {
     int targetRowCount =
         Math.clamp(
             byteLimit / BUDGET_BYTES_PER_SEGMENT_ROW,
-            MINIMUM_SEGMENT_ROW_COUNT,
+            storage.getDiskByteLimit() > storage.getMemoryByteLimit()
+                ? MINIMUM_DISK_SEGMENT_ROW_COUNT
+                : MINIMUM_SEGMENT_ROW_COUNT,
             Chunk.MAXIMUM_ROW_COUNT);
     tables
         .computeIfAbsent(miss.copy(), copy -> new TableDemand(backend, copy, targetRowCount))
         .recordMiss(miss);
+  }
+
+  List<TableDemand> listTables() {
+    return List.copyOf(tables.values());
+  }
+
+  void restartObservation() {
+    tables.values().forEach(TableDemand::restartObservation);
   }
 
   void decayDemand(double factor) {
@@ -96,47 +131,171 @@ final class LoadPlanner {
         .removeIf(
             table ->
                 table.isIdle()
-                    && runningLoads.values().stream().noneMatch(load -> load.table.equals(table)));
+                    && runningLoads.values().stream()
+                        .noneMatch(load -> load.table().equals(table)));
   }
 
   /** Evicts what saves nothing or exceeds a limit, and returns what remains. */
   Inventory enforceLimits() {
+    byteLimit = (long) (FILL_RATIO * storage.getByteLimit());
+    tables.values().forEach(TableDemand::dropDamagedSegments);
     Inventory inventory = new Inventory(tables.values());
-    inventory.evictItems(
-        inventory.findItems(item -> item.benefitNanos() < NEGLIGIBLE_BENEFIT_NANOS));
+    inventory.evictItems(unusedSegments.findVictims(inventory));
+    for (PlannedLoad planned : runningLoads.values()) {
+      if (planned.table().getBackend().getByteLimit() == 0) {
+        planned.cancelLoad("the backend's copies are forbidden");
+      } else if (planned.load().progress().hasRows() && !planned.victims().isEmpty()) {
+        inventory.evictItems(
+            inventory.findItems(item -> planned.victims().contains(item.segment())));
+      }
+    }
     for (TableDemand table : tables.values()) {
       inventory.evictItems(
-          Objects.requireNonNull(findVictims(inventory, table.getBackend(), 0, 0, Set.of())));
+          requireNonNull(findVictims(inventory, table.getBackend(), 0, 0, Set.of())));
     }
+    // The selection assumes that the disk takes what the heap cannot, but small files stay there.
+    List<Inventory.Item> heapVictims = inventory.findHeapVictims(storage.getMemoryByteLimit());
+    heapVictims.forEach(victim -> victim.table().recordLostSegment(victim.segment()));
+    inventory.evictItems(heapVictims);
     return inventory;
   }
 
-  /** Returns the loads to start, after evicting what they displace. */
+  /** Returns the loads to start. */
   List<PlannedLoad> planLoads(Inventory inventory) {
+    if (System.nanoTime() - nextSelectionNanos < 0) {
+      return List.of();
+    }
+    for (TableDemand table : tables.values()) {
+      table.setFreeByteCount(
+          table.getCopy().getByteCount()
+              + Math.min(
+                  byteLimit - inventory.getByteCount(),
+                  table.getBackend().getByteLimit() - inventory.getByteCount(table.getBackend())));
+    }
     List<Candidate> candidates =
         tables.values().stream()
-            .filter(table -> !table.getCopy().isPending())
             .flatMap(table -> table.listCandidates().stream())
-            .filter(candidate -> !runningLoads.containsKey(new LoadKind(candidate)))
-            .filter(candidate -> candidate.loadNanos() < LONGEST_TIMEOUT_NANOS / 2)
-            .filter(
-                candidate -> candidate.byteCount() <= getByteLimit(candidate.table().getBackend()))
+            .filter(LoadPlanner::isShortEnough)
+            .toList();
+    if (candidates.stream().noneMatch(this::canStart)) {
+      return List.of();
+    }
+    Set<Object> selected = selectItems(inventory, candidates);
+    abandonUnselectedLoads(candidates, selected);
+    List<Candidate> startable =
+        candidates.stream()
+            .filter(candidate -> selected.contains(candidate) && canStart(candidate))
             .sorted(Comparator.comparingDouble(Candidate::getBenefitPerByte).reversed())
             .toList();
-    evictOutweighedTable(inventory, candidates);
     List<PlannedLoad> loads = new ArrayList<>();
-    for (List<Candidate> proposed : proposeBatches(candidates)) {
-      BackendCopies backend = proposed.getFirst().table().getBackend();
-      List<Candidate> batch =
-          runningLoads.containsKey(new LoadKind(proposed.getFirst()))
-              ? List.of()
-              : admitBatch(inventory, backend, proposed);
-      if (!batch.isEmpty()) {
-        loads.add(createLoad(batch));
-        runningLoads.put(new LoadKind(batch.getFirst()), loads.getLast());
+    for (List<Candidate> proposed : proposeBatches(startable)) {
+      if (canStart(proposed.getFirst())
+          && isBatchDue(proposed)
+          && admitBatch(inventory, proposed, selected) instanceof PlannedLoad planned) {
+        loads.add(planned);
+        runningLoads.put(new LoadKind(proposed.getFirst()), planned);
       }
     }
+    if (loads.isEmpty()) {
+      nextSelectionNanos = System.nanoTime() + IDLE_INTERVAL_NANOS;
+    }
     return loads;
+  }
+
+  private static boolean isShortEnough(Candidate candidate) {
+    return candidate.loadNanos() + candidate.scanNanos() < LONGEST_LOAD_NANOS
+        || (candidate.region().isWholeTable()
+            && candidate.table().getCopy().getTracking() != ChangeTracking.Coarse.VERSION);
+  }
+
+  private boolean canStart(Candidate candidate) {
+    return candidate.isObserved()
+        && !candidate.table().getCopy().isPending()
+        && !runningLoads.containsKey(new LoadKind(candidate))
+        && runningLoads.values().stream().noneMatch(planned -> mayReplace(planned, candidate));
+  }
+
+  /** A narrow range that is added after a wide one of the same rows would replace it. */
+  private static boolean mayReplace(PlannedLoad planned, Candidate candidate) {
+    return planned.table().equals(candidate.table())
+        && planned.rangedLoad() instanceof RangedLoad ranged
+        && ranged.getColumnIndex() == candidate.region().columnIndex();
+  }
+
+  /**
+   * Returns the segments and candidates to hold. Candidates that cannot start yet take part, so
+   * that nothing is loaded which they would soon evict.
+   */
+  private Set<Object> selectItems(Inventory inventory, List<Candidate> candidates) {
+    Map<TableDemand, Selection.Group> groups = new HashMap<>();
+    for (TableDemand table : tables.values()) {
+      var quota = new Selection.Quota(table.getBackend(), table.getBackend().getByteLimit());
+      groups.put(table, new Selection.Group(table, quota, table.getMissedNanos()));
+    }
+    List<Selection.Item> items = new ArrayList<>();
+    for (Inventory.Item held : inventory.findItems(_ -> true)) {
+      items.add(
+          new Selection.Item(
+              held.segment(),
+              requireNonNull(groups.get(held.table())),
+              held.segment().getRegion().isWholeTable(),
+              true,
+              held.byteCount(),
+              EVICTION_RATIO * held.benefitNanos()));
+    }
+    for (Candidate candidate : candidates) {
+      items.add(createItem(candidate, requireNonNull(groups.get(candidate.table()))));
+    }
+    Set<Object> selected = Selection.selectItems(items, (long) ((1 - HEADROOM_RATIO) * byteLimit));
+    // A replaced segment serves until its successor is complete.
+    Set<TableDemand> bridgedTables = new HashSet<>();
+    for (Candidate candidate : candidates) {
+      if (selected.contains(candidate)) {
+        selected.addAll(candidate.replacedSegments());
+        if (candidate.region().isWholeTable() && candidate.loadNanos() > SHORT_LOAD_NANOS) {
+          bridgedTables.add(candidate.table());
+        }
+      }
+    }
+    candidates.stream()
+        .filter(
+            candidate ->
+                bridgedTables.contains(candidate.table()) && !new LoadKind(candidate).isLong)
+        .forEach(selected::add);
+    return selected;
+  }
+
+  /** A long load would otherwise keep its memory from tables that have since become better. */
+  private void abandonUnselectedLoads(List<Candidate> candidates, Set<Object> selected) {
+    for (Candidate candidate : candidates) {
+      if (!selected.contains(candidate)
+          && findWholeTableLoad(candidate) instanceof PlannedLoad planned) {
+        planned.cancelLoad("the load is no longer selected");
+      }
+    }
+  }
+
+  /** Returns the running load of {@code candidate}, if that is a whole table. */
+  private @Nullable PlannedLoad findWholeTableLoad(Candidate candidate) {
+    return candidate.region().isWholeTable()
+            && runningLoads.get(new LoadKind(candidate)) instanceof PlannedLoad planned
+            && planned.table().equals(candidate.table())
+        ? planned
+        : null;
+  }
+
+  private Selection.Item createItem(Candidate candidate, Selection.Group group) {
+    double nanos = candidate.gainNanos();
+    if (!candidate.region().isWholeTable()) {
+      return new Selection.Item(candidate, group, false, false, candidate.addedByteCount(), nanos);
+    }
+    if (findWholeTableLoad(candidate) != null) {
+      nanos = EVICTION_RATIO * candidate.benefitNanos();
+    }
+    long heldNanos =
+        candidate.replacedSegments().stream().mapToLong(Segment::getBenefitNanos).sum();
+    return new Selection.Item(
+        candidate, group, true, false, candidate.byteCount(), nanos + EVICTION_RATIO * heldNanos);
   }
 
   /** Groups the first {@code candidates} of each column, and orders the groups by their return. */
@@ -149,7 +308,8 @@ final class LoadPlanner {
       if (batch.isEmpty()
           || (batch.size() < MAXIMUM_BATCH_REGION_COUNT
               && candidate.table().allowsBatches(columnIndex)
-              && sumLoadNanos(batch) + candidate.loadNanos() < MAXIMUM_BATCH_NANOS
+              && sumLoadNanos(batch) + candidate.loadNanos()
+                  < MAXIMUM_BATCH_NANOS + candidate.scanNanos()
               && batch.stream()
                   .noneMatch(other -> other.region().conflictsWith(candidate.region())))) {
         batch.add(candidate);
@@ -159,9 +319,22 @@ final class LoadPlanner {
         .sorted(
             Comparator.comparingDouble(
                 batch ->
-                    (LOAD_OVERHEAD_NANOS + sumLoadNanos(batch))
+                    (LOAD_OVERHEAD_NANOS + batch.getFirst().scanNanos() + sumLoadNanos(batch))
                         / batch.stream().mapToDouble(Candidate::benefitNanos).sum()))
         .toList();
+  }
+
+  /**
+   * A batch of ranges waits for more of them until its further misses have cost as much as the
+   * fixed part of a load. That is bounded, since an overloaded backend may have inflated it.
+   */
+  private static boolean isBatchDue(List<Candidate> batch) {
+    Candidate first = batch.getFirst();
+    return first.region().isWholeTable()
+        || batch.size() == MAXIMUM_BATCH_REGION_COUNT
+        || batch.stream().mapToDouble(Candidate::surplusNanos).sum()
+            >= Math.min(
+                MAXIMUM_BATCH_NANOS, first.table().getFixedLoadNanos(first.region().columnIndex()));
   }
 
   private static long sumLoadNanos(List<Candidate> batch) {
@@ -170,90 +343,64 @@ final class LoadPlanner {
 
   /** Returns the estimated size of the segments that are being loaded. */
   long getLoadingByteCount() {
-    return sumRunningLoads(Candidate::byteCount);
+    long byteCount = 0;
+    for (PlannedLoad planned : runningLoads.values()) {
+      byteCount +=
+          planned.rangedLoad() == null
+              ? planned.candidates().stream().mapToLong(Candidate::byteCount).sum()
+              : planned.getMissingByteCount();
+    }
+    return byteCount;
   }
 
   void finishLoad(PlannedLoad planned, long nanos, @Nullable Throwable failure) {
-    runningLoads.remove(new LoadKind(planned.candidates.getFirst()));
+    nextSelectionNanos = System.nanoTime();
+    runningLoads.remove(new LoadKind(planned.candidates().getFirst()));
     if (failure == null) {
       // A load that has waited for a lock must not rule out the next, which alone could correct it.
-      planned.table.recordLoad(planned.load.segments(), Math.min(nanos, LONGEST_TIMEOUT_NANOS / 3));
+      long nanosLimit =
+          Math.max(LONGEST_LOAD_NANOS * 2 / 3, 2 * sumLoadNanos(planned.candidates()));
+      planned
+          .table()
+          .recordLoad(planned.candidates(), planned.load().segments(), Math.min(nanos, nanosLimit));
+      Inventory inventory =
+          new Inventory(planned.victims().isEmpty() ? List.of() : tables.values());
+      inventory.evictItems(inventory.findItems(item -> planned.victims().contains(item.segment())));
     } else if (failure instanceof SqlException error
         && error.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
-      planned.table.recordOversizedLoad(
-          planned.candidates,
-          2.0
-              * planned.load.byteLimit()
-              / planned.candidates.stream().mapToLong(Candidate::byteCount).sum());
+      planned
+          .table()
+          .recordOversizedLoad(
+              planned.candidates(),
+              2.0
+                  * planned.load().byteLimit()
+                  / planned.candidates().stream().mapToLong(Candidate::byteCount).sum());
     } else {
-      planned.table.recordFailedLoad(
-          planned.candidates.getFirst().region().columnIndex(),
-          nanos,
-          sumLoadNanos(planned.candidates));
+      planned
+          .table()
+          .recordFailedLoad(
+              planned.candidates().getFirst().region().columnIndex(),
+              planned.rangedLoad() == null ? nanos : Math.min(nanos, RangedLoad.TARGET_NANOS),
+              planned.candidates().getFirst().scanNanos() + sumLoadNanos(planned.candidates()));
     }
   }
 
-  /**
-   * No small candidate outweighs a whole table, but those that would fill its bytes together may.
-   */
-  private void evictOutweighedTable(Inventory inventory, List<Candidate> sorted) {
-    long freeByteCount = Math.max(0, byteLimit - inventory.getByteCount() - getReservedByteCount());
-    inventory
-        .findItems(
-            item ->
-                item.segment().getRegion().isWholeTable()
-                    && item.byteCount() > HEADROOM_RATIO * byteLimit)
-        .stream()
-        .min(Comparator.comparingDouble(item -> (double) item.benefitNanos() / item.byteCount()))
-        .filter(
-            whole ->
-                sumBenefit(sorted, freeByteCount + whole.byteCount())
-                        - sumBenefit(sorted, freeByteCount)
-                    > EVICTION_RATIO * whole.benefitNanos())
-        .ifPresent(whole -> inventory.evictItems(List.of(whole)));
-  }
-
-  /** Sums the first ranges that fit into {@code byteCount}. */
-  private static double sumBenefit(List<Candidate> candidates, long byteCount) {
-    double nanos = 0;
-    for (Candidate candidate : candidates) {
-      if (!candidate.region().isWholeTable() && candidate.addedByteCount() <= byteCount) {
-        byteCount -= candidate.addedByteCount();
-        nanos += candidate.benefitNanos();
-      }
-    }
-    return nanos;
-  }
-
-  /** Makes room for those of {@code candidates} that are worth it. */
-  private List<Candidate> admitBatch(
-      Inventory inventory, BackendCopies backend, List<Candidate> candidates) {
-    List<Candidate> batch = new ArrayList<>();
-    int rejectionCount = 0;
-    for (Candidate candidate : candidates) {
-      if (rejectionCount == MAXIMUM_REJECTION_COUNT) {
-        break;
-      }
-
-      batch.add(candidate);
-      List<Inventory.Item> victims =
-          findVictims(
+  /** Returns the load of as many of {@code candidates} as unselected segments make room for. */
+  private @Nullable PlannedLoad admitBatch(
+      Inventory inventory, List<Candidate> candidates, Set<Object> selected) {
+    for (int count = candidates.size(); count > 0; count /= 2) {
+      List<Candidate> batch = candidates.subList(0, count);
+      if (findVictims(
               inventory,
-              backend,
+              batch.getFirst().table().getBackend(),
               batch.stream().mapToLong(Candidate::addedByteCount).sum(),
               getReservedByteCount(),
-              Set.copyOf(candidate.replacedSegments()));
-      if (victims != null
-          && EVICTION_RATIO * Inventory.sumBenefit(victims)
-              <= candidate.benefitNanos()
-                  - (double) candidate.loadNanos() / Segment.PAYBACK_RATIO) {
-        inventory.evictItems(victims);
-      } else {
-        batch.removeLast();
-        rejectionCount++;
+              selected)
+          instanceof List<Inventory.Item> victims) {
+        return createLoad(batch, victims);
       }
     }
-    return batch;
+    return null;
   }
 
   /** Returns what to evict for {@code addedByteCount} to fit the backend's limit and the budget. */
@@ -262,7 +409,7 @@ final class LoadPlanner {
       BackendCopies backend,
       long addedByteCount,
       long reservedByteCount,
-      Set<Segment> keptSegments) {
+      Set<Object> keptSegments) {
     List<Inventory.Item> ownVictims =
         inventory.findVictims(
             inventory.getByteCount(backend) + addedByteCount - backend.getByteLimit(),
@@ -287,39 +434,35 @@ final class LoadPlanner {
         : Stream.concat(ownVictims.stream(), otherVictims.stream()).toList();
   }
 
-  private PlannedLoad createLoad(List<Candidate> batch) {
+  private PlannedLoad createLoad(List<Candidate> batch, List<Inventory.Item> victims) {
     TableDemand table = batch.getFirst().table();
+    RangedLoad rangedLoad = table.prepareRangedLoad(batch.getFirst());
     long byteCount = batch.stream().mapToLong(Candidate::byteCount).sum();
-    long loadNanos = sumLoadNanos(batch);
     return new PlannedLoad(
         table,
         batch,
         new SegmentLoad(
-            batch.stream().map(table::createSegment).toList(),
+            batch.stream().map(each -> table.createSegment(each, rangedLoad, storage)).toList(),
             Math.min(
                 getByteLimit(table.getBackend()),
-                MINIMUM_LOAD_BYTE_LIMIT + SIZE_TOLERANCE * byteCount),
+                MINIMUM_LOAD_BYTE_LIMIT
+                    + SIZE_TOLERANCE * byteCount
+                    + (batch.getFirst().scanNanos() > LONG_LOAD_NANOS
+                        ? (long) (HEADROOM_RATIO * byteLimit)
+                        : 0)),
             System.nanoTime()
-                + Math.clamp(
-                    Math.max(
-                        TIMEOUT_RATIO * loadNanos,
-                        (long) batch.stream().mapToDouble(Candidate::benefitNanos).sum()),
-                    SHORTEST_TIMEOUT_NANOS,
-                    LONGEST_TIMEOUT_NANOS)));
+                + Math.max(SHORTEST_TIMEOUT_NANOS, TIMEOUT_RATIO * sumLoadNanos(batch))),
+        rangedLoad,
+        table.getTableRowCount(),
+        victims.stream().map(Inventory.Item::segment).collect(Collectors.toSet()));
   }
 
   private long getReservedByteCount() {
-    return sumRunningLoads(Candidate::addedByteCount) + (long) (HEADROOM_RATIO * byteLimit);
+    return runningLoads.values().stream().mapToLong(PlannedLoad::getMissingByteCount).sum()
+        + (long) (HEADROOM_RATIO * byteLimit);
   }
 
   private long getByteLimit(BackendCopies backend) {
     return Math.min(byteLimit, backend.getByteLimit());
-  }
-
-  private long sumRunningLoads(ToLongFunction<Candidate> measure) {
-    return runningLoads.values().stream()
-        .flatMap(load -> load.candidates.stream())
-        .mapToLong(measure)
-        .sum();
   }
 }

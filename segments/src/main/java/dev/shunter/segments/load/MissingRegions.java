@@ -1,18 +1,18 @@
 package dev.shunter.segments.load;
 
+import com.google.common.math.LongMath;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
+import dev.shunter.segments.chunk.SearchKeys;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.Segment;
 import dev.shunter.segments.table.SegmentMap;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /** Divides the keys that a scan missed into the regions that could be loaded for them. */
 final class MissingRegions {
@@ -21,10 +21,10 @@ final class MissingRegions {
 
   private static final int MAXIMUM_REGION_COUNT = 2048;
 
-  /** Every backend compares exactly with the dates from 1901 to 2261. */
-  private static final long FIRST_DAY = LocalDate.of(1901, 1, 1).toEpochDay();
+  private static final int MAXIMUM_READ_AHEAD_BUCKET_COUNT = 16;
 
-  private static final long LAST_DAY = LocalDate.of(2261, 1, 1).toEpochDay();
+  /** Bounds the memory of the recorded demand. */
+  private static final int MAXIMUM_TEXT_LENGTH = 128;
 
   private MissingRegions() {}
 
@@ -36,6 +36,9 @@ final class MissingRegions {
    */
   static List<Region> findRegions(
       SegmentMap segments, Constraint constraint, Type type, BitSet columns, int shift) {
+    if (!SearchKeys.isOrdered(type)) {
+      return findValueRegions(segments, constraint, type, columns);
+    }
     List<Region> regions = new ArrayList<>();
     KeyRanges keys = constraint.keys();
     int columnIndex = constraint.columnIndex();
@@ -59,6 +62,9 @@ final class MissingRegions {
                 columnIndex,
                 Math.max(segments.findGapStart(columnIndex, key), key & ~mask),
                 Math.min(gapEnd, (isWide ? lastKey : key) | mask));
+        if (next == null && Types.isInteger(type)) {
+          region = addReadAhead(segments, region, shift);
+        }
         regions.add(region);
       }
       if (regions.size() > MAXIMUM_REGION_COUNT
@@ -74,8 +80,44 @@ final class MissingRegions {
     return regions;
   }
 
+  /**
+   * Widens a region that continues the highest segment to twice that one's width. Otherwise a table
+   * whose keys ascend would miss with each bucket of new rows.
+   */
+  private static Region addReadAhead(SegmentMap segments, Region region, int shift) {
+    if (region.low() == Long.MIN_VALUE
+        || !(segments.findNextSegment(region.columnIndex(), region.low() - 1)
+            instanceof Segment highest)) {
+      return region;
+    }
+    long highestWidth = LongMath.saturatedSubtract(region.low(), highest.getRegion().low());
+    long width = 2 * Math.min(highestWidth, (MAXIMUM_READ_AHEAD_BUCKET_COUNT / 2L) << shift);
+    return new Region(
+        region.columnIndex(),
+        region.low(),
+        Math.max(region.high(), LongMath.saturatedAdd(region.low(), width - 1)));
+  }
+
+  private static List<Region> findValueRegions(
+      SegmentMap segments, Constraint constraint, Type type, BitSet columns) {
+    if (type.kind() == TypeKind.BYTEA
+        || constraint.values() == null
+        || constraint.values().size() > MAXIMUM_REGION_COUNT) {
+      return List.of();
+    }
+    List<Region> regions = new ArrayList<>();
+    for (Object value : constraint.listValues()) {
+      if (value instanceof String text && text.length() > MAXIMUM_TEXT_LENGTH) {
+        return List.of();
+      }
+      if (!segments.coversValue(constraint.columnIndex(), value, columns)) {
+        regions.add(Region.createForValue(constraint.columnIndex(), value));
+      }
+    }
+    return regions;
+  }
+
   private static boolean isValidBound(long bound, Type type) {
-    long day = type.kind() == TypeKind.DATE ? bound : TimeUnit.MICROSECONDS.toDays(bound);
-    return Types.isInteger(type) || (day >= FIRST_DAY && day <= LAST_DAY);
+    return bound == Region.clampBound(bound, type);
   }
 }

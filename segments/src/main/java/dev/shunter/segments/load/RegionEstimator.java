@@ -1,9 +1,11 @@
 package dev.shunter.segments.load;
 
 import com.google.common.math.DoubleMath;
+import dev.shunter.core.connector.UnloadedDuration;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
+import dev.shunter.segments.chunk.SearchKeys;
 import dev.shunter.segments.table.Region;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,8 @@ final class RegionEstimator {
   private static final int PAUSE_RATIO = 10;
 
   private final int targetRowCount;
+  private final boolean hasRanges;
+  private final UnloadedDuration fixedDuration = new UnloadedDuration();
   private int shift;
   private double keyCount;
   private double rangeRowCount;
@@ -46,8 +50,12 @@ final class RegionEstimator {
   /** {@code type} is that of the column, or null for the whole table. */
   RegionEstimator(@Nullable Type type, int targetRowCount) {
     this.targetRowCount = targetRowCount;
+    hasRanges = type == null || SearchKeys.isOrdered(type);
     // One day or integer, or about an hour.
-    shift = type == null || type.kind() == TypeKind.DATE || Types.isInteger(type) ? 0 : 32;
+    shift =
+        type == null || !hasRanges || type.kind() == TypeKind.DATE || Types.isInteger(type)
+            ? 0
+            : 32;
   }
 
   /** Returns the binary logarithm of a bucket's width. */
@@ -56,7 +64,7 @@ final class RegionEstimator {
   }
 
   boolean hasMeasuredDensity() {
-    return rangeRowCount >= targetRowCount / 2.0;
+    return hasRanges ? rangeRowCount >= targetRowCount / 2.0 : keyCount > 0;
   }
 
   /** Estimates the rows of a range, which may exceed those of the table. */
@@ -83,6 +91,9 @@ final class RegionEstimator {
     }
     keyCount += countKeys(region);
     rangeRowCount += Math.max(1, rowCount);
+    if (!hasRanges) {
+      return false;
+    }
     int bestShift =
         Math.clamp(
             Math.round(DoubleMath.log2(targetRowCount * keyCount / rangeRowCount)),
@@ -98,6 +109,16 @@ final class RegionEstimator {
     timedRowCount = timedRowCount / 2 + rowCount;
     loadNanos = loadNanos / 2 + nanos;
     failureRatio = 1;
+  }
+
+  /** Returns what the shortest recent load took beyond the prior time of its rows, or 0. */
+  long getFixedNanos() {
+    return fixedDuration.getNanos();
+  }
+
+  /** Records the duration of any load, however few rows it had. */
+  void recordFixedDuration(long rowCount, long nanos) {
+    fixedDuration.addSample(Math.max(1, nanos - (long) (rowCount * PRIOR_NANOS_PER_ROW)));
   }
 
   /** Records a load that was unfinished after {@code ratio} times its expected duration. */

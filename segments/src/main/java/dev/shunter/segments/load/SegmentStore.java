@@ -2,8 +2,12 @@ package dev.shunter.segments.load;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.segments.file.CopyLimits;
+import dev.shunter.segments.file.FileStorage;
 import dev.shunter.segments.table.BackendCopies;
+import dev.shunter.segments.table.CopyRefresh;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -22,11 +26,15 @@ public final class SegmentStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStore.class);
   private static final long PLANNING_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final long DECAY_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long MAINTENANCE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long LOGGED_LOAD_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long REFRESH_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
   private static final double HALF_LIFE_NANOS = Duration.ofMinutes(1).toNanos();
   private static final double DISCOUNT_FACTOR = 0.005;
   private static final int MAXIMUM_QUEUED_MISS_COUNT = 4096;
 
-  private final long byteLimit;
+  private final FileStorage storage;
+  private final Compactor compactor = new Compactor();
   private final LongConsumer memoryAccount;
   private final LoadPlanner planner;
 
@@ -34,16 +42,24 @@ public final class SegmentStore {
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
 
   private final AtomicBoolean isRunning = new AtomicBoolean();
+  private long maintenanceNanos = System.nanoTime();
+  private long refreshNanos = System.nanoTime();
+  private Thread refresher = Thread.ofVirtual().unstarted(() -> {});
 
-  /** {@code memoryAccount} periodically receives the bytes that are held or being loaded. */
+  /** Creates a store on the heap. */
   public SegmentStore(long byteLimit, LongConsumer memoryAccount) {
-    this.byteLimit = byteLimit;
+    this(new FileStorage(CopyLimits.createInMemory(byteLimit)), memoryAccount);
+  }
+
+  /** {@code memoryAccount} periodically receives the heap that is held or being loaded. */
+  public SegmentStore(FileStorage storage, LongConsumer memoryAccount) {
+    this.storage = storage;
     this.memoryAccount = memoryAccount;
-    planner = new LoadPlanner(byteLimit);
+    planner = new LoadPlanner(storage);
   }
 
   public long getByteLimit() {
-    return byteLimit;
+    return storage.getByteLimit();
   }
 
   public void recordMiss(BackendCopies backend, Miss miss) {
@@ -51,13 +67,14 @@ public final class SegmentStore {
       events.add(() -> planner.recordMiss(backend, miss));
     }
     if (!isRunning.get() && isRunning.compareAndSet(false, true)) {
-      Thread.ofVirtual().name("segment-store").start(this::runUntilIdle);
+      Thread.ofPlatform().daemon().name("segment-store").start(this::runUntilIdle);
     }
   }
 
   /** Lets the demand from now on displace whatever earlier queries have caused to be held. */
   public void discountDemand() {
     events.add(() -> planner.decayDemand(DISCOUNT_FACTOR));
+    events.add(planner::restartObservation);
   }
 
   private void runUntilIdle() {
@@ -74,7 +91,7 @@ public final class SegmentStore {
           planner.decayDemand(Math.pow(0.5, elapsedNanos / HALF_LIFE_NANOS));
         }
         startLoads();
-      } while (!planner.isIdle());
+      } while (!planner.isIdle() || storage.hasDeletedFiles());
     } finally {
       isRunning.set(false);
     }
@@ -82,34 +99,61 @@ public final class SegmentStore {
 
   private void startLoads() {
     Inventory inventory = planner.enforceLimits();
-    for (LoadPlanner.PlannedLoad load : planner.planLoads(inventory)) {
-      Thread.ofVirtual().name("segment-load").start(() -> runLoad(load));
+    for (PlannedLoad load : planner.planLoads(inventory)) {
+      // On a virtual thread, each batch of rows would queue behind all runnable queries.
+      Thread.ofPlatform().daemon().name("segment-load").start(() -> runLoad(load));
     }
-    memoryAccount.accept(inventory.getByteCount() + planner.getLoadingByteCount());
+    storage.setIndexByteBudget(storage.getByteLimit() - inventory.getByteCount());
+    memoryAccount.accept(
+        inventory.getHeapByteCount()
+            + Math.clamp(
+                planner.getLoadingByteCount() - storage.getFreeDiskByteCount(),
+                0,
+                storage.getMemoryByteLimit()));
+    maintainFiles(inventory);
   }
 
-  private void runLoad(LoadPlanner.PlannedLoad planned) {
+  private void maintainFiles(Inventory inventory) {
+    if (System.nanoTime() - maintenanceNanos > MAINTENANCE_INTERVAL_NANOS) {
+      maintenanceNanos = System.nanoTime();
+      storage.updateDiskLimit();
+      compactor.startCompaction(inventory.findItems(Compactor::needsCompaction));
+    }
+    if (System.nanoTime() - refreshNanos > REFRESH_INTERVAL_NANOS && !refresher.isAlive()) {
+      refreshNanos = System.nanoTime();
+      List<TableDemand> tables = planner.listTables();
+      refresher =
+          Thread.startVirtualThread(
+              () ->
+                  tables.forEach(
+                      each -> CopyRefresh.refreshCopy(each.getBackend(), each.getCopy())));
+    }
+  }
+
+  private void runLoad(PlannedLoad planned) {
     long startNanos = System.nanoTime();
     try {
-      planned.table().getCopy().loadSegments(planned.load());
+      planned.loadSegments();
       reportLoad(planned, System.nanoTime() - startNanos, null);
     } catch (RuntimeException | Error failure) {
       reportLoad(planned, System.nanoTime() - startNanos, failure);
     }
   }
 
-  private void reportLoad(
-      LoadPlanner.PlannedLoad planned, long nanos, @Nullable Throwable failure) {
+  private void reportLoad(PlannedLoad planned, long nanos, @Nullable Throwable failure) {
     events.add(() -> planner.finishLoad(planned, nanos, failure));
+    boolean isDefect = failure != null && !(failure instanceof SqlException);
     LOGGER
-        .atLevel(failure == null || failure instanceof SqlException ? Level.DEBUG : Level.WARN)
-        .setCause(failure)
+        .atLevel(isDefect ? Level.WARN : nanos > LOGGED_LOAD_NANOS ? Level.INFO : Level.DEBUG)
+        .setCause(isDefect ? failure : null)
         .log(
             "The load of {} segments of {}, the first for {}, {} after {} ms",
             planned.candidates().size(),
             planned.table().getCopy().getTable(),
             planned.candidates().getFirst().region(),
-            failure == null ? "ended" : "failed",
+            failure instanceof SqlException error
+                ? "failed with " + error.getState()
+                : isDefect ? "failed" : "ended",
             TimeUnit.NANOSECONDS.toMillis(nanos));
   }
 }

@@ -1,15 +1,19 @@
 package dev.shunter.segments.load;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.ChangeTracking;
+import dev.shunter.core.connector.UnloadedDuration;
 import dev.shunter.core.type.Type;
 import dev.shunter.segments.chunk.Constraint;
-import dev.shunter.segments.chunk.SearchKeys;
+import dev.shunter.segments.file.FileStorage;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.DropCause;
+import dev.shunter.segments.table.RangedLoad;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.Segment;
 import dev.shunter.segments.table.SegmentMap;
 import dev.shunter.segments.table.TableCopy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,14 +23,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The recent misses of one table, by the regions that would have served them. Not thread-safe. */
 final class TableDemand {
 
   private static final double MINIMUM_MISS_COUNT = 4;
 
-  /** A table is observed for this multiple of a load's duration, so that small regions go first. */
+  /** A table is observed for this multiple of a load's duration, unless it misses often. */
   private static final int OBSERVATION_RATIO = 3;
+
+  private static final int OBSERVED_MISS_COUNT = 64;
+  private static final long LONGEST_OBSERVATION_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /**
+   * A whole table that displaces nothing stays for long, so sustained misses justify a load of this
+   * multiple of their recent time.
+   */
+  private static final int AMPLE_PAYBACK_RATIO = 64;
+
+  private static final int SUSTAINED_MISS_COUNT = 16;
+
+  /** A document store takes about this long to test a row. */
+  private static final double PRIOR_NANOS_PER_SCANNED_ROW = 400;
+
+  /** A larger table is loaded as ranges, of which the first has about half as many rows. */
+  private static final int MAXIMUM_UNDIVIDED_ROW_COUNT = 1 << 19;
 
   private static final int MAXIMUM_REGION_COUNT = 1 << 15;
 
@@ -45,6 +67,9 @@ final class TableDemand {
   private static final class Demand {
     double nanos;
     double missCount;
+
+    /** The share of the table that the region has in a sample, or NaN before the first. */
+    double sampledShare = Double.NaN;
   }
 
   private final BackendCopies backend;
@@ -58,8 +83,16 @@ final class TableDemand {
   /** The sizes of evicted segments, and lower bounds from loads that exceeded their limit. */
   private final Map<Region, Long> knownByteCounts = new HashMap<>();
 
-  private final long creationNanos = System.nanoTime();
+  /** The duration of a statement that has no access path. */
+  private final UnloadedDuration scanDuration = new UnloadedDuration();
+
+  /** The latest load of the whole table by ranges, which may be unfinished. */
+  private @Nullable RangedLoad rangedLoad;
+
+  private long observationStartNanos = System.nanoTime();
+  private long freeByteCount;
   private double totalNanos;
+  private long missCount;
   private double tableRowCount = Double.NaN;
   private double bytesPerValue = PRIOR_BYTES_PER_VALUE;
   private int resetCount;
@@ -90,21 +123,35 @@ final class TableDemand {
     return demands.isEmpty() && copy.isEmpty();
   }
 
+  double getTableRowCount() {
+    return tableRowCount;
+  }
+
+  /** Sets what the table could take without displacing another. */
+  void setFreeByteCount(long byteCount) {
+    freeByteCount = byteCount;
+  }
+
+  /** Returns the time of the recent misses that no load has served since. */
+  double getMissedNanos() {
+    return demands.values().stream().mapToDouble(demand -> demand.nanos).max().orElse(0);
+  }
+
   void recordMiss(Miss miss) {
     tableRowCount = miss.tableRowCount();
     totalNanos += miss.nanos();
+    missCount++;
     miss.columns().stream().forEach(index -> columnNanos[index] += miss.nanos());
-    if (!miss.columns().stream().allMatch(this::isColumnLoaded)) {
+    // Under load, many statements end after the load that would have served them.
+    if (!miss.columns().stream().allMatch(this::isColumnLoaded)
+        || copy.getSegmentMap().findCover(miss.constraints(), miss.columns()) != null) {
       return;
     }
     addDemand(Region.WHOLE_TABLE, miss.nanos());
-    List<Constraint> ordered = new ArrayList<>(miss.constraints());
-    ordered.removeIf(constraint -> !SearchKeys.isOrdered(getType(constraint.columnIndex())));
-    // A range of another column takes a full scan, unless the statement has no better path either.
-    if (ordered.stream().anyMatch(constraint -> leadingColumns.get(constraint.columnIndex()))) {
-      ordered.removeIf(constraint -> !leadingColumns.get(constraint.columnIndex()));
+    if (miss.constraints().stream().noneMatch(each -> leadingColumns.get(each.columnIndex()))) {
+      scanDuration.addSample(miss.nanos());
     }
-    for (Constraint constraint : ordered) {
+    for (Constraint constraint : miss.constraints()) {
       int columnIndex = constraint.columnIndex();
       List<Region> regions =
           MissingRegions.findRegions(
@@ -135,47 +182,82 @@ final class TableDemand {
     }
   }
 
+  /** Observes the table anew before a long load, since its earlier misses are not typical. */
+  void restartObservation() {
+    observationStartNanos = System.nanoTime();
+    missCount = 0;
+  }
+
   /** Lists the regions whose recent misses justify their load. */
   List<Candidate> listCandidates() {
     pauseAfterEarlyReset();
     List<Candidate> candidates = new ArrayList<>();
-    double bytesPerRow = bytesPerValue * Math.max(1, selectColumns().cardinality());
-    long statementNanos = copy.getStatementDuration().getNanos();
-    long ageNanos = System.nanoTime() - creationNanos;
+    double rangeBytesPerRow = estimateBytesPerRow(false);
     demands.forEach(
         (region, demand) -> {
-          RegionEstimator estimator = getEstimator(region.columnIndex());
-          // The first, narrow regions of a column measure its density, and may never be missed
-          // twice.
-          Demand counted =
-              estimator.hasMeasuredDensity()
-                  ? demand
-                  : demands.getOrDefault(Region.WHOLE_TABLE, demand);
-          if (counted.missCount < MINIMUM_MISS_COUNT) {
-            return;
-          }
-          double rowCount = estimateRowCount(region, bytesPerRow);
-          long loadNanos = statementNanos + (long) (rowCount * estimator.getNanosPerRow());
-          if (Segment.PAYBACK_RATIO * demand.nanos >= loadNanos
-              && ageNanos > OBSERVATION_RATIO * loadNanos
-              && !estimator.isPaused()) {
-            long byteCount = MINIMUM_BYTE_COUNT + (long) (rowCount * bytesPerRow);
-            if (Double.isNaN(tableRowCount) && byteCount > MAXIMUM_UNMEASURED_BYTE_COUNT) {
-              return;
-            }
-            List<Segment> replaced = copy.getSegmentMap().findConflicting(region);
-            long addedByteCount =
-                Math.max(
-                    MINIMUM_BYTE_COUNT,
-                    byteCount - replaced.stream().mapToLong(Segment::getByteCount).sum());
-            if (replaced.stream().allMatch(segment -> region.containsRegion(segment.getRegion()))) {
-              candidates.add(
-                  new Candidate(
-                      this, region, demand.nanos, loadNanos, byteCount, addedByteCount, replaced));
-            }
+          double bytesPerRow = region.isWholeTable() ? estimateBytesPerRow(true) : rangeBytesPerRow;
+          if (findCandidate(region, demand, bytesPerRow) instanceof Candidate candidate) {
+            candidates.add(candidate);
           }
         });
     return candidates;
+  }
+
+  private @Nullable Candidate findCandidate(Region region, Demand demand, double bytesPerRow) {
+    RegionEstimator estimator = getEstimator(region.columnIndex());
+    // The first, narrow regions of a column measure its density, and may never be missed twice.
+    Demand counted =
+        estimator.hasMeasuredDensity() ? demand : demands.getOrDefault(Region.WHOLE_TABLE, demand);
+    if (counted.missCount < MINIMUM_MISS_COUNT || estimator.isPaused()) {
+      return null;
+    }
+    if (Double.isNaN(demand.sampledShare) && demand.missCount >= MINIMUM_MISS_COUNT) {
+      demand.sampledShare =
+          RegionSampler.sampleShare(
+              copy, region, !region.isWholeTable() && leadingColumns.get(region.columnIndex()));
+    }
+    double rowCount = estimateRowCount(region, bytesPerRow);
+    if (demand.sampledShare * tableRowCount > rowCount && !knownByteCounts.containsKey(region)) {
+      rowCount = demand.sampledShare * tableRowCount;
+    }
+    long byteCount = MINIMUM_BYTE_COUNT + (long) (rowCount * bytesPerRow);
+    double missingRowCount = rowCount - (region.isWholeTable() ? countResumedRows() : 0);
+    long loadNanos =
+        copy.getStatementDuration().getNanos()
+            + (long) (Math.max(0, missingRowCount) * estimator.getNanosPerRow());
+    long scanNanos = estimateScanNanos(region.columnIndex());
+    int paybackRatio =
+        region.isWholeTable() && demand.missCount >= SUSTAINED_MISS_COUNT && hasAmpleSpace()
+            ? AMPLE_PAYBACK_RATIO
+            : Segment.PAYBACK_RATIO;
+    // A scan costs as much for a region of no rows, so it must pay sooner.
+    if (paybackRatio * (demand.nanos - scanNanos) <= loadNanos
+        || (Double.isNaN(tableRowCount) && byteCount > MAXIMUM_UNMEASURED_BYTE_COUNT)) {
+      return null;
+    }
+    List<Segment> replaced = copy.getSegmentMap().findConflicting(region);
+    if (!replaced.stream().allMatch(segment -> region.containsRegion(segment.getRegion()))
+        || (!region.isWholeTable() && copy.getSegmentMap().findWholeTable() != null)) {
+      return null;
+    }
+    long observationNanos =
+        missCount < OBSERVED_MISS_COUNT
+            ? OBSERVATION_RATIO * loadNanos
+            : Math.min(LONGEST_OBSERVATION_NANOS, loadNanos / 2);
+    return new Candidate(
+        this,
+        region,
+        demand.nanos,
+        demand.nanos - (double) loadNanos / paybackRatio,
+        counted.nanos * (1 - MINIMUM_MISS_COUNT / counted.missCount),
+        loadNanos,
+        scanNanos,
+        byteCount,
+        Math.max(
+            MINIMUM_BYTE_COUNT,
+            byteCount - replaced.stream().mapToLong(Segment::getByteCount).sum()),
+        replaced,
+        System.nanoTime() - observationStartNanos > observationNanos);
   }
 
   /** Tests whether regions on a column are predictable enough to be loaded together. */
@@ -183,31 +265,63 @@ final class TableDemand {
     return getEstimator(columnIndex).hasMeasuredDensity();
   }
 
-  /** Creates the empty segment of a candidate, with the columns of those that it replaces too. */
-  Segment createSegment(Candidate candidate) {
-    BitSet columns = selectColumns();
-    if (!candidate.region().isWholeTable()) {
-      columns.set(candidate.region().columnIndex());
+  /** Returns the time that a load on a column takes however few regions it has; 0 if unknown. */
+  long getFixedLoadNanos(int columnIndex) {
+    return getEstimator(columnIndex).getFixedNanos();
+  }
+
+  long estimateReloadNanos(Segment segment) {
+    return (long)
+        (segment.getRowCount() * getEstimator(segment.getRegion().columnIndex()).getNanosPerRow());
+  }
+
+  /**
+   * Returns the load by ranges that {@code candidate} needs, if any. An unfinished one is resumed
+   * with its columns, since others would start it anew.
+   */
+  @Nullable RangedLoad prepareRangedLoad(Candidate candidate) {
+    int columnIndex = RangedLoad.findRangeColumn(copy);
+    if (!candidate.region().isWholeTable()
+        || columnIndex < 0
+        || !(tableRowCount > MAXIMUM_UNDIVIDED_ROW_COUNT)) {
+      return null;
     }
-    candidate.replacedSegments().forEach(replaced -> columns.or(replaced.getColumns()));
-    Segment segment = new Segment(candidate.region(), columns);
+    if (rangedLoad == null
+        || (countResumedRows() == 0 && !hasCandidateColumns(rangedLoad, candidate))) {
+      BitSet columns = selectColumns(candidate);
+      columns.set(columnIndex);
+      rangedLoad = new RangedLoad(copy, columnIndex, columns, MAXIMUM_UNDIVIDED_ROW_COUNT / 2);
+    }
+    return rangedLoad;
+  }
+
+  /** Creates the empty segment of a candidate. */
+  Segment createSegment(Candidate candidate, @Nullable RangedLoad load, FileStorage storage) {
+    Segment segment =
+        new Segment(
+            candidate.region(),
+            load == null ? selectColumns(candidate) : load.getColumns(),
+            storage);
     segment.addBenefit((long) candidate.benefitNanos());
-    candidate
-        .replacedSegments()
-        .forEach(replaced -> segment.addBenefit(replaced.getBenefitNanos()));
     return segment;
   }
 
-  void recordLoad(List<Segment> segments, long nanos) {
+  void recordLoad(List<Candidate> candidates, List<Segment> segments, long nanos) {
     int columnIndex = segments.getFirst().getRegion().columnIndex();
     double valueCount = 0;
     double byteCount = 0;
-    for (Segment segment : segments) {
+    for (int index = 0; index < segments.size(); index++) {
+      Segment segment = segments.get(index);
+      Candidate candidate = candidates.get(index);
       valueCount += (double) segment.getRowCount() * segment.getColumns().cardinality();
       byteCount += segment.getByteCount();
-      if (demands.remove(segment.getRegion()) instanceof Demand served
-          && demands.get(Region.WHOLE_TABLE) instanceof Demand whole) {
-        whole.nanos = Math.max(0, whole.nanos - served.nanos);
+      candidate.replacedSegments().forEach(each -> segment.addBenefit(each.getBenefitNanos()));
+      if (demands.remove(segment.getRegion()) instanceof Demand served) {
+        // The misses during a long load can be most of the demand.
+        segment.addBenefit((long) Math.max(0, served.nanos - candidate.benefitNanos()));
+        if (demands.get(Region.WHOLE_TABLE) instanceof Demand whole) {
+          whole.nanos = Math.max(0, whole.nanos - served.nanos);
+        }
       }
       recordRowCount(segment.getRegion(), segment.getRowCount());
     }
@@ -223,9 +337,10 @@ final class TableDemand {
     if (rowCount >= segments.size() * (targetRowCount / 4L) && valueCount > 0) {
       bytesPerValue = (bytesPerValue + INDEX_OVERHEAD * byteCount / valueCount) / 2;
     }
+    getEstimator(columnIndex).recordFixedDuration(rowCount, nanos);
     if (rowCount >= targetRowCount / 2) {
-      getEstimator(columnIndex)
-          .recordDuration(rowCount, Math.max(0, nanos - copy.getStatementDuration().getNanos()));
+      long fixedNanos = copy.getStatementDuration().getNanos() + estimateScanNanos(columnIndex);
+      getEstimator(columnIndex).recordDuration(rowCount, Math.max(0, nanos - fixedNanos));
     }
     breakEvenNanos = Math.max(breakEvenNanos, copy.getSavedNanos()) + nanos;
   }
@@ -247,6 +362,20 @@ final class TableDemand {
   void recordFailedLoad(int columnIndex, long nanos, long expectedNanos) {
     getEstimator(columnIndex).raiseDuration((double) nanos / Math.max(1, expectedNanos));
     getEstimator(columnIndex).pauseAfterFailure(nanos);
+  }
+
+  /** Drops the segments that have a damaged file. The misses that follow cause a new load. */
+  void dropDamagedSegments() {
+    copy.dropSegments(
+        copy.getSegmentMap().getSegments().stream()
+            .filter(segment -> segment.getChunks().hasDamagedFile())
+            .toList(),
+        DropCause.DAMAGED_FILE);
+  }
+
+  /** Pauses the loads of segments like {@code segment}, which could not be kept. */
+  void recordLostSegment(Segment segment) {
+    getEstimator(segment.getRegion().columnIndex()).pauseAfterFailure(estimateReloadNanos(segment));
   }
 
   void evictSegments(List<Segment> segments) {
@@ -279,6 +408,46 @@ final class TableDemand {
     }
   }
 
+  /** Returns what a load on a column without an access path takes beyond a short statement. */
+  private long estimateScanNanos(int columnIndex) {
+    if (columnIndex < 0 || leadingColumns.get(columnIndex)) {
+      return 0;
+    }
+    if (scanDuration.getNanos() > 0) {
+      return Math.max(0, scanDuration.getNanos() - copy.getStatementDuration().getNanos());
+    }
+    return Double.isNaN(tableRowCount)
+        ? Long.MAX_VALUE / 2
+        : (long) (tableRowCount * PRIOR_NANOS_PER_SCANNED_ROW);
+  }
+
+  /** Returns the rows that an unfinished load of the whole table has added. */
+  private long countResumedRows() {
+    return rangedLoad == null
+        ? 0
+        : rangedLoad.listRanges().stream().mapToLong(Segment::getRowCount).sum();
+  }
+
+  private boolean hasCandidateColumns(RangedLoad load, Candidate candidate) {
+    BitSet missingColumns = selectColumns(candidate);
+    missingColumns.andNot(load.getColumns());
+    return missingColumns.isEmpty();
+  }
+
+  /**
+   * Tests whether the table follows its changes, and fits easily with every column that is read.
+   */
+  private boolean hasAmpleSpace() {
+    long readColumnCount = Arrays.stream(columnNanos).filter(nanos -> nanos > 0).count();
+    return copy.getTracking() != ChangeTracking.Coarse.VERSION
+        && tableRowCount * bytesPerValue * (readColumnCount + copy.getKeyColumnIndexes().size())
+            < freeByteCount / 2.0;
+  }
+
+  private double estimateBytesPerRow(boolean isWholeTable) {
+    return bytesPerValue * Math.max(1, selectColumns(isWholeTable).cardinality());
+  }
+
   private double estimateRowCount(Region region, double bytesPerRow) {
     if (knownByteCounts.get(region) instanceof Long byteCount) {
       double rowCount = byteCount / bytesPerRow;
@@ -303,9 +472,23 @@ final class TableDemand {
     return columnNanos[columnIndex] > MINIMUM_COLUMN_SHARE * totalNanos;
   }
 
-  private BitSet selectColumns() {
+  /** Includes the columns of the segments that {@code candidate} replaces. */
+  private BitSet selectColumns(Candidate candidate) {
+    BitSet columns = selectColumns(candidate.region().isWholeTable());
+    if (!candidate.region().isWholeTable()) {
+      columns.set(candidate.region().columnIndex());
+    }
+    candidate.replacedSegments().forEach(replaced -> columns.or(replaced.getColumns()));
+    return columns;
+  }
+
+  /** A further column would take another load of the whole table, so rare ones are included. */
+  private BitSet selectColumns(boolean isWholeTable) {
+    boolean hasRareColumns = isWholeTable && hasAmpleSpace();
     BitSet columns = new BitSet();
-    IntStream.range(0, columnNanos.length).filter(this::isColumnLoaded).forEach(columns::set);
+    IntStream.range(0, columnNanos.length)
+        .filter(index -> hasRareColumns ? columnNanos[index] > 0 : isColumnLoaded(index))
+        .forEach(columns::set);
     copy.getKeyColumnIndexes().forEach(columns::set);
     return columns;
   }

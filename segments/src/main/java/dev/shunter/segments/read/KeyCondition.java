@@ -85,7 +85,10 @@ record KeyCondition(
         columnIndex,
         value == null
             ? KeyRanges.NONE
-            : isArray ? collectKeys((List<?>) value) : createRange(value));
+            : isArray ? collectKeys((List<?>) value) : createRange(value),
+        value == null || conversion != Conversion.HASH
+            ? null
+            : isArray ? (List<?>) value : List.of(value));
   }
 
   private static @Nullable KeyCondition findCondition(

@@ -181,13 +181,13 @@ final class ChangeApplication {
 
   /** A range column that is still unchanged has a value outside all segments on that column. */
   private List<Segment> findSegments(@Nullable Object[] row) {
-    if (segments.findWholeTable() != null) {
-      return segments.getSegments();
-    }
     List<Segment> found = new ArrayList<>(2);
+    if (segments.findWholeTable() instanceof Segment whole) {
+      found.add(whole);
+    }
     for (int columnIndex : segments.getRangeColumns()) {
-      if (row[columnIndex] instanceof Long key
-          && segments.findSegment(columnIndex, key) instanceof Segment segment) {
+      if (!(row[columnIndex] instanceof RowChange.Marker)
+          && segments.findHolder(columnIndex, row[columnIndex]) instanceof Segment segment) {
         found.add(segment);
       }
     }

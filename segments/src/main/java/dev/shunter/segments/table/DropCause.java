@@ -3,6 +3,7 @@ package dev.shunter.segments.table;
 /** Why a copy has lost segments. */
 public enum DropCause {
   EVICTION("others save more backend time per byte, or they save none"),
+  DAMAGED_FILE("one of their files is damaged"),
   NEW_VERSION("the table has changed, and has no change feed"),
   FEED_GAP("the change feed cannot report the changes since the copy's state"),
   UNKNOWN_VALUES("the change feed has reported a row without all held values"),

@@ -1,10 +1,12 @@
 package dev.shunter.segments.table;
 
+import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,18 +28,24 @@ final class LoadFragments {
     }
     List<Expression> alternatives = new ArrayList<>();
     for (int columnIndex : segments.getRangeColumns()) {
-      Expression column =
-          new Expression.ColumnReference(
-              scan.columns().get(scan.columnIndexes().indexOf(columnIndex)));
+      Column column = scan.columns().get(scan.columnIndexes().indexOf(columnIndex));
       List<Region> regions =
           segments.findConflicting(new Region(columnIndex, Long.MIN_VALUE, Long.MAX_VALUE)).stream()
               .map(Segment::getRegion)
               .toList();
+      if (regions.getFirst().value() != null) {
+        alternatives.add(createValueCondition(column, regions));
+        continue;
+      }
       int start = 0;
       for (int end : findRangeEnds(regions)) {
-        alternatives.add(
-            createCondition(column, regions.get(start).low(), regions.get(end - 1).high()));
+        Region range =
+            new Region(columnIndex, regions.get(start).low(), regions.get(end - 1).high());
+        alternatives.add(createCondition(column, range));
         start = end;
+      }
+      if (regions.getFirst().hasNulls()) {
+        alternatives.add(new Expression.IsNull(new Expression.ColumnReference(column)));
       }
     }
     return new PlanNode.Filter(
@@ -57,7 +65,21 @@ final class LoadFragments {
     return Stream.concat(gapEnds, Stream.of(regions.size())).sorted().toList();
   }
 
-  private static Expression createCondition(Expression column, long low, long high) {
+  private static Expression createValueCondition(Column column, List<Region> regions) {
+    Type type = column.type().kind() == TypeKind.VARCHAR ? Type.TEXT : column.type();
+    return new Expression.ArrayComparison(
+        ComparisonOperator.EQUAL,
+        false,
+        new Expression.ColumnReference(column),
+        new Expression.Literal(
+            regions.stream().map(Region::value).toList(), Type.createArray(type)));
+  }
+
+  /** Returns the condition that {@code rangeColumn} lies within the bounds of {@code range}. */
+  static Expression createCondition(Column rangeColumn, Region range) {
+    Expression column = new Expression.ColumnReference(rangeColumn);
+    long low = range.low();
+    long high = range.high();
     Type type = Types.isInteger(column.type()) ? Type.BIGINT : column.type();
     List<Expression> bounds = new ArrayList<>(2);
     if (low != Long.MIN_VALUE) {

@@ -2,6 +2,7 @@ package dev.shunter.segments.table;
 
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
+import dev.shunter.segments.chunk.SearchKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,13 +13,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable set of segments of one table, whose regions do not conflict. */
+/**
+ * An immutable set of segments of one table, whose regions do not conflict. Beside a whole table,
+ * it has only ranges with further columns.
+ */
 public class RegionMap<S extends SegmentShape> {
   private final List<S> segments;
   private final Map<Integer, NavigableMap<Long, S>> rangesByColumn = new HashMap<>();
 
+  private final @Nullable S wholeTable;
+
   public RegionMap(List<S> segments) {
     this.segments = List.copyOf(segments);
+    wholeTable =
+        segments.stream().filter(each -> each.getRegion().isWholeTable()).findAny().orElse(null);
     for (S segment : segments) {
       Region region = segment.getRegion();
       if (!region.isWholeTable()) {
@@ -34,7 +42,7 @@ public class RegionMap<S extends SegmentShape> {
   }
 
   public @Nullable S findWholeTable() {
-    return rangesByColumn.isEmpty() && !segments.isEmpty() ? segments.getFirst() : null;
+    return wholeTable;
   }
 
   /** Returns the first segment on a column that ends at or after {@code key}. */
@@ -55,7 +63,7 @@ public class RegionMap<S extends SegmentShape> {
   public List<S> findConflicting(Region region) {
     NavigableMap<Long, S> ranges = rangesByColumn.get(region.columnIndex());
     if (ranges == null) {
-      return region.isWholeTable() || rangesByColumn.isEmpty() ? segments : List.of();
+      return region.isWholeTable() ? segments : List.of();
     }
     List<S> conflicting = new ArrayList<>();
     for (S segment : ranges.tailMap(region.low()).values()) {
@@ -77,10 +85,24 @@ public class RegionMap<S extends SegmentShape> {
     return segment != null && segment.getRegion().low() <= key ? segment : null;
   }
 
+  /** Returns the segment on a column that must hold a row with {@code value} in it. */
+  @Nullable S findHolder(int columnIndex, @Nullable Object value) {
+    S segment =
+        findSegment(columnIndex, value == null ? Long.MIN_VALUE : SearchKeys.computeKey(value));
+    return segment != null && (value != null || segment.getRegion().hasNulls()) ? segment : null;
+  }
+
+  /** Tests whether a segment has {@code columns} of the rows in which a column is {@code value}. */
+  public boolean coversValue(int columnIndex, Object value, BitSet columns) {
+    return findHolder(columnIndex, value) instanceof S segment
+        && value.equals(segment.getRegion().value())
+        && segment.hasColumns(columns);
+  }
+
   /** Returns disjoint segments that have {@code columns} of all matching rows, if there are any. */
-  @Nullable List<S> findCover(List<Constraint> constraints, BitSet columns) {
-    if (findWholeTable() instanceof S whole) {
-      return whole.hasColumns(columns) ? segments : null;
+  public @Nullable List<S> findCover(List<Constraint> constraints, BitSet columns) {
+    if (wholeTable != null && wholeTable.hasColumns(columns)) {
+      return List.of(wholeTable);
     }
     List<S> best = null;
     for (Constraint constraint : constraints) {
@@ -107,6 +129,12 @@ public class RegionMap<S extends SegmentShape> {
       }
       nextKey = segment.getRegion().high() + 1;
     }
-    return cover;
+    return cover.isEmpty()
+            || cover.getFirst().getRegion().value() == null
+            || (constraint.values() != null
+                && constraint.listValues().stream()
+                    .allMatch(value -> coversValue(constraint.columnIndex(), value, columns)))
+        ? cover
+        : null;
   }
 }

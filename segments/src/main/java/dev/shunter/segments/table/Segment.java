@@ -2,6 +2,7 @@ package dev.shunter.segments.table;
 
 import dev.shunter.segments.chunk.ChunkList;
 import dev.shunter.segments.chunk.VisibleRows;
+import dev.shunter.segments.file.FileStorage;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,12 +16,19 @@ public final class Segment implements SegmentShape {
   private static final AtomicLong LAST_ID = new AtomicLong();
 
   private final SegmentHeader header;
+  private final FileStorage storage;
   private final AtomicLong benefitNanos = new AtomicLong();
   private volatile ChunkList chunks = ChunkList.EMPTY;
   private volatile boolean isDropped;
 
-  /** {@code columns} is never modified. */
+  /** Creates a segment whose files stay on the heap. */
   public Segment(Region region, BitSet columns) {
+    this(region, columns, FileStorage.IN_MEMORY);
+  }
+
+  /** {@code columns} is never modified. */
+  public Segment(Region region, BitSet columns, FileStorage storage) {
+    this.storage = storage;
     header = new SegmentHeader(LAST_ID.incrementAndGet(), region, columns);
   }
 
@@ -42,6 +50,14 @@ public final class Segment implements SegmentShape {
     return OVERHEAD_BYTE_COUNT + chunks.getByteCount();
   }
 
+  public long getHeapByteCount() {
+    return OVERHEAD_BYTE_COUNT + chunks.getHeapByteCount();
+  }
+
+  public FileStorage getStorage() {
+    return storage;
+  }
+
   public long getRowCount() {
     return chunks.getRowCount();
   }
@@ -60,20 +76,27 @@ public final class Segment implements SegmentShape {
   }
 
   /** Returns an immutable list, which is the same instance for as long as the rows are the same. */
-  ChunkList getChunks() {
+  public ChunkList getChunks() {
     return chunks;
   }
 
-  void setChunks(List<VisibleRows> newChunks) {
+  /** A file stays on disk while a segment that is not dropped lists it. */
+  synchronized void setChunks(List<VisibleRows> newChunks) {
+    ChunkList oldChunks = chunks;
     chunks = ChunkList.copyOf(newChunks);
+    chunks.retainFiles();
+    (isDropped ? chunks : oldChunks).releaseFiles();
   }
 
   /** Tests whether changes are no longer applied to the segment. */
-  boolean isDropped() {
+  public boolean isDropped() {
     return isDropped;
   }
 
-  void markDropped() {
-    isDropped = true;
+  synchronized void markDropped() {
+    if (!isDropped) {
+      isDropped = true;
+      chunks.releaseFiles();
+    }
   }
 }

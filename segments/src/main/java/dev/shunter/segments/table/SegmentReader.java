@@ -2,39 +2,37 @@ package dev.shunter.segments.table;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.BackgroundMeter;
-import dev.shunter.core.concurrent.Timeouts;
-import dev.shunter.core.connector.FragmentArguments;
-import dev.shunter.core.connector.PushdownRejectedException;
-import dev.shunter.core.connector.SessionOptions;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
-import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.segments.chunk.Chunk;
 import dev.shunter.segments.chunk.ChunkBuilder;
 import dev.shunter.segments.chunk.DataFileWriter;
+import dev.shunter.segments.chunk.SearchKeys;
 import dev.shunter.segments.chunk.VisibleRows;
-import dev.shunter.segments.file.FileStorage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statement of a load, and packs its rows into files of their segments. Used once. */
 final class SegmentReader {
   /** The unpacked rows of all segments together beyond which chunks are ended early. */
   private static final long MAXIMUM_BUFFERED_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 128;
+
+  /** Long enough for an overloaded backend, which needs the load most. */
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
   private record Destination(Segment segment, @Nullable Object part) {}
 
@@ -45,7 +43,7 @@ final class SegmentReader {
   private final SegmentLoad load;
   private final SegmentMap segments;
   private final List<Integer> columnIndexes;
-  private final PlanNode fragment;
+  private final LoadStatement statement;
   private final Map<Destination, ChunkBuilder> builders = new HashMap<>();
   private final Map<Segment, SegmentOutput> outputs = new HashMap<>();
   private long packedByteCount;
@@ -58,16 +56,24 @@ final class SegmentReader {
     BitSet columns = new BitSet();
     load.segments().forEach(segment -> columns.or(segment.getColumns()));
     columnIndexes = columns.stream().boxed().toList();
-    fragment =
-        LoadFragments.createFragment(
-            Plans.createScan(copy.getKeyedTable(), columnIndexes), segments);
+    statement =
+        new LoadStatement(
+            copy,
+            LoadFragments.createFragment(
+                Plans.createScan(copy.getKeyedTable(), columnIndexes), segments),
+            STALL_TIMEOUT_NANOS,
+            load.deadlineNanos(),
+            load.progress().getCancellation());
   }
 
   /** Sets the chunks of the load's segments, and returns the state that they show. */
   TableState readSnapshot() {
-    PreparedFragment prepared = prepareFragment();
     try {
-      Map<Table, TableState> states = runInSlot(() -> runSession(prepared));
+      Map<Table, TableState> states =
+          statement.runStatement(
+              options -> copy.backend.getCopySource().openLoadSession(options, copy.getTable()),
+              batch -> addBatch(null, batch),
+              StateSession::readStates);
       if (!(states.get(copy.getTable()) instanceof TableState state)) {
         throw copy.createChangeError();
       }
@@ -80,15 +86,16 @@ final class SegmentReader {
 
   /** Returns the chunks that {@code parts} add to each segment. */
   Map<Segment, List<VisibleRows>> readParts(Set<?> parts) {
-    var _ = prepareFragment();
+    var _ = statement.prepareFragment();
+    CopySource source = copy.backend.getCopySource();
     try {
-      return runInSlot(
+      return copy.backend.runLoad(
+          statement.computeSlotDeadlineNanos(),
           () -> {
             BackgroundMeter.runTask(
                 () ->
-                    copy.backend
-                        .getCopySource()
-                        .loadParts(fragment, parts, load.deadlineNanos(), this::addBatch));
+                    source.loadParts(
+                        statement.fragment(), parts, load.deadlineNanos(), this::addBatch));
             return finishChunks();
           });
     } finally {
@@ -96,37 +103,8 @@ final class SegmentReader {
     }
   }
 
-  private PreparedFragment prepareFragment() {
-    PreparedFragment prepared = copy.backend.getConnector().prepareFragment(fragment);
-    if (prepared == null) {
-      throw new PushdownRejectedException(copy.getTable().backend(), "the ranges of a load");
-    }
-    return prepared;
-  }
-
-  private <T> T runInSlot(Supplier<T> action) {
-    return copy.backend.runLoad(load.deadlineNanos(), action);
-  }
-
-  private Map<Table, TableState> runSession(PreparedFragment prepared) {
-    SessionOptions options = new SessionOptions(false, 1, load.deadlineNanos());
-    try (StateSession session =
-        copy.backend.getCopySource().openLoadSession(options, copy.getTable())) {
-      Future<?> timeout =
-          Timeouts.scheduleAction(session::cancel, load.deadlineNanos() - System.nanoTime());
-      try {
-        BackgroundMeter.runTask(
-            () ->
-                session.executeFragment(
-                    prepared, FragmentArguments.NONE, batch -> addBatch(null, batch)));
-        return session.readStates();
-      } finally {
-        timeout.cancel(false);
-      }
-    }
-  }
-
   private synchronized void addBatch(@Nullable Object part, Batch batch) {
+    load.progress().recordBatch();
     Vector[] vectors = new Vector[copy.getKeyedTable().columns().size()];
     for (int index = 0; index < columnIndexes.size(); index++) {
       vectors[columnIndexes.get(index)] = batch.getColumn(index);
@@ -135,16 +113,12 @@ final class SegmentReader {
       appendRows(new Destination(whole, part), vectors, 0, batch.rowCount());
     }
     for (int columnIndex : segments.getRangeColumns()) {
-      LongVector keys = (LongVector) vectors[columnIndex];
+      Vector keys = vectors[columnIndex];
       int start = 0;
       while (start < batch.rowCount()) {
         int end = start + 1;
-        if (!keys.isNull(start)
-            && segments.findSegment(columnIndex, keys.values()[start]) instanceof Segment segment) {
-          while (end < batch.rowCount()
-              && !keys.isNull(end)
-              && keys.values()[end] >= segment.getRegion().low()
-              && keys.values()[end] <= segment.getRegion().high()) {
+        if (segments.findHolder(columnIndex, keys.getValue(start)) instanceof Segment segment) {
+          while (end < batch.rowCount() && isInRegion(keys, end, segment.getRegion())) {
             end++;
           }
           appendRows(new Destination(segment, part), vectors, start, end);
@@ -158,6 +132,17 @@ final class SegmentReader {
     }
     // A connector that always has data to decode would keep its carrier thread.
     Thread.yield();
+  }
+
+  private static boolean isInRegion(Vector keys, int row, Region region) {
+    if (keys.isNull(row)) {
+      return region.hasNulls();
+    }
+    long key =
+        keys instanceof LongVector numbers
+            ? numbers.values()[row]
+            : SearchKeys.computeKey(Objects.requireNonNull(keys.getValue(row)));
+    return key >= region.low() && key <= region.high();
   }
 
   private void appendRows(Destination destination, Vector[] vectors, int start, int end) {
@@ -185,7 +170,7 @@ final class SegmentReader {
 
   private SegmentOutput createOutput(Segment segment) {
     return new SegmentOutput(
-        new DataFileWriter(FileStorage.IN_MEMORY, copy.getTable().toString(), segment.getColumns()),
+        new DataFileWriter(segment.getStorage(), copy.getTable().toString(), segment.getColumns()),
         new ArrayList<>());
   }
 

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -225,16 +226,16 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
   }
 
   /**
-   * Adds segments that show {@code addedState}, which must be the copy's, but no range of a whole
-   * table.
+   * Adds segments that show {@code addedState}, which must be the copy's, but no range that a whole
+   * table includes.
    */
   @SuppressWarnings("ReferenceEquality")
-  synchronized void addSegments(List<Segment> added, TableState addedState) {
+  synchronized void addSegments(List<Segment> loaded, TableState addedState) {
     if (state != addedState) {
       throw createChangeError();
     }
-    if (segments.findWholeTable() != null
-        && added.stream().noneMatch(each -> each.getRegion().isWholeTable())) {
+    List<Segment> added = loaded.stream().filter(segment -> !isIncluded(segment)).toList();
+    if (added.isEmpty()) {
       return;
     }
     for (Segment segment : added) {
@@ -242,6 +243,54 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
     }
     setSegments(Stream.concat(segments.getSegments().stream(), added.stream()));
     publishVersion(RowImages.NONE);
+  }
+
+  /**
+   * Replaces all segments by {@code whole}, which gets the rows of {@code ranges}. These must have
+   * its columns, and each row of the table once.
+   *
+   * @return false, without a change, if one of them is no longer held
+   */
+  boolean joinSegments(List<Segment> ranges, Segment whole) {
+    updateLock.runExclusively(
+        () -> {
+          synchronized (this) {
+            if (ranges.stream().noneMatch(Segment::isDropped)) {
+              whole.setChunks(ranges.stream().flatMap(each -> each.getChunks().stream()).toList());
+              addSegments(List.of(whole), Objects.requireNonNull(state));
+            } else {
+              whole.markDropped();
+            }
+          }
+        });
+    return !whole.isDropped();
+  }
+
+  /** Gives a held segment other chunks with the same rows. */
+  public void replaceChunks(Segment segment, UnaryOperator<ChunkList> replacement) {
+    updateLock.runExclusively(
+        () -> {
+          ChunkList chunks = replacement.apply(segment.getChunks());
+          synchronized (this) {
+            if (!segment.isDropped()) {
+              segment.setChunks(chunks);
+              publishVersion(RowImages.NONE);
+            }
+          }
+        });
+  }
+
+  /** Deletes the files of those segments of an ended load that the copy has not added. */
+  public synchronized void discardUnlessHeld(List<Segment> loaded) {
+    loaded.stream()
+        .filter(segment -> !segments.findConflicting(segment.getRegion()).contains(segment))
+        .forEach(Segment::markDropped);
+  }
+
+  private boolean isIncluded(Segment segment) {
+    return !segment.getRegion().isWholeTable()
+        && segments.findWholeTable() instanceof Segment whole
+        && whole.hasColumns(segment.getColumns());
   }
 
   /** Produces a version of the present segments, unless there was and is none. */

@@ -15,13 +15,14 @@ final class CopyLimitsTest {
     ", 1, 30, 0",
     ", 850, 1000, 400",
     ", 40, 1000, 0",
+    ", 4000, 4000, 512",
     "15, 22, 30, 15",
     "100, 22, 30, 20",
     "100, 1, 30, 0"
   })
   void leavesRoomForTheLogs(Long configured, long available, long total, long expected) {
     CopyLimits limits =
-        new CopyLimits(1, Path.of(""), configured == null ? null : configured << 30);
+        new CopyLimits(4L << 30, Path.of(""), configured == null ? null : configured << 30);
 
     assertThat(limits.computeDiskLimit(available << 30, total << 30)).isEqualTo(expected << 30);
   }

@@ -7,8 +7,10 @@ import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.segments.chunk.FileRewrite;
 import dev.shunter.segments.table.DropCause;
 import dev.shunter.segments.table.Region;
+import dev.shunter.segments.table.Segment;
 import dev.shunter.segments.table.TableCopy;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +18,10 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Runs queries on three replicas of two publishers, beside writes, loads, evictions and faults. */
+/**
+ * Runs queries on three replicas of two publishers, beside writes, loads, compactions, evictions
+ * and faults.
+ */
 final class RandomScenario {
   private static final long DURATION_NANOS = 4000 * MILLISECOND;
   private static final int CLIENT_COUNT = 6;
@@ -102,6 +107,8 @@ final class RandomScenario {
       if (random.nextInt(8) == 0) {
         copy.dropSegments(
             List.of(drawElement(copy.getSegmentMap().getSegments())), DropCause.EVICTION);
+      } else if (random.nextInt(4) == 0) {
+        rewriteFiles(copy, drawElement(copy.getSegmentMap().getSegments()));
       }
       return;
     }
@@ -117,6 +124,20 @@ final class RandomScenario {
     } catch (SqlException _) {
       // As in the store, a later step repeats the load.
     }
+  }
+
+  /** The segment changes while its files are being rewritten. */
+  private void rewriteFiles(TableCopy copy, Segment segment) {
+    FileRewrite rewrite =
+        new FileRewrite(
+            segment.getChunks(),
+            segment.getChunks().getFiles(),
+            copy.getKeyedTable(),
+            copy.getKeyColumnIndexes(),
+            segment.getColumns(),
+            segment.getStorage());
+    scheduler.pauseTask(random.nextLong(40 * MILLISECOND));
+    copy.replaceChunks(segment, rewrite::applyTo);
   }
 
   private void injectFault() {

@@ -16,7 +16,6 @@ import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchWriter;
 import dev.shunter.segments.load.Miss;
 import dev.shunter.segments.load.SegmentStore;
-import dev.shunter.testing.KnownBug;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -70,9 +69,8 @@ final class BusyBackendTest {
 
   private final SegmentStore store = new SegmentStore(BYTE_LIMIT, _ -> {});
 
-  /** COPY1230: the load of a small table has a timeout of 5 s. */
+  /** COPY1230: the load of a small table had a timeout of 5 s. */
   @Test
-  @KnownBug(id = "COPY1230", symptom = "the load is cancelled while it receives rows")
   void completesALoadThatKeepsReceivingRows() {
     CompletableFuture<Boolean> isCancelled = new CompletableFuture<>();
     BackendCopies backend =
@@ -92,7 +90,6 @@ final class BusyBackendTest {
 
   /** LIM23: the estimate of the second table, 77 kB, fits only without the 40 kB of the first. */
   @Test
-  @KnownBug(id = "LIM23", symptom = "the held copy is evicted")
   void keepsACopyBesideALoadThatGetsNoRow() throws InterruptedException {
     MemoryFeed feed = new MemoryFeed();
     feed.rows = new Random(1).longs(5000).mapToObj(id -> List.<Object>of(id)).toList();

@@ -81,7 +81,7 @@ class MemoryFeed implements BackendAccess, Connector, CopySource {
   }
 
   @Override
-  public ChangeTracking.Rows findTracking(Table table) {
+  public ChangeTracking findTracking(Table table) {
     return new ChangeTracking.Rows(table, table.primaryKey());
   }
 

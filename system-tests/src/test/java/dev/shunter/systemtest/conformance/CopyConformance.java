@@ -1,13 +1,24 @@
 package dev.shunter.systemtest.conformance;
 
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.segments.table.RangedLoad;
+import dev.shunter.segments.table.Region;
+import dev.shunter.segments.table.Segment;
+import dev.shunter.segments.table.SegmentLoad;
+import dev.shunter.segments.table.TableCopy;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +50,7 @@ abstract class CopyConformance {
   private static final int COMMIT_COUNT = 60;
   private static final long WHOLE_TABLE_BYTE_LIMIT = 16 << 20;
   private static final long RANGE_BYTE_LIMIT = 150_000;
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String SUMMARY =
       "SELECT count(*), sum(amount), max(note) FROM item WHERE amount >= 0";
 
@@ -164,6 +176,31 @@ abstract class CopyConformance {
   }
 
   @Test
+  final void servesTheRegionOfOneText() throws Exception {
+    Table table = harness.getTable("item");
+    waitUntil(
+        "the table can be copied", TIMEOUT, () -> harness.getCopies().findCopy(table) != null);
+    TableCopy copy = harness.getCopies().findCopy(table);
+    Item old = history.getLast().get(1L);
+    Item noted = new Item(old.id, old.owner, old.amount, "Aa");
+    Segment segment =
+        new Segment(Region.createForValue(findColumn("note"), "Aa"), selectAllColumns(copy));
+    commitWrites(List.of(new Write(old, noted)));
+    segment.addBenefit(Long.MAX_VALUE / 2);
+
+    copy.loadSegments(createLoad(segment));
+
+    assertThat(segment.getRowCount()).isOne();
+    assertThat(harness.readRowsFromCopies("SELECT id FROM item WHERE note = 'Aa'"))
+        .containsExactly("1");
+    // The two texts have equal hash codes.
+    commitWrites(List.of(new Write(noted, new Item(old.id, old.owner, old.amount, "BB"))));
+    assertThat(harness.readRowsFromCopies("SELECT id FROM item WHERE note = 'Aa'")).isEmpty();
+    assertThat(harness.readRowsWithRetries("SELECT id FROM item WHERE note = 'BB'"))
+        .containsExactly("1");
+  }
+
+  @Test
   final void showsATruncatedTable() throws Exception {
     assertThat(harness.readRowsFromCopies(SUMMARY).getFirst())
         .startsWith(ROW_COUNT + Outcome.SEPARATOR);
@@ -199,6 +236,75 @@ abstract class CopyConformance {
     }
     assertThat(harness.readRowsFromCopies(query.getText()))
         .isEqualTo(query.evaluateOn(history.getLast()));
+  }
+
+  /**
+   * Loads the table as ranges of {@code columnName} beside writes, and compares the copy with the
+   * backend.
+   */
+  final void checkLoadByRanges(String columnName) throws Exception {
+    TableCopy copy = waitForFeed();
+    AtomicBoolean isLoading = new AtomicBoolean(true);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> writer =
+          threads.submit(
+              () -> {
+                for (int count = 0; count < COMMIT_COUNT && isLoading.get(); count++) {
+                  commitRandomWrites();
+                }
+                return true;
+              });
+      try {
+        Runnable attempt = createRangedLoad(copy, columnName);
+        while (copy.getSegmentMap().findWholeTable() == null) {
+          try {
+            attempt.run();
+          } catch (SnapshotChangedException _) {
+            // As in the store, the next attempt resumes the load.
+          }
+        }
+      } finally {
+        isLoading.set(false);
+      }
+      writer.get();
+    }
+    commitRandomWrites();
+
+    String totals = "SELECT count(*), count(owner), sum(amount), max(note) FROM item";
+    assertThat(copy.getSegmentMap().findWholeTable().getChunks().getFiles()).hasSizeGreaterThan(2);
+    List<String> copiedRows = harness.readRowsFromCopies(totals);
+    harness.getCopies().setByteLimit(0);
+    assertThat(copiedRows).isEqualTo(harness.readRowsWithRetries(totals));
+  }
+
+  final TableCopy waitForFeed() throws Exception {
+    Table table = harness.getTable("item");
+    waitUntil(
+        "the feed tracks the table",
+        TIMEOUT,
+        () -> harness.getCopies().findTracking(table) instanceof ChangeTracking.Rows);
+    return harness.getCopies().findCopy(table);
+  }
+
+  /** Returns one attempt to load the whole table. */
+  final Runnable createRangedLoad(TableCopy copy, String columnName) {
+    BitSet columns = selectAllColumns(copy);
+    RangedLoad load = new RangedLoad(copy, findColumn(columnName), columns, 1000);
+    return () -> load.loadTable(createLoad(new Segment(Region.WHOLE_TABLE, columns)), ROW_COUNT);
+  }
+
+  private int findColumn(String name) {
+    return Iterables.indexOf(harness.getTable("item").columns(), each -> each.name().equals(name));
+  }
+
+  private static BitSet selectAllColumns(TableCopy copy) {
+    BitSet columns = new BitSet();
+    columns.set(0, copy.getKeyedTable().columns().size());
+    return columns;
+  }
+
+  private static SegmentLoad createLoad(Segment segment) {
+    return new SegmentLoad(List.of(segment), Long.MAX_VALUE, System.nanoTime() + TIMEOUT.toNanos());
   }
 
   /** Repeats a query that lost its snapshot, after a discovery, as the server does. */

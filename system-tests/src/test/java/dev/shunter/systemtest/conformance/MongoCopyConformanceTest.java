@@ -1,9 +1,14 @@
 package dev.shunter.systemtest.conformance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.mongodb.TransactionOptions;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.segments.table.TableCopy;
 import dev.shunter.systemtest.conformance.MongoDeployment.Server;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +16,8 @@ import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MongoCopyConformanceTest extends CopyConformance {
   private static final MongoDeployment DEPLOYMENT = new MongoDeployment();
@@ -25,6 +32,24 @@ final class MongoCopyConformanceTest extends CopyConformance {
   @AfterAll
   static void stopServer() {
     DEPLOYMENT.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "owner"})
+  void loadsTheTableAsRanges(String columnName) throws Exception {
+    checkLoadByRanges(columnName);
+  }
+
+  /** No range selects a value of another type, so the ranges together would lack its document. */
+  @ParameterizedTest
+  @ValueSource(strings = {"'text'", "true", "[1]", "{a: 1}", "NaN", "{$minKey: 1}", "{$date: 5}"})
+  void joinsNoRangesBesideAValueOfAnotherType(String value) throws Exception {
+    getCollection().insertOne(Document.parse("{id: -1, owner: %s, amount: 1}".formatted(value)));
+    TableCopy copy = waitForFeed();
+
+    assertThatThrownBy(createRangedLoad(copy, "owner")::run).isInstanceOf(SqlException.class);
+
+    assertThat(copy.getSegmentMap().findWholeTable()).isNull();
   }
 
   @Override

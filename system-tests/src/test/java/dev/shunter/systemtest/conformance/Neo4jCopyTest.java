@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.neo4j.driver.Driver;
 import org.neo4j.driver.Session;
 
@@ -37,6 +38,11 @@ final class Neo4jCopyTest extends CopyConformance {
     if (isServerStopped) {
       server.start();
     }
+  }
+
+  @Test
+  void loadsTheTableAsRanges() throws Exception {
+    checkLoadByRanges("id");
   }
 
   @Override

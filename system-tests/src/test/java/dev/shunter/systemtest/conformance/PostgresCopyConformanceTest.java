@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PostgresCopyConformanceTest extends CopyConformance {
   private static ReplicatedPostgres servers;
@@ -25,6 +27,12 @@ final class PostgresCopyConformanceTest extends CopyConformance {
   @AfterAll
   static void stopServers() {
     servers.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "owner"})
+  void loadsTheTableAsRanges(String columnName) throws Exception {
+    checkLoadByRanges(columnName);
   }
 
   @Override

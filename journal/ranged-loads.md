@@ -1,0 +1,31 @@
+# Loading a large table as ranges
+
+## Problem
+
+A whole table was one statement. It had to end within a minute, and the feed had to cover its whole duration. A failure lost everything, and nothing served a query before the end.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A longer timeout alone | The feed's log is bounded, so a load of minutes can find a gap when it ends |
+| An unpublished segment that the loader extends and keeps current | It serves nothing meanwhile, and changes insert rows of ranges that are still to come |
+| Keyset pages: `WHERE k >= ? ORDER BY k LIMIT n` | Needs no estimate, but not every engine can prove an ordered read beside writers |
+| **Ordinary range segments, joined at the end** | Chosen. Each serves queries and follows the feed at once, so resuming is finding the gaps. The join only concatenates chunk lists |
+
+`RangedLoad` reads the key's bounds, starts with about 260,000 rows at the highest keys, and adapts the width towards 2 million rows or 10 s. After a nearly empty range it reads the bounds of the rest again, which removes a high outlier.
+A low outlier still makes the rest one statement.
+
+The lowest range also has the NULLs. To add a column to a whole table, ranges may exist beside it until they replace it.
+
+## Traps
+
+- **Ranges and NULLs are not all documents.** MongoDB's comparisons skip a value of another type, so the joined table would have lacked that document, and `count(*)` would have been wrong. A nullable column's bounds are
+  read once more while all ranges are held: that fails on such a value, and the feed drops the ranges if one is written later. The next attempt then uses one statement.
+- **Neo4j refuses `min` and `max` beside writers**, since it has no snapshot. A test with a writer found that. The bounds are then computed from a scan of the key.
+- **An update can cost a range.** MongoDB reports only the changed fields, so a row that moves into a held range may lack values. The load fills such gaps three times before it gives up.
+
+## Not built
+
+Tables of parts still load in one call, with the longer timeout. A range of a lake table would read every file, and ClickHouse's loader already reads the parts first that merges replace soonest. Such a load does not resume.
+Nor does that of a table whose only indexes are on text or UUID columns.

@@ -1,0 +1,53 @@
+package dev.shunter.segments.load;
+
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
+import dev.shunter.segments.table.RangedLoad;
+import dev.shunter.segments.table.Segment;
+import dev.shunter.segments.table.SegmentLoad;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The load of {@code candidates}, which are regions on the same column of a table.
+ *
+ * @param rangedLoad null if one statement reads them
+ * @param victims the segments that they displace once their rows arrive
+ */
+record PlannedLoad(
+    TableDemand table,
+    List<Candidate> candidates,
+    SegmentLoad load,
+    @Nullable RangedLoad rangedLoad,
+    double tableRowCount,
+    Set<Segment> victims) {
+
+  /** Blocks until the segments are added, or throws. */
+  void loadSegments() {
+    try {
+      if (rangedLoad == null) {
+        table.getCopy().loadSegments(load);
+      } else {
+        rangedLoad.loadTable(load, tableRowCount);
+      }
+    } finally {
+      table.getCopy().discardUnlessHeld(load.segments());
+    }
+  }
+
+  void cancelLoad(String reason) {
+    load.progress().getCancellation().cancel(new SqlException(SqlState.QUERY_CANCELED, reason));
+  }
+
+  /** Returns the estimated bytes that it has yet to add. */
+  long getMissingByteCount() {
+    return rangedLoad == null
+        ? candidates.stream().mapToLong(Candidate::addedByteCount).sum()
+        : Math.clamp(
+            candidates.getFirst().byteCount()
+                - rangedLoad.listRanges().stream().mapToLong(Segment::getByteCount).sum(),
+            0,
+            candidates.getFirst().addedByteCount());
+  }
+}

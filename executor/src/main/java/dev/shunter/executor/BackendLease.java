@@ -239,17 +239,8 @@ final class BackendLease {
    */
   int acquireConnections(
       FragmentRun fragment, boolean isBatched, CompletableFuture<Boolean> grant) {
-    int splitCount = fragment.getSplitCount();
-    DeferredSlots slots =
-        Objects.requireNonNullElse(
-            deferredSlots, new DeferredSlots(fragment.getSlotRequest(), splitCount));
-    acquisitionLock.lock();
-    try {
-      if (!hasSlots() && !acquireSlots(slots.request, slots.desiredCount, grant)) {
-        return 0;
-      }
-    } finally {
-      acquisitionLock.unlock();
+    if (!ensureSlots(fragment, grant)) {
+      return 0;
     }
     if (isBatched) {
       isMultiStatement = true;
@@ -257,10 +248,23 @@ final class BackendLease {
     Semaphore available = Objects.requireNonNull(connections);
     available.acquireUninterruptibly();
     int count = 1;
-    while (count < splitCount && available.tryAcquire()) {
+    while (count < fragment.getSplitCount() && available.tryAcquire()) {
       count++;
     }
     return count;
+  }
+
+  /** Acquires the slots for a statement of {@code fragment}, unless {@code grant} ends the wait. */
+  boolean ensureSlots(FragmentRun fragment, CompletableFuture<Boolean> grant) {
+    DeferredSlots slots =
+        Objects.requireNonNullElse(
+            deferredSlots, new DeferredSlots(fragment.getSlotRequest(), fragment.getSplitCount()));
+    acquisitionLock.lock();
+    try {
+      return hasSlots() || acquireSlots(slots.request, slots.desiredCount, grant);
+    } finally {
+      acquisitionLock.unlock();
+    }
   }
 
   synchronized void releaseConnections(int count, boolean isComplete) {

@@ -1,5 +1,7 @@
 package dev.shunter.executor;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.vector.Batch;
@@ -115,15 +117,22 @@ final class FragmentRun {
       return false;
     }
     Scope boundScope = bindKeys(inputs, scope);
-    FragmentRead read =
-        copies
-            .getReads()
-            .readFragment(
-                localFragment.getScans(),
-                boundScope.context(),
-                inputs.tables(),
-                control.estimateNanos(),
-                scope.run()::runIdle);
+    Supplier<@Nullable FragmentRead> reader =
+        () ->
+            copies
+                .getReads()
+                .readFragment(
+                    localFragment.getScans(),
+                    boundScope.context(),
+                    inputs.tables(),
+                    control.estimateNanos(),
+                    scope.run()::runIdle);
+    FragmentRead read = reader.get();
+    if (read == null
+        && copyReads.findPendingAnswer(localFragment.getScans()) instanceof CompletableFuture<?> answer
+        && waitForSlotOrAnswer(answer, scope)) {
+      read = reader.get();
+    }
     if (read == null || !read.isHit()) {
       missedRead = read;
       return false;
@@ -186,6 +195,23 @@ final class FragmentRun {
 
   void reportExceededCap() {
     capListener.accept(fragment.remote().fragmentId());
+  }
+
+  /**
+   * Queues the statement, and withdraws it if a pending range ends first. The backend otherwise
+   * drains, long after each update, the statements that have accumulated during it.
+   *
+   * @return whether {@code answer} is complete before the statement has a slot
+   */
+  private boolean waitForSlotOrAnswer(CompletableFuture<?> answer, Scope scope) {
+    BackendLease currentLease = Objects.requireNonNull(lease);
+    CompletableFuture<Boolean> grant = new CompletableFuture<>();
+    var _ = answer.thenRun(() -> grant.complete(false));
+    long startNanos = System.nanoTime();
+    scope.run().runIdle(() -> currentLease.ensureSlots(this, grant));
+    counters.addSlotWait(System.nanoTime() - startNanos);
+    scope.checkRunning();
+    return !currentLease.hasSlots();
   }
 
   private void enforceCap(long count, long cap, Scope scope) {

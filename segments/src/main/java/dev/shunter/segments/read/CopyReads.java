@@ -1,5 +1,6 @@
 package dev.shunter.segments.read;
 
+import java.util.HashSet;
 import com.google.common.collect.ImmutableSet;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
@@ -67,6 +68,7 @@ public final class CopyReads {
   private final RightsChecks rightsChecks;
   private final List<Entry> entries = new ArrayList<>(4);
   private final List<ReadTicket> tickets = new ArrayList<>(1);
+  private final Set<FragmentScans> pendingFragments = new HashSet<>(0);
   private @Nullable SoftReference<PinnedRound> pinnedRound;
   private int roundNumber;
   private boolean hasPlannedScopes;
@@ -119,6 +121,14 @@ public final class CopyReads {
     synchronized (this) {
       mayRequestRounds = !isLastRound;
     }
+  }
+
+  /**
+   * Returns null unless a pending range has just kept copies from serving {@code fragment}. Once the
+   * result completes, they probably can.
+   */
+  public synchronized @Nullable CompletableFuture<?> findPendingAnswer(FragmentScans fragment) {
+    return pendingFragments.remove(fragment) ? getFinalAnswer() : null;
   }
 
   /**
@@ -275,6 +285,10 @@ public final class CopyReads {
     return isMultiStatement
         && entries.isEmpty()
         && round.pins().values().stream().anyMatch(pin -> !pin.pendingRanges().isEmpty());
+  }
+
+  synchronized void recordPendingRead(FragmentScans fragment) {
+    pendingFragments.add(fragment);
   }
 
   synchronized CompletableFuture<?> getFinalAnswer() {

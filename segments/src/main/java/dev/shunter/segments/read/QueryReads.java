@@ -180,7 +180,11 @@ public final class QueryReads implements AutoCloseable {
     if (read == null || !read.isHit()) {
       return read;
     }
-    return !isPending(read, parts) && addReads(read, parts) ? read : null;
+    if (isPending(read, parts)) {
+      parts.forEach(part -> part.backend.recordPendingRead(fragment));
+      return null;
+    }
+    return addReads(read, parts) ? read : null;
   }
 
   private boolean canServeFragment(FragmentScans fragment, long estimateNanos) {

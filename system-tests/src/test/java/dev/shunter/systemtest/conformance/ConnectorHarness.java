@@ -167,6 +167,10 @@ public final class ConnectorHarness implements AutoCloseable {
         bindParameters(analyzed, ZoneOffset.UTC, parameters));
   }
 
+  Backend getBackend() {
+    return backend;
+  }
+
   /** Returns the copies of the backend's tables, which are off until they get a byte limit. */
   public BackendCopies getCopies() {
     return backend.getCopies();

@@ -86,6 +86,9 @@ final class VersionedConnector implements Connector, CopySource {
     }
   }
 
+  /** Runs in each reading of changes, and may block. The feed is then never late by chance. */
+  volatile Runnable feedListener;
+
   private final List<State> states;
   private final Tracking tracking;
   private final IntSupplier stateChooser;
@@ -144,7 +147,9 @@ final class VersionedConnector implements Connector, CopySource {
       TableState.Position from,
       TableState.Position to,
       long timeoutNanos) {
-    if (ThreadLocalRandom.current().nextInt(20) == 0) {
+    if (feedListener != null) {
+      feedListener.run();
+    } else if (ThreadLocalRandom.current().nextInt(20) == 0) {
       return TableChanges.Gap.LATE;
     }
     return new TableChanges.Rows(

@@ -1,7 +1,5 @@
 package dev.shunter.executor;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.plan.PlanNode.KeySet;
 import dev.shunter.core.vector.Batch;
@@ -18,7 +16,9 @@ import dev.shunter.segments.read.PlannedFragment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One fragment in one run: its caps, its counters, and the statements that it takes. */
@@ -129,7 +129,8 @@ final class FragmentRun {
                     scope.run()::runIdle);
     FragmentRead read = reader.get();
     if (read == null
-        && copyReads.findPendingAnswer(localFragment.getScans()) instanceof CompletableFuture<?> answer
+        && copyReads.findPendingAnswer(localFragment.getScans())
+            instanceof CompletableFuture<?> answer
         && waitForSlotOrAnswer(answer, scope)) {
       read = reader.get();
     }

@@ -119,7 +119,8 @@ public interface CopySource {
   /**
    * Returns the rows of a successful {@link #readChanges} again, after looking up what it can of
    * the values behind their {@link RowChange.Marker}s; or null if it cannot. The store calls it
-   * when it would otherwise drop a segment. Takes about as long as a look-up.
+   * when it would otherwise drop a segment. Takes about as long as a look-up, and throws as that
+   * does.
    */
   default @Nullable List<RowChange> completeChanges(
       Table table, BitSet columns, TableState.Position from, TableState.Position to) {

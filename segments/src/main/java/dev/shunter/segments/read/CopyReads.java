@@ -1,6 +1,5 @@
 package dev.shunter.segments.read;
 
-import java.util.HashSet;
 import com.google.common.collect.ImmutableSet;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -124,8 +124,8 @@ public final class CopyReads {
   }
 
   /**
-   * Returns null unless a pending range has just kept copies from serving {@code fragment}. Once the
-   * result completes, they probably can.
+   * Returns null unless a pending range has just kept copies from serving {@code fragment}. Once
+   * the result completes, they probably can.
    */
   public synchronized @Nullable CompletableFuture<?> findPendingAnswer(FragmentScans fragment) {
     return pendingFragments.remove(fragment) ? getFinalAnswer() : null;

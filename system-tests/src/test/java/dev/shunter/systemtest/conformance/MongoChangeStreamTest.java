@@ -268,6 +268,16 @@ class MongoChangeStreamTest {
     assertThat(replica.compareWithLoad()).isZero();
   }
 
+  /** One poll of an overloaded server timed out, and that dropped all copies of the database. */
+  @ParameterizedTest
+  @ValueSource(strings = {"blockConnection: true, blockTimeMS: 7000", "closeConnection: true"})
+  void resumesAfterATimeoutOrALostConnection(String action) {
+    assertThat(replica.compareWithLoad()).isZero();
+    failNextPoll(action);
+    updateItem("1", "{$inc: {n: 1}}");
+    assertThat(replica.compareWithLoad()).isZero();
+  }
+
   @Test
   void verifiesAssumptionsByTheFeed() {
     harness.readRows(LOOKUP);

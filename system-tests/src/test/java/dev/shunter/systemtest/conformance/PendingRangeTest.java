@@ -1,7 +1,14 @@
 package dev.shunter.systemtest.conformance;
 
+import static dev.shunter.systemtest.conformance.FeedReplica.TIMEOUT;
+import static dev.shunter.systemtest.support.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.RowChange;
+import dev.shunter.scheduler.queue.QueueLimits;
+import dev.shunter.scheduler.queue.SiteQueue;
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -10,12 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.shunter.systemtest.conformance.FeedReplica.TIMEOUT;
-import static dev.shunter.systemtest.support.Conditions.waitUntil;
-import dev.shunter.scheduler.queue.SiteQueue;
-import dev.shunter.scheduler.queue.SlotRequest;
-import dev.shunter.scheduler.queue.QueueLimits;
+
 /** A slow update of a copy leaves no backlog of statements. */
 @Timeout(300)
 final class PendingRangeTest {
@@ -24,7 +26,8 @@ final class PendingRangeTest {
 
   private final List<VersionedConnector.State> states = new CopyOnWriteArrayList<>();
   private final VersionedConnector connector =
-      new VersionedConnector(states, VersionedConnector.Tracking.ROWS, () -> states.size() - 1, _ -> false);
+      new VersionedConnector(
+          states, VersionedConnector.Tracking.ROWS, () -> states.size() - 1, _ -> false);
 
   @Test
   void withdrawsAQueuedStatementOnceTheCopyIsCurrent() throws InterruptedException {
@@ -42,7 +45,8 @@ final class PendingRangeTest {
       connector.feedListener = feedRelease::join;
       insertRow(2);
 
-      var rows = CompletableFuture.supplyAsync(() -> harness.readRows(QUERY), Thread::startVirtualThread);
+      var rows =
+          CompletableFuture.supplyAsync(() -> harness.readRows(QUERY), Thread::startVirtualThread);
       waitUntil("the statement is queued", TIMEOUT, () -> queue.getQueuedCount() > 0);
       feedRelease.complete(true);
 

@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
+import com.mongodb.MongoExecutionTimeoutException;
+import com.mongodb.MongoTimeoutException;
 import com.mongodb.ReadConcern;
 import dev.shunter.connector.mongodb.codec.RowIds;
 import dev.shunter.connector.mongodb.schema.CollectionHandle;
@@ -45,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * clock. DDL commands and revoked roles are writes too, which the stream then reports as a reset.
  */
 final class MongoCopySource implements CopySource {
-  private static final Duration LOOKUP_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(5);
 
   private final MongoBackend backend;
 
@@ -137,7 +139,7 @@ final class MongoCopySource implements CopySource {
         : null;
   }
 
-  /** Returns the documents that fit in one response, and none after a failure. */
+  /** Returns the documents that fit in one response, and none after a failure that would recur. */
   private List<BsonValue> findDocuments(
       CollectionHandle collection, List<Field> fields, List<BsonValue> ids, BsonTimestamp time) {
     BsonDocument projection = new BsonDocument();
@@ -158,6 +160,8 @@ final class MongoCopySource implements CopySource {
           .runCommand(command, RawBsonDocument.class)
           .getDocument("cursor")
           .getArray("firstBatch");
+    } catch (MongoTimeoutException | MongoExecutionTimeoutException _) {
+      throw MongoErrors.createTimeout();
     } catch (MongoException | IllegalStateException _) {
       return List.of();
     }

@@ -3,6 +3,7 @@ package dev.shunter.connector.mongodb.stream;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ClientSessionOptions;
 import com.mongodb.MongoException;
+import com.mongodb.MongoOperationTimeoutException;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
@@ -185,7 +186,8 @@ final class ChangeCursor implements AutoCloseable {
     } catch (TimeoutException exception) {
       session.getServerSession().markDirty();
       call.cancel(true);
-      throw new MongoException("the change stream did not respond in time", exception);
+      throw new MongoOperationTimeoutException(
+          "the change stream did not respond in time", exception);
     }
   }
 }

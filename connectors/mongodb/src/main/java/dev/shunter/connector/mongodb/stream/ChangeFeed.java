@@ -3,6 +3,8 @@ package dev.shunter.connector.mongodb.stream;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
+import com.mongodb.MongoOperationTimeoutException;
+import com.mongodb.MongoSocketException;
 import com.mongodb.client.MongoClient;
 import dev.shunter.core.connector.TableChanges;
 import java.time.Duration;
@@ -21,7 +23,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Follows the watched collections of a replica set's database with one change stream. It polls when
  * a reading of the clock shows a new write, since a blocking poll would not report the progress
- * over other collections. After any failure, it starts again at the next reading. Thread-safe.
+ * over other collections. After a timeout or a lost connection it resumes at the end of its log, if
+ * the primary is the same. After any other failure, it starts again at the next reading.
+ * Thread-safe.
  */
 public final class ChangeFeed implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeFeed.class);
@@ -219,6 +223,7 @@ public final class ChangeFeed implements AutoCloseable {
     private @Nullable ChangeCursor cursor;
     private long cursorGeneration = -1;
     private int waitMillis;
+    private boolean hasReadEvents;
 
     void runPolls() {
       while (waitForPoll() instanceof Poll poll) {
@@ -229,7 +234,14 @@ public final class ChangeFeed implements AutoCloseable {
           boolean isCommitted = events.endTime().compareTo(poll.targetTime) >= 0;
           waitMillis = isCommitted ? 0 : Math.min(waitMillis + 1, MAXIMUM_WAIT_MILLIS);
           addEvents(poll, events);
+          hasReadEvents = true;
         } catch (RuntimeException exception) {
+          if (canResume(exception)) {
+            LOGGER.debug("Resuming the change stream of database {}", databaseName, exception);
+            closeCursor();
+            cursorGeneration = -1;
+            continue;
+          }
           if (isAvailable) {
             LOGGER.info(
                 "The change stream of database {} has stopped: {}",
@@ -247,6 +259,14 @@ public final class ChangeFeed implements AutoCloseable {
       closeCursor();
     }
 
+    /** A client that has been replaced, as after a silence, throws IllegalStateException. */
+    private boolean canResume(RuntimeException failure) {
+      return failure instanceof MongoOperationTimeoutException
+          || (hasReadEvents
+              && (failure instanceof MongoSocketException
+                  || failure.getCause() instanceof IllegalStateException));
+    }
+
     private ChangeCursor ensureCursor(Poll poll) {
       if (cursor == null || cursorGeneration != poll.generation) {
         closeCursor();
@@ -261,6 +281,7 @@ public final class ChangeFeed implements AutoCloseable {
     }
 
     private void closeCursor() {
+      hasReadEvents = false;
       if (cursor != null) {
         cursor.close();
         cursor = null;

@@ -216,7 +216,10 @@ public final class CopyReads {
     }
     if (replica.findLatestVersion(scan.getTable()) instanceof TableVersion version
         && version.durations().barrierNanos() > NEGLIGIBLE_BARRIER_NANOS
-        && version.durations().barrierNanos() / 2 > statementNanos) {
+        && version.durations().barrierNanos() / 2
+            > (statementNanos == FragmentRead.NO_STATEMENT
+                ? version.durations().statementNanos()
+                : statementNanos)) {
       replica.getDemand().recordAvoidedBarrier(version.table());
       return false;
     }

@@ -190,7 +190,7 @@ public final class QueryReads implements AutoCloseable {
   private boolean canServeFragment(FragmentScans fragment, long estimateNanos) {
     long statementNanos =
         estimateNanos == FragmentRead.NO_STATEMENT
-            ? 0
+            ? FragmentRead.NO_STATEMENT
             : Math.max(estimateNanos, fragment.getStatementDuration().getNanos());
     boolean hasScan = false;
     for (FilteredScan scan : fragment.getScans()) {

@@ -60,6 +60,9 @@ final class CopiedBackend implements ConnectorFactory<MemoryBackend.Keys>, Conne
   /** Receives the name of each table of a barrier, and may block or throw. */
   volatile Consumer<String> barrierListener = _ -> {};
 
+  /** Runs before each scan, and may block. */
+  volatile Runnable scanListener = () -> {};
+
   private final String name;
 
   CopiedBackend(String name) {
@@ -137,6 +140,7 @@ final class CopiedBackend implements ConnectorFactory<MemoryBackend.Keys>, Conne
       @Override
       public void executeFragment(
           PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
+        scanListener.run();
         PlanNode.Scan scan = ((Fragment) fragment).scan();
         BatchWriter writer =
             new BatchWriter(scan.columns().stream().map(_ -> Type.BIGINT).toList(), sink);

@@ -1,5 +1,6 @@
 package dev.shunter.server.query;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
@@ -10,6 +11,7 @@ import dev.shunter.server.TestNode;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,6 +32,11 @@ class LocalPlanTest {
   void copyTables(@TempDir Path directory) throws Exception {
     store.rowCounts.put("a", 5000L);
     other.rowCounts.put("b", 5000L);
+    // Copies serve only while a version is cheaper to read than a statement, under any load.
+    for (CopiedBackend backend : List.of(store, other)) {
+      backend.barrierListener = _ -> sleepUninterruptibly(Duration.ofMillis(3));
+      backend.scanListener = () -> sleepUninterruptibly(Duration.ofMillis(200));
+    }
     String backends = "  store: {type: store}\n  other: {type: other}\n";
     node =
         new TestNode(

@@ -100,6 +100,14 @@ final class DefinitionCheck implements StatementCheck {
       """
           .formatted(HORIZON, WRITER_STATUS, TableDefinition.SOURCE_EDGES);
 
+  /** Returns a row if {@link #AWAIT_ATTACHMENTS}, which costs three times as much, might wait. */
+  private static final WireStatement EXCLUSIVE_LOCK_QUERY =
+      WireStatement.createPrepared(
+          """
+          SELECT FROM pg_catalog.pg_locks l WHERE CASE WHEN l.mode = 'AccessExclusiveLock' AND l.granted
+            THEN EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid = l.relation OFFSET 0) END
+          """);
+
   private static final WireStatement CHANGED_RELATIONS_QUERY =
       WireStatement.createPrepared(CHANGED_RELATIONS.formatted("true"));
 
@@ -145,8 +153,10 @@ final class DefinitionCheck implements StatementCheck {
   public void queueEarlyChecks(CheckQueue queue) {
     for (TableQueries table : tables) {
       if (table.awaitAttachments() instanceof WireStatement statement
-          && (table.isWide() || findVerifiedVersion(table, queue) == null)) {
+          && findVerifiedVersion(table, queue) == null) {
         queue.queueCheck(statement, _ -> {});
+      } else if (table.isWide()) {
+        queue.queueCheck(EXCLUSIVE_LOCK_QUERY, _ -> queue.requestRepetition());
       }
     }
   }

@@ -7,6 +7,6 @@
 **Cause.** A new column, type or primary key can make such a query valid, so `SessionAnalysis` requests a discovery first ([SCALE3](SCALE3-slow-discovery.md), [SCALE4](SCALE4-slow-sampling.md)).
 A discovery reads every table of the backend. The statement waits for all of it, or for up to 10 s if the schema is inferred.
 
-**Fix.** The statement [reads only the tables that it names](../catalog-per-table.md). In a lake it still waits for a discovery.
+**Fix.** The statement [reads only the tables that it names](../catalog-per-table.md).
 
 **Test.** `StaleCatalogTest.reportsAGroupingErrorDuringADiscovery`.

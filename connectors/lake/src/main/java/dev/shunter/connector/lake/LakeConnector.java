@@ -95,6 +95,15 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
 
   @Override
   public Discovery discoverRelations(RelationFilter filter) {
+    return readTables(filter, null);
+  }
+
+  @Override
+  public Discovery readRelations(RelationFilter filter, Set<ExposedName> names) {
+    return readTables(filter, ExposedName.selectNames(names, resources.backendName()));
+  }
+
+  private Discovery readTables(RelationFilter filter, @Nullable Set<String> selectedNames) {
     return new TableDiscovery(
             resources.backendName(),
             layout,
@@ -102,7 +111,8 @@ final class LakeConnector implements SplittingConnector, FactRecordingConnector 
             schemas,
             store,
             formats,
-            filter)
+            filter,
+            selectedNames)
         .discoverRelations();
   }
 

@@ -33,9 +33,8 @@ public final class DataPaths {
   private static final String CODEC = "(\\.(" + CODEC_NAMES + "))?";
   private static final Pattern EXTENSION =
       Pattern.compile("(?i)\\.(" + EXTENSION_NAMES + ")" + CODEC + "$");
-  private static final Pattern HIDDEN_PATH =
-      Pattern.compile(
-          "(^|/)(\\.|_[^/=]*(/|$)|lost\\+found(/|$))|\\.(crc|" + TEMPORARY_SUFFIXES + ")$");
+  private static final List<String> HIDDEN_SUFFIXES =
+      Splitter.on('|').splitToStream("crc|" + TEMPORARY_SUFFIXES).map("."::concat).toList();
 
   /**
    * A partition's text can end in such a suffix, as in {@code sensor=cpu.temp}, but no date can.
@@ -70,7 +69,20 @@ public final class DataPaths {
 
   /** Tests whether a path, relative to a table or a location, is a marker or uncommitted output. */
   public static boolean isHidden(String relativePath) {
-    return HIDDEN_PATH.matcher(relativePath).find() || findTemporaryDirectory(relativePath) != null;
+    // Each listing tests every file, and a regular expression costs more than the system calls.
+    for (String name : relativePath.split("/", -1)) {
+      if (name.startsWith(".")
+          || (name.startsWith("_") && name.indexOf('=') < 0)
+          || name.equals("lost+found")) {
+        return true;
+      }
+    }
+    for (String suffix : HIDDEN_SUFFIXES) {
+      if (relativePath.endsWith(suffix)) {
+        return true;
+      }
+    }
+    return findTemporaryDirectory(relativePath) != null;
   }
 
   /** Returns the outermost directory of {@code path} that has a temporary name, or null. */
@@ -85,6 +97,12 @@ public final class DataPaths {
 
   /** Omits the files that are about to be renamed over another of {@code objects}. */
   public static List<StoredObject> removePendingReplacements(List<StoredObject> objects) {
+    if (objects.stream()
+        .map(StoredObject::path)
+        .noneMatch(path -> path.contains("tmp_") || path.contains(".parquet."))) {
+      // No path has a REPLACEMENT_AFFIX, whose search would double the time of a listing.
+      return objects;
+    }
     Set<String> paths = objects.stream().map(StoredObject::path).collect(Collectors.toSet());
     return objects.stream()
         .filter(

@@ -32,14 +32,14 @@ final class IcebergDataPaths {
   private static final List<String> DATA_PATH_PROPERTIES =
       List.of("write.data.path", "write.object-storage.path", "write.folder-storage.path");
 
-  private final Collection<StoredObject> objects;
+  private final Supplier<Collection<StoredObject>> objects;
   private final MetadataFiles files;
   private final Supplier<List<String>> prefixes = Suppliers.memoize(this::findPrefixes);
 
   /**
    * Takes all {@code objects} of the store, and reads none before the first {@link #containsPath}.
    */
-  IcebergDataPaths(Collection<StoredObject> objects, MetadataFiles files) {
+  IcebergDataPaths(Supplier<Collection<StoredObject>> objects, MetadataFiles files) {
     this.objects = objects;
     this.files = files;
   }
@@ -51,7 +51,7 @@ final class IcebergDataPaths {
   private List<String> findPrefixes() {
     List<String> found = new ArrayList<>();
     Map<String, StoredObject> newestFilesByDirectory = new HashMap<>();
-    for (StoredObject object : objects) {
+    for (StoredObject object : objects.get()) {
       String path = object.path();
       if (object.size() < 0 && path.matches("(.*/)?metadata/?")) {
         found.add(path.replaceFirst("metadata/?$", "data/"));

@@ -52,6 +52,13 @@ public final class LakeLayout {
     return Set.copyOf(declaredNames.values());
   }
 
+  /** Returns the prefixes of those of {@code names} that are declared. */
+  List<String> listDeclaredPrefixes(Set<String> names) {
+    return declaredNames.keySet().stream()
+        .filter(prefix -> names.contains(declaredNames.get(prefix)))
+        .toList();
+  }
+
   boolean isDeclared(String prefix) {
     return declaredNames.containsKey(prefix);
   }

@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One run of discovery: derives the tables from a listing of the whole store. */
+/** One run of discovery: derives the tables from a listing of the store. */
 public final class TableDiscovery {
   private static final int MAXIMUM_RELISTING_COUNT = 8;
 
@@ -43,6 +43,7 @@ public final class TableDiscovery {
   private final ObjectStore store;
   private final TableLogs logs;
   private final RelationFilter filter;
+  private final @Nullable Set<String> selectedNames;
   private final IcebergDataPaths icebergDataPaths;
   private final NavigableMap<String, StoredObject> objects = new TreeMap<>();
 
@@ -58,6 +59,9 @@ public final class TableDiscovery {
   private final List<String> warnings = new ArrayList<>();
   private final Set<UnservedRelation> unservedRelations = new LinkedHashSet<>();
 
+  /**
+   * @param selectedNames the only names for which the result must be complete, or null for all
+   */
   public TableDiscovery(
       String backendName,
       LakeLayout layout,
@@ -65,7 +69,8 @@ public final class TableDiscovery {
       TableSchemas schemas,
       ObjectStore store,
       TableLogs logs,
-      RelationFilter filter) {
+      RelationFilter filter,
+      @Nullable Set<String> selectedNames) {
     this.store = store;
     this.logs = logs;
     this.backendName = backendName;
@@ -73,7 +78,11 @@ public final class TableDiscovery {
     this.tableFiles = tableFiles;
     this.schemas = schemas;
     this.filter = filter;
-    icebergDataPaths = new IcebergDataPaths(objects.values(), tableFiles.getVersions().getFiles());
+    this.selectedNames = selectedNames;
+    icebergDataPaths =
+        new IcebergDataPaths(
+            () -> selectedNames == null ? objects.values() : store.listObjects("", true),
+            tableFiles.getVersions().getFiles());
   }
 
   public Discovery discoverRelations() {
@@ -82,7 +91,10 @@ public final class TableDiscovery {
     catalogLogs.forEach(
         (path, log) ->
             addRelation(path.replace('/', '_'), path, name -> addLoggedTable(name, path, log)));
-    for (StoredObject object : store.listObjects("", true)) {
+    for (StoredObject object :
+        selectedNames == null
+            ? store.listObjects("", true)
+            : new PartialListing(store, layout, selectedNames).listObjects()) {
       objects.put(object.path(), object);
       if (TableFormat.findRoot(object.path()) instanceof TableFormat.Root root) {
         formatsByPrefix.putIfAbsent(root.prefix(), root.format());
@@ -262,7 +274,8 @@ public final class TableDiscovery {
    * served.
    */
   private void addRelation(String name, String prefix, Consumer<String> adder) {
-    if (!filter.isIncluded(backendName, name)) {
+    if (!filter.isIncluded(backendName, name)
+        || (selectedNames != null && !PartialListing.isSelected(selectedNames, name))) {
       return;
     }
     String owner = prefixesByName.putIfAbsent(name, prefix);

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake.table;
 
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,9 @@ public enum TableFormat {
   /** A table of {@code format} in the directory {@code prefix}. */
   public record Root(String prefix, TableFormat format) {}
 
-  private static final Pattern CANDIDATE =
-      Pattern.compile("delta_|base_|metadata|hoodie|snapshot-|ducklake-");
+  /** Each marker contains one of these. */
+  private static final List<String> MARKER_PARTS =
+      List.of("delta_", "base_", "metadata", "hoodie", "snapshot-", "ducklake-");
 
   private final String title;
   private final Pattern marker;
@@ -33,7 +35,7 @@ public enum TableFormat {
 
   /** Returns the table of which {@code path} is a marker, or null. */
   public static @Nullable Root findRoot(String path) {
-    if (CANDIDATE.matcher(path).find()) {
+    if (MARKER_PARTS.stream().anyMatch(path::contains)) {
       for (TableFormat format : values()) {
         Matcher matcher = format.marker.matcher(path);
         if (matcher.find()) {

@@ -15,7 +15,7 @@ public enum Protocol {
   /** Up to release ec65f4c2: the catalog has sections. */
   CATALOG(3),
 
-  /** Saved tables and schemas, comments, team limits, and digests of table definitions. */
+  /** Saved tables and schemas, comments, team limits, and revisions of backends' tables. */
   SAVED_TABLES(4);
 
   private final int number;

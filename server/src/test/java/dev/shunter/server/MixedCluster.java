@@ -1,5 +1,7 @@
 package dev.shunter.server;
 
+import com.google.common.collect.Maps;
+import java.util.Collection;
 import com.google.common.reflect.Reflection;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
@@ -36,6 +38,17 @@ public final class MixedCluster implements AutoCloseable {
     current =
         new TestNode(
             directory.resolve("current"), keys + TestNode.BASE_CONFIGURATION, new MemoryBackend());
+  }
+
+  /**
+   * Returns the definitions that {@link #earlier} has. Unlike the real release, it declares the
+   * newest protocol, so this omits the revisions that a leader then stores in the background.
+   */
+  public Collection<byte[]> listEarlierDefinitions() {
+    return Maps.filterKeys(
+            earlier.getDefinitionStore().getDefinitions().values(),
+            key -> !key.contains("table revisions"))
+        .values();
   }
 
   @Override

@@ -130,10 +130,9 @@ class LateAccountTest {
       try (Connection session = cluster.current.connect("zoe")) {
         waitUntil(() -> runSql(session, VIEW_DEFINITION));
       }
-      var store = cluster.earlier.getDefinitionStore();
-      waitUntil(() -> assertThat(store.getDefinitions().values()).isNotEmpty());
+      waitUntil(() -> assertThat(cluster.listEarlierDefinitions()).isNotEmpty());
 
-      assertThat(store.getDefinitions().values().values())
+      assertThat(cluster.listEarlierDefinitions())
           .extracting(value -> Json.decodeValue(value, StoredView.class).creation().owner())
           .as("owner that an earlier release reads")
           .containsExactly("zoe");

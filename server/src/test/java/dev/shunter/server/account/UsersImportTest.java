@@ -214,7 +214,7 @@ class UsersImportTest {
       assertThat(runSql(session, "TABLE team.sums")).hasSize(10);
       waitUntil(
           () ->
-              assertThat(cluster.earlier.getDefinitionStore().getDefinitions().values().values())
+              assertThat(cluster.listEarlierDefinitions())
                   .extracting(value -> Json.decodeValue(value, StoredView.class).creation().owner())
                   .containsExactly("admin"));
     }

@@ -23,6 +23,16 @@ a quiet machine, and elapsed times say little. The earlier version ran mostly un
 
 MongoDB had 9,000 collections, because it needs two files for each, and the machine allows 20,000 open files.
 
+On this code, with PostgreSQL and one planner on 4 cores of a machine whose load average was about 90:
+
+| Case | Result |
+|---|---|
+| 100,000 tables of 20 columns, no filter: first answer after the process starts, three starts | 4.7, 5.2 and 5.7 s, for 0.7 to 0.8 s of PostgreSQL's CPU; live heap 46 MB |
+| The first query of another table; a misspelled column; a new table | 0.05 to 0.14 s; 0.09 s; 0.07 s |
+| `\dt`; `\d` of one table (directly: 0.17 and 0.02 s) | 0.27 to 0.94 s; 0.15 to 0.73 s |
+| Reading all 100,000 definitions | 34 s; live heap 314 MB. Each later change then takes 0.6 s, to rebuild the snapshot |
+| 1,000 MongoDB collections: first answer | 3.9 s |
+
 ## Options for loading
 
 | Option | Verdict |
@@ -81,6 +91,18 @@ PostgreSQL's trial of a generic plan locks every partition.
 
 The last column includes a poll or two probes, each of about 2 s, in a run of 5 s. The cost is constant, but 5 times that of a plain table.
 
+On this code, a statement first runs a cheap query for exclusive locks, and waits for attachments only in a repetition. With one client, in single runs under a load average
+near 90, that took a look-up from 0.88 to 0.77 ms (3,650 partitions), and from 1.42 to 1.23 ms (40 x 365). Both are 15 times a direct look-up, which misses the target of 10.
+With 16 clients the ratio is 3 to 4.5. The check of the locked relations and the statement's own planning each take about a third of what is left.
+
+## The lake
+
+A read lists only the directories whose paths can give its names. In 3,596 comparisons over the lakes of the tests, it gave the discovery's table or reason each time.
+A file with field ids still needs a whole listing, since any Iceberg table may own it. Beside 100,000 files, an unknown name now takes 0.01 to 0.03 s; a new table took 9 s.
+
+A repeated look-up in those files lists them all. Replacing three regular expressions per path took it from 1.1 to 1.5 s to 0.96 to 1.4 s, under a load average near 100; `find` took 0.3 s.
+The listing runs on one thread, and reads each file's attributes twice.
+
 ## Wrong guesses
 
 - That a query for named relations is cheap once it has the names. The recursive query of types still scanned `pg_type`, 150 ms per read.
@@ -95,4 +117,4 @@ The last column includes a poll or two probes, each of about 2 s, in a run of 5 
 - ClickHouse evaluates `system.tables` and `system.parts` for every table of a database before it applies the name: 40 ms of CPU
   per statement with 10,000 tables, against 7 ms. Each proof of a snapshot reads them.
 - A Neo4j read lists all labels, and a MongoDB view's read all collections. A ClickHouse read fetches all definitions of the database, to find the tables with equal columns.
-- A lake's poll lists all files.
+- A lake's poll lists all files, and a planner's start waits up to 10 s for it.

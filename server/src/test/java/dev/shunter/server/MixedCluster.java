@@ -1,7 +1,6 @@
 package dev.shunter.server;
 
 import com.google.common.collect.Maps;
-import java.util.Collection;
 import com.google.common.reflect.Reflection;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
@@ -11,6 +10,7 @@ import dev.shunter.cluster.node.ReplicatedNode;
 import dev.shunter.engine.ModelAdapter;
 import dev.shunter.testing.ReservedPorts;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 
 /** A planner, and a member without a server that reads only the model formats of 98c91eca. */

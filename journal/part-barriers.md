@@ -45,7 +45,7 @@ that still took over a second each time. A mutated part is therefore divided by 
 | Sum of `cityHash64` per piece | 85 | 170 |
 | Sum of `sipHash128` | 1,735 | 1,605 |
 
-`sipHash128` costs more than the reload. `cityHash64` has a random seed per process. A change goes unnoticed if the 64-bit sums collide, and the hash is not designed to resist a writer who constructs collisions. The division was [removed](bugs/COPY10-hash-of-pieces.md) for that reason. It now uses [one SHA-256 per piece](bugs/COPY660-dispatch-mix-is-slower.md#pieces-by-sha-256).
+`sipHash128` costs more than the reload. `cityHash64` has a random seed per process. A change goes unnoticed if the 64-bit sums collide, and the hash is not designed to resist a writer who constructs collisions. The division was [removed](bugs/COPY10-hash-of-pieces.md) for that reason. It then used [one SHA-256 per piece](bugs/COPY660-dispatch-mix-is-slower.md#pieces-by-sha-256), which [the predicates of mutations](part-rewrites.md) have replaced.
 
 A mutation also outdated each zone map, which then waited for 32 scans. The look-ups that a map has served now count towards its next build. That was not measured alone.
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <i>load fragment</i> is a scan, or a filter directly above a scan, that {@link
  * Connector#prepareFragment} accepts. The filter has no parameters. It is a disjunction of ranges,
- * each of which compares one column with literals.
+ * each of which compares one column with literals; for {@link #loadParts}, also a conjunction of
+ * such disjunctions.
  */
 public interface CopySource {
   /**
@@ -128,18 +128,12 @@ public interface CopySource {
   }
 
   /**
-   * Divides each of {@code parts} into pieces, which {@link #loadParts} then receives in its place.
-   * The store calls it once for a new part, and loads only the pieces that it does not hold. So a
-   * piece that a rewritten part shares with its predecessor should stay equal. Equal pieces must
-   * have equal rows, whatever a writer stores, and those of one state of the table are distinct.
-   *
-   * @param heldRowCount the most rows that pieces can save from being loaded again; {@link
-   *     Long#MAX_VALUE} for a whole table
-   * @throws SnapshotChangedException if a part no longer exists
+   * Returns those of {@code newParts} whose rows provably come from replaced {@code heldParts}. The
+   * store then keeps the rows outside the changed ranges, and loads the other new parts whole.
    */
-  default Map<Object, Set<?>> divideParts(
-      Table table, Set<?> parts, long heldRowCount, long deadlineNanos) {
-    return parts.stream().collect(Collectors.toMap(part -> part, Set::of));
+  default PartRewrites findRewrites(
+      Table table, Set<?> heldParts, Set<?> newParts, long deadlineNanos) {
+    return PartRewrites.NONE;
   }
 
   /**
@@ -147,7 +141,7 @@ public interface CopySource {
    * its part, from one thread at a time. Required for {@link ChangeTracking.Coarse#PARTS}. Returns
    * normally only if the rows of all parts are complete. If the sink throws, the load is aborted.
    *
-   * @param parts the pieces of parts from a recent {@link TableState.Parts} of the whole table
+   * @param parts from a recent {@link TableState.Parts} of the whole table
    * @throws SnapshotChangedException if a part no longer exists
    */
   default void loadParts(

@@ -7,6 +7,7 @@ public enum DropCause {
   NEW_VERSION("the table has changed, and has no change feed"),
   FEED_GAP("the change feed cannot report the changes since the copy's state"),
   UNKNOWN_VALUES("the change feed has reported a row without all held values"),
+  MISSING_COLUMN("they lack a column by which the table's rows are changed"),
   OMITTED_TABLE("the table's definition or the backend's grants have changed"),
   DENIED_PART("the backend denies a file of the table"),
   NEW_TRACKING("the table's changes are now detected in another way"),

@@ -1,8 +1,12 @@
 package dev.shunter.segments.table;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.ChangeTracking;
+import dev.shunter.core.connector.PartRewrites;
+import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
@@ -10,16 +14,22 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.segments.chunk.VisibleRows;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The copy of a table of immutable parts. Each chunk belongs to one piece of a part. */
+/**
+ * The copy of a table of immutable parts. Each chunk has the label of one part: the part itself, or
+ * the first of its predecessors whose rows it has kept, so that a rewrite changes few chunks.
+ */
 final class PartCopy extends TableCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartCopy.class);
   private static final long REFRESH_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
@@ -29,11 +39,18 @@ final class PartCopy extends TableCopy {
 
   private static final long MINIMUM_REFRESH_BYTE_LIMIT = 4 << 20;
 
-  /** The pieces of each part of the copy's state. */
-  private volatile Map<Object, Set<?>> piecesByPart = Map.of();
+  /** The label of each part of the copy's state. */
+  private volatile Map<Object, Object> labelsByPart = Map.of();
+
+  private final CopyOnWriteArrayList<Integer> rewriteColumnIndexes = new CopyOnWriteArrayList<>();
 
   PartCopy(Table table, BackendAccess backend, Barriers barriers) {
     super(table, ChangeTracking.Coarse.PARTS, backend, barriers);
+  }
+
+  @Override
+  public List<Integer> getKeyColumnIndexes() {
+    return List.copyOf(rewriteColumnIndexes);
   }
 
   @Override
@@ -76,7 +93,7 @@ final class PartCopy extends TableCopy {
     rows.chunks.forEach(Segment::setChunks);
     if (!load.hasWholeTable() && findState() != null && !rows.state.isShownBy(findState())) {
       // Parts that were replaced meanwhile can be large, so they are read without the lock.
-      rows = readLatestParts(load, rows.piecesByPart, null);
+      rows = readLatestParts(load, rows.labelsByPart, null);
       rows.chunks.forEach(Segment::setChunks);
     }
     PartRows loadedRows = rows;
@@ -85,8 +102,8 @@ final class PartCopy extends TableCopy {
 
   private void addLoadedSegments(SegmentLoad load, PartRows rows) {
     if (load.hasWholeTable() || isEmpty()) {
-      // They replace all segments, so they keep their own state and pieces. A refresh catches up.
-      piecesByPart = rows.piecesByPart;
+      // They replace all segments, so they keep their own state and labels. A refresh catches up.
+      labelsByPart = rows.labelsByPart;
       replaceSegments(load.segments(), rows.state);
       return;
     }
@@ -99,16 +116,21 @@ final class PartCopy extends TableCopy {
     if (!(findState() instanceof TableState.Parts current)) {
       throw createChangeError();
     }
-    readParts(load, rows.piecesByPart, current, divideParts(load, rows.piecesByPart, current))
-        .chunks
-        .forEach(Segment::setChunks);
+    PartRows currentRows = readParts(load, rows.labelsByPart, current);
+    Map<Object, Object> copyLabels = new HashMap<>();
+    currentRows.labelsByPart.forEach(
+        (part, label) -> copyLabels.put(label, requireNonNull(labelsByPart.get(part))));
+    for (Segment segment : load.segments()) {
+      segment.setChunks(
+          relabelChunks(currentRows.chunks.getOrDefault(segment, segment.getChunks()), copyLabels));
+    }
     addSegments(load.segments(), current);
   }
 
   /** The chunks in {@code state} of the segments that have changed. */
   private record PartRows(
       TableState.Parts state,
-      Map<Object, Set<?>> piecesByPart,
+      Map<Object, Object> labelsByPart,
       Map<Segment, List<VisibleRows>> chunks) {}
 
   /** Moves to {@code target} if that lists the whole table, and else to the latest state. */
@@ -125,9 +147,9 @@ final class PartCopy extends TableCopy {
             startNanos + REFRESH_TIMEOUT_NANOS);
     PartRows rows =
         readLatestParts(
-            load, piecesByPart, target != null && target.isWholeTable() ? target : null);
+            load, labelsByPart, target != null && target.isWholeTable() ? target : null);
     commitState(oldState, rows.state, rows.chunks, List.of(), RowImages.NONE);
-    piecesByPart = rows.piecesByPart;
+    labelsByPart = rows.labelsByPart;
     double nanosPerByte =
         (System.nanoTime() - startNanos)
             / (1.0 + rows.chunks.keySet().stream().mapToLong(Segment::getByteCount).sum());
@@ -138,15 +160,12 @@ final class PartCopy extends TableCopy {
 
   /** Reads the parts of {@code firstTarget} if they still exist, and else those of a barrier. */
   private PartRows readLatestParts(
-      SegmentLoad load, Map<Object, Set<?>> heldParts, TableState.@Nullable Parts firstTarget) {
-    Map<Object, Set<?>> knownParts = heldParts;
+      SegmentLoad load, Map<Object, Object> heldLabels, TableState.@Nullable Parts firstTarget) {
     for (int attempt = 1; ; attempt++) {
       TableState.Parts current =
           attempt == 1 && firstTarget != null ? firstTarget : (TableState.Parts) readCurrentState();
       try {
-        // The merge of a small part must not repeat the division of a large one.
-        knownParts = divideParts(load, knownParts, current);
-        return readParts(load, heldParts, current, knownParts);
+        return readParts(load, heldLabels, current);
       } catch (SnapshotChangedException change) {
         if (attempt == MAXIMUM_ATTEMPT_COUNT) {
           throw change;
@@ -155,61 +174,110 @@ final class PartCopy extends TableCopy {
     }
   }
 
-  /**
-   * Returns the chunks in {@code target} of those segments that differ from {@code heldParts}.
-   *
-   * @param targetParts the pieces of each part of {@code target}
-   */
+  /** Returns the chunks in {@code target} of the segments, which have {@code heldLabels}. */
+  private PartRows readParts(
+      SegmentLoad fullLoad, Map<Object, Object> heldLabels, TableState.Parts target) {
+    PartRewrites rewrites = findRewrites(fullLoad, heldLabels.keySet(), target);
+    SegmentLoad load =
+        fullLoad.withSegments(
+            fullLoad.segments().stream().filter(segment -> !segment.isDropped()).toList());
+    try {
+      return readParts(load, heldLabels, target, rewrites);
+    } catch (PushdownRejectedException rejection) {
+      if (rewrites.changedRanges().isEmpty()) {
+        throw rejection;
+      }
+      return readParts(load, heldLabels, target, PartRewrites.NONE);
+    }
+  }
+
   private PartRows readParts(
       SegmentLoad load,
-      Map<Object, Set<?>> heldParts,
+      Map<Object, Object> heldLabels,
       TableState.Parts target,
-      Map<Object, Set<?>> targetParts) {
-    Set<?> pieces = collectPieces(targetParts);
-    Set<?> addedPieces = Set.copyOf(Sets.difference(pieces, collectPieces(heldParts)));
-    Map<Segment, List<VisibleRows>> chunks =
-        addedPieces.isEmpty() || load.segments().isEmpty()
-            ? new HashMap<>()
-            : new SegmentReader(this, load).readParts(addedPieces);
-    for (Segment segment : load.segments()) {
-      List<VisibleRows> kept = new ArrayList<>(segment.getChunks());
-      if (kept.removeIf(rows -> !pieces.contains(rows.part())) || chunks.containsKey(segment)) {
-        kept.addAll(chunks.getOrDefault(segment, List.of()));
-        chunks.put(segment, kept);
+      PartRewrites rewrites) {
+    Map<Object, Object> labels = new HashMap<>();
+    Map<Object, Object> newLabelsByHeld = new HashMap<>();
+    Set<Object> addedParts = new HashSet<>();
+    for (Object part : target.parts()) {
+      List<?> sources =
+          heldLabels.containsKey(part)
+              ? List.of(part)
+              : rewrites.sourcesByPart().getOrDefault(part, List.of());
+      Object label = sources.isEmpty() ? part : requireNonNull(heldLabels.get(sources.getFirst()));
+      labels.put(part, label);
+      sources.forEach(source -> newLabelsByHeld.put(heldLabels.get(source), label));
+      if (sources.isEmpty()) {
+        addedParts.add(part);
       }
     }
-    return new PartRows(target, targetParts, chunks);
+    PartPatch patch = new PartPatch(rewrites, heldLabels);
+    Map<Segment, List<VisibleRows>> chunks = new HashMap<>();
+    for (Segment segment : load.segments()) {
+      chunks.put(segment, relabelChunks(patch.deleteRows(segment), newLabelsByHeld));
+    }
+    BiConsumer<Segment, List<VisibleRows>> appender =
+        (segment, loaded) ->
+            requireNonNull(chunks.get(segment)).addAll(relabelChunks(loaded, labels));
+    if (!chunks.isEmpty() && !patch.getChangedParts().isEmpty()) {
+      new SegmentReader(this, load, patch::createFragment)
+          .readParts(patch.getChangedParts())
+          .forEach(appender);
+    }
+    if (!chunks.isEmpty() && !addedParts.isEmpty()) {
+      new SegmentReader(this, load).readParts(addedParts).forEach(appender);
+    }
+    chunks.entrySet().removeIf(entry -> entry.getValue().equals(entry.getKey().getChunks()));
+    return new PartRows(target, labels, chunks);
   }
 
-  /** Ranges keep the copy's division of a part, since all its segments must have the same. */
-  private Map<Object, Set<?>> divideParts(
-      SegmentLoad load, Map<Object, Set<?>> knownParts, TableState.Parts target) {
-    Map<Object, Set<?>> divided = new HashMap<>(knownParts);
-    if (!load.hasWholeTable()) {
-      divided.putAll(piecesByPart);
+  /**
+   * Returns only rewrites for which all segments that stay held have the columns. A segment is
+   * dropped the second time that rewrites need a column which it lacks; its successor gets it.
+   */
+  private PartRewrites findRewrites(SegmentLoad load, Set<?> heldParts, TableState.Parts target) {
+    Set<?> newParts = Set.copyOf(Sets.difference(target.parts(), heldParts));
+    if (newParts.isEmpty() || target.parts().containsAll(heldParts) || load.segments().isEmpty()) {
+      return PartRewrites.NONE;
     }
-    divided.keySet().retainAll(target.parts());
-    // An equal part can have a new name.
-    target.parts().forEach(part -> divided.replace(part, Set.of(part), Set.of(part)));
-    Set<?> newParts = Set.copyOf(Sets.difference(target.parts(), divided.keySet()));
-    if (!newParts.isEmpty()) {
-      long deadlineNanos = load.deadlineNanos();
-      long heldRowCount =
-          load.hasWholeTable()
-              ? Long.MAX_VALUE
-              : load.segments().stream().mapToLong(Segment::getRowCount).sum();
-      divided.putAll(
-          backend.runLoad(
-              deadlineNanos,
-              () ->
-                  backend
-                      .getCopySource()
-                      .divideParts(getTable(), newParts, heldRowCount, deadlineNanos)));
+    long deadlineNanos = load.deadlineNanos();
+    PartRewrites rewrites =
+        backend.runLoad(
+            deadlineNanos,
+            () ->
+                backend
+                    .getCopySource()
+                    .findRewrites(getTable(), heldParts, newParts, deadlineNanos));
+    BitSet columns = PartPatch.getRangeColumns(rewrites);
+    boolean isRepeated = columns.stream().allMatch(rewriteColumnIndexes::contains);
+    columns.stream().forEach(rewriteColumnIndexes::addIfAbsent);
+    if (!columns.isEmpty() && rewrites.sortColumnIndex() instanceof Integer index) {
+      rewriteColumnIndexes.addIfAbsent(index);
     }
-    return divided;
+    List<Segment> narrowSegments =
+        load.segments().stream().filter(segment -> !segment.hasColumns(columns)).toList();
+    if (narrowSegments.isEmpty()) {
+      return rewrites;
+    }
+    if (isRepeated && Set.copyOf(getSegmentMap().getSegments()).containsAll(narrowSegments)) {
+      dropSegments(narrowSegments, DropCause.MISSING_COLUMN);
+      return rewrites;
+    }
+    return PartRewrites.NONE;
   }
 
-  private static Set<?> collectPieces(Map<Object, Set<?>> parts) {
-    return parts.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
+  /** Omits the chunks whose label has no successor. */
+  private static List<VisibleRows> relabelChunks(
+      List<VisibleRows> chunks, Map<Object, Object> newLabels) {
+    List<VisibleRows> kept = new ArrayList<>(chunks.size());
+    for (VisibleRows rows : chunks) {
+      if (newLabels.get(rows.part()) instanceof Object label) {
+        kept.add(
+            label.equals(rows.part())
+                ? rows
+                : new VisibleRows(rows.chunk(), label, rows.deletedRows(), rows.deletedRowCount()));
+      }
+    }
+    return kept;
   }
 }

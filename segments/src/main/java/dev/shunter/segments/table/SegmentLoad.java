@@ -14,6 +14,10 @@ public record SegmentLoad(
     this(segments, byteLimit, deadlineNanos, new LoadProgress());
   }
 
+  SegmentLoad withSegments(List<Segment> newSegments) {
+    return new SegmentLoad(newSegments, byteLimit, deadlineNanos, progress);
+  }
+
   boolean hasWholeTable() {
     return segments.stream().anyMatch(segment -> segment.getRegion().isWholeTable());
   }

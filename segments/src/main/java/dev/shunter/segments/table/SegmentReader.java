@@ -7,6 +7,7 @@ import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.LongVector;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statement of a load, and packs its rows into files of their segments. Used once. */
@@ -50,6 +52,13 @@ final class SegmentReader {
   private long bufferedRowCount;
 
   SegmentReader(TableCopy copy, SegmentLoad load) {
+    this(copy, load, LoadFragments::createFragment);
+  }
+
+  SegmentReader(
+      TableCopy copy,
+      SegmentLoad load,
+      BiFunction<PlanNode.Scan, SegmentMap, PlanNode> fragmentFactory) {
     this.copy = copy;
     this.load = load;
     segments = new SegmentMap(load.segments());
@@ -59,8 +68,7 @@ final class SegmentReader {
     statement =
         new LoadStatement(
             copy,
-            LoadFragments.createFragment(
-                Plans.createScan(copy.getKeyedTable(), columnIndexes), segments),
+            fragmentFactory.apply(Plans.createScan(copy.getKeyedTable(), columnIndexes), segments),
             STALL_TIMEOUT_NANOS,
             load.deadlineNanos(),
             load.progress().getCancellation());

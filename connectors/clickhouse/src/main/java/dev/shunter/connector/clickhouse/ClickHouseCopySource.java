@@ -2,8 +2,8 @@ package dev.shunter.connector.clickhouse;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import dev.shunter.connector.clickhouse.copy.PartDivider;
 import dev.shunter.connector.clickhouse.copy.PartLoader;
+import dev.shunter.connector.clickhouse.copy.RewriteFinder;
 import dev.shunter.connector.clickhouse.copy.TableLoadSession;
 import dev.shunter.connector.clickhouse.copy.TrackedTable;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
@@ -16,6 +16,7 @@ import dev.shunter.connector.clickhouse.snapshot.TokenReader;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.PartRewrites;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.StateSession;
@@ -111,10 +112,11 @@ final class ClickHouseCopySource implements CopySource {
   }
 
   @Override
-  public Map<Object, Set<?>> divideParts(
-      Table table, Set<?> parts, long heldRowCount, long deadlineNanos) {
-    return new PartDivider(table, createLoader(table, deadlineNanos))
-        .divideParts(parts, heldRowCount);
+  public PartRewrites findRewrites(
+      Table table, Set<?> heldParts, Set<?> newParts, long deadlineNanos) {
+    PartLoader loader = createLoader(table, deadlineNanos);
+    return new RewriteFinder(table, loader.table(), loader.runner())
+        .findRewrites(heldParts, newParts);
   }
 
   @Override
@@ -129,11 +131,16 @@ final class ClickHouseCopySource implements CopySource {
     if (!client.getSettings().allowsPartCopies()) {
       return "Tables are not copied. The ClickHouse user needs readonly = 2, and a profile without additional_table_filters and apply_mutations_on_fly.";
     }
-    return client.isAccepted(
-            "SELECT '' FROM system.parts, system.row_policies WHERE 0", "ACCESS_DENIED")
-        ? "Changes of MergeTree tables are detected by their parts in system.parts."
-        : "Tables are not copied. To detect their changes, run in ClickHouse: "
-            + client.getUser().formatSystemGrant();
+    if (!client.isAccepted(
+        "SELECT '' FROM system.parts, system.row_policies WHERE 0", "ACCESS_DENIED")) {
+      return "Tables are not copied. To detect their changes, run in ClickHouse: "
+          + client.getUser().formatSystemGrant();
+    }
+    return "Changes of MergeTree tables are detected by their parts in system.parts."
+        + (client.isAccepted("SELECT '' FROM system.mutations WHERE 0", "ACCESS_DENIED")
+            ? ""
+            : " To reload only the rows that a mutation changes, run in ClickHouse: "
+                + client.getUser().formatGrant("SELECT ON system.mutations"));
   }
 
   private PartLoader createLoader(Table table, long deadlineNanos) {

@@ -238,7 +238,7 @@ final class SourceResolver {
       return new Source.ListedParts(
           name,
           storage.name(),
-          engine.equals("MergeTree") && !storage.engineClause().contains(" TTL "),
+          engine.equals("MergeTree") && !storage.createStatement().contains(" TTL "),
           tables.hasTwin(storage),
           createGuard(storage));
     }

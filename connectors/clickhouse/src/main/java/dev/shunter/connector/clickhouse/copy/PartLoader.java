@@ -26,7 +26,6 @@ import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
-import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.Vector;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,10 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the rows of listed parts. ClickHouse takes a statement's storage snapshot before it
@@ -45,11 +42,6 @@ import org.jspecify.annotations.Nullable;
  * subquery still lists, is in the snapshot, and later merges and mutations do not matter.
  */
 public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunner runner) {
-  /** Finds the part or piece of a row by the value of a virtual column. */
-  private interface PieceFinder {
-    @Nullable Object findPiece(Vector column, int row);
-  }
-
   private static final TableColumn PART_COLUMN = new TableColumn("_part", Type.TEXT, false);
 
   private static final String PART_CONDITION =
@@ -61,50 +53,23 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
 
   /** Implements {@link CopySource#loadParts}. */
   public void loadParts(PlanNode fragment, Set<?> parts, BiConsumer<Object, Batch> sink) {
-    Map<String, StoredPart> wholePartsByName = new HashMap<>();
-    Map<StoredPart, Map<Long, PartPiece>> piecesByPart = new HashMap<>();
+    Map<String, StoredPart> partsByName = new HashMap<>();
     for (Object element : parts) {
-      if (element instanceof PartPiece piece) {
-        piecesByPart
-            .computeIfAbsent(piece.stored(), _ -> new HashMap<>())
-            .put(piece.index(), piece);
-      } else {
-        StoredPart stored = (StoredPart) element;
-        wholePartsByName.put(stored.part().name(), stored);
-      }
+      StoredPart stored = (StoredPart) element;
+      partsByName.put(stored.part().name(), stored);
     }
-    // These include the small parts, which merges replace soonest.
-    if (!wholePartsByName.isEmpty()) {
+    if (!partsByName.isEmpty()) {
       runStatement(
-          addVirtualColumn(fragment, PART_COLUMN, "LowCardinality(String)"),
+          addPartColumn(fragment),
           formatPartCondition(
-              wholePartsByName.values().iterator().next().tableId(),
-              wholePartsByName.values().stream().map(StoredPart::part).toList()),
-          batch ->
-              splitBatch(batch, (names, row) -> wholePartsByName.get(names.getValue(row)), sink));
+              partsByName.values().iterator().next().tableId(),
+              partsByName.values().stream().map(StoredPart::part).toList()),
+          batch -> splitBatch(batch, partsByName, sink));
     }
-    // ClickHouse prunes by offsets only if they are the same for all parts of a statement.
-    piecesByPart.forEach(
-        (stored, pieces) -> {
-          String offsets =
-              pieces.values().stream()
-                  .map(piece -> PartPiece.formatOffsetCondition(piece.index(), piece.index() + 1))
-                  .collect(Collectors.joining(" OR ", " AND (", ")"));
-          runStatement(
-              addVirtualColumn(fragment, PartPiece.OFFSET_COLUMN, "UInt64"),
-              formatPartCondition(stored.tableId(), List.of(table.findLatestName(stored)))
-                  + offsets,
-              batch ->
-                  splitBatch(
-                      batch,
-                      (column, row) ->
-                          pieces.get(((LongVector) column).values()[row] / PartPiece.ROW_COUNT),
-                      sink));
-        });
   }
 
   /** Formats a condition that selects {@code parts}, and fails unless they are still as listed. */
-  String formatPartCondition(String tableId, List<Part> parts) {
+  private String formatPartCondition(String tableId, List<Part> parts) {
     Source.Definition definition = table.getDefinition();
     return PART_CONDITION.formatted(
         quoteText(definition.name().database()),
@@ -121,7 +86,7 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
   }
 
   /** Runs a {@code statement} that has a {@link #formatPartCondition}. */
-  void runChecked(Runnable statement) {
+  private void runChecked(Runnable statement) {
     try {
       statement.run();
     } catch (PartReplacedException _) {
@@ -153,9 +118,9 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
     return quoteTexts(Stream.concat(Stream.of(""), names));
   }
 
-  private PlanNode addVirtualColumn(PlanNode node, TableColumn column, String storageType) {
+  private PlanNode addPartColumn(PlanNode node) {
     if (!(node instanceof PlanNode.Scan scan)) {
-      return Plans.mapChildren(node, child -> addVirtualColumn(child, column, storageType));
+      return Plans.mapChildren(node, this::addPartColumn);
     }
     for (int index : scan.columnIndexes()) {
       String name = scan.table().columns().get(index).name();
@@ -167,29 +132,31 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
                 + "\" has a default expression, so its parts do not determine its values");
       }
     }
-    Table extended = ClickHouseTable.addVirtualColumn(scan.table(), column, storageType);
+    Table extended =
+        ClickHouseTable.addVirtualColumn(scan.table(), PART_COLUMN, "LowCardinality(String)");
 
     int columnId = scan.columns().stream().mapToInt(Column::id).max().orElse(0);
     List<Column> columns = new ArrayList<>(scan.columns());
     List<Integer> indexes = new ArrayList<>(scan.columnIndexes());
-    columns.add(new Column(columnId + 1, column.name(), column.type()));
+    columns.add(new Column(columnId + 1, PART_COLUMN.name(), PART_COLUMN.type()));
     indexes.add(scan.table().columns().size());
     return new PlanNode.Scan(extended, columns, indexes);
   }
 
-  /** Passes on each run of rows of one piece, without the last column, which locates it. */
+  /** Passes on each run of rows of one part, without the last column, which names it. */
   @SuppressWarnings("ReferenceEquality")
-  private static void splitBatch(Batch batch, PieceFinder finder, BiConsumer<Object, Batch> sink) {
+  private static void splitBatch(
+      Batch batch, Map<String, StoredPart> partsByName, BiConsumer<Object, Batch> sink) {
     int columnCount = batch.columns().size() - 1;
-    Vector locations = batch.getColumn(columnCount);
+    Vector names = batch.getColumn(columnCount);
     Batch rows = new Batch(batch.columns().subList(0, columnCount), batch.rowCount());
     for (int start = 0, end = 0; start < batch.rowCount(); start = end) {
-      Object piece = requireNonNull(finder.findPiece(locations, start));
-      while (end < batch.rowCount() && finder.findPiece(locations, end) == piece) {
+      Object part = requireNonNull(partsByName.get(names.getValue(start)));
+      while (end < batch.rowCount() && partsByName.get(names.getValue(end)) == part) {
         end++;
       }
       sink.accept(
-          piece,
+          part,
           end - start == batch.rowCount()
               ? rows
               : rows.gather(IntStream.range(start, end).toArray(), end - start));

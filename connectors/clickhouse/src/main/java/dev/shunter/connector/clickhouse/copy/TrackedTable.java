@@ -148,16 +148,8 @@ public final class TrackedTable {
     return state;
   }
 
-  /** Returns {@code stored} under the name that it has in the latest state. */
-  Part findLatestName(StoredPart stored) {
-    Set<?> latestParts =
-        latestState instanceof KnownState(_, TableState.Parts state) ? state.parts() : Set.of();
-    return latestParts.stream()
-        .filter(stored::equals)
-        .map(StoredPart.class::cast)
-        .findAny()
-        .orElse(stored)
-        .part();
+  boolean isPlain() {
+    return parts.isPlain();
   }
 
   boolean hasRowPolicy(TokenReader reader, QueryRunner runner) {

@@ -30,7 +30,7 @@ public record Part(
       Pattern.compile("((?:.*/)?[^_/]+)_(\\d+)_(\\d+)_\\d+(?:_(\\d+))?(#.*|)", Pattern.DOTALL);
 
   /** Parses {@code partition_firstBlock_lastBlock_level[_mutation][#hash]}. */
-  static Part parse(String name, long rowCount) {
+  public static Part parse(String name, long rowCount) {
     Matcher fields = NAME.matcher(name);
     if (!fields.matches()) {
       throw new SqlException(
@@ -48,6 +48,29 @@ public record Part(
 
   public static long countRows(List<Part> parts) {
     return parts.stream().mapToLong(Part::rowCount).sum();
+  }
+
+  /** Returns the number up to which all inserts and mutations precede this part. */
+  public long getLastNumber() {
+    return Math.max(lastBlock, mutation);
+  }
+
+  public boolean overlaps(Part other) {
+    return firstBlock <= other.lastBlock
+        && other.firstBlock <= lastBlock
+        && partition.equals(other.partition);
+  }
+
+  /**
+   * Tests whether the names of two parts differ only in their mutation, so that no merge lies
+   * between them.
+   */
+  public boolean hasSameLevel(Part other) {
+    return getUnmutatedName().equals(other.getUnmutatedName());
+  }
+
+  private String getUnmutatedName() {
+    return mutation == 0 ? name : name.substring(0, name.lastIndexOf('_'));
   }
 
   /** Tests whether each column has its own files, so that the hash covers the columns' names. */

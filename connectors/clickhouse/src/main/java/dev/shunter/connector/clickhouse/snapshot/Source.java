@@ -96,7 +96,7 @@ public sealed interface Source {
    *
    * @param storage differs from {@code name} for a materialized view
    * @param isPlain whether one counter numbers the blocks of all partitions, and merges keep every
-   *     row
+   *     row and value
    * @param hasTwin whether another table of the database has the same columns, so that an EXCHANGE
    *     with it would fail no statement
    */

@@ -1,0 +1,147 @@
+package dev.shunter.connector.clickhouse.copy;
+
+import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import dev.shunter.connector.clickhouse.http.QueryRunner;
+import dev.shunter.connector.clickhouse.snapshot.Part;
+import dev.shunter.connector.clickhouse.snapshot.TableName;
+import dev.shunter.connector.sql.RowCollector.Row;
+import dev.shunter.core.type.Type;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replaced parts and the mutations that ClickHouse still lists for a MergeTree table. Inserts
+ * and mutations take their numbers from one counter, so a mutation that was killed or has expired
+ * leaves a number that nothing explains.
+ */
+final class PartHistory {
+  private static final String QUERY =
+      """
+      SELECT %1$s, toInt64(rows), toInt64(0) FROM system.parts WHERE database = %2$s AND table = %3$s \
+      AND (max_block_number > %4$d OR min_block_number IN (%5$s)) \
+      UNION ALL SELECT command, toInt64(0), block_numbers.number[1] FROM system.mutations \
+      WHERE database = %2$s AND table = %3$s AND block_numbers.number[1] > %4$d\
+      """;
+
+  private final List<Part> listedParts = new ArrayList<>();
+  private final NavigableMap<Long, List<String>> commandsByNumber = new TreeMap<>();
+  private final RangeSet<Long> explainedNumbers = TreeRangeSet.create();
+
+  /**
+   * Reads what has happened to some of {@code heldParts}.
+   *
+   * @param sourcesByPart for each new part, the held ones in its range of blocks
+   */
+  PartHistory(
+      TableName table,
+      Collection<StoredPart> heldParts,
+      Map<StoredPart, List<StoredPart>> sourcesByPart,
+      QueryRunner runner) {
+    long lowestNumber = Long.MAX_VALUE;
+    for (List<StoredPart> sources : sourcesByPart.values()) {
+      for (StoredPart source : sources) {
+        Part part = source.part();
+        lowestNumber =
+            Math.min(lowestNumber, sources.size() == 1 ? part.getLastNumber() : part.lastBlock());
+      }
+    }
+    String query =
+        QUERY.formatted(
+            Part.LISTED_NAME,
+            quoteText(table.database()),
+            quoteText(table.table()),
+            lowestNumber,
+            sourcesByPart.values().stream()
+                .flatMap(List::stream)
+                .map(source -> Long.toString(source.part().firstBlock()))
+                .collect(Collectors.joining(", ")));
+    for (Row row :
+        runner.queryRowsWithRetries(
+            query + runner.getSettings().formatSettingsClause(Map.of("enable_analyzer", "0")),
+            Type.TEXT,
+            Type.BIGINT,
+            Type.BIGINT)) {
+      if (row.getLong(2) > 0) {
+        commandsByNumber
+            .computeIfAbsent(row.getLong(2), _ -> new ArrayList<>())
+            .add(row.getString(0));
+        explainNumbers(row.getLong(2), row.getLong(2));
+      } else if (Part.parse(row.getString(0), row.getLong(1)) instanceof Part part
+          && !part.isPatch()) {
+        listedParts.add(part);
+        explainNumbers(part.firstBlock(), part.firstBlock());
+        explainNumbers(part.lastBlock(), part.lastBlock());
+      }
+    }
+    // No merge crosses a mutation that it lacks, so none of these numbers was still pending.
+    for (StoredPart held : heldParts) {
+      explainNumbers(
+          Math.max(held.part().firstBlock(), held.part().mutation() + 1), held.part().lastBlock());
+    }
+  }
+
+  /**
+   * Lists the commands that may have changed the rows of {@code sources} on their way into {@code
+   * stored}. Returns null unless it has no other rows, and lacks none for another reason.
+   */
+  @Nullable List<String> findCommands(StoredPart stored, List<StoredPart> sources) {
+    Part part = stored.part();
+    List<Part> parents = new ArrayList<>();
+    for (StoredPart source : sources) {
+      if (!(findParent(source, part) instanceof Part parent)) {
+        return null;
+      }
+      parents.add(parent);
+    }
+    boolean isMerged = parents.size() > 1 || !parents.getFirst().hasSameLevel(part);
+    if (isMerged && (Part.countRows(parents) != part.rowCount() || hasOtherInput(part, parents))) {
+      return null;
+    }
+    long heldNumber = parents.stream().mapToLong(Part::getLastNumber).min().orElseThrow();
+    if (part.mutation() <= heldNumber) {
+      return isMerged ? List.of() : null;
+    }
+    if (!commandsByNumber.containsKey(part.mutation())
+        || !explainedNumbers.encloses(Range.closedOpen(heldNumber + 1, part.mutation()))) {
+      return null;
+    }
+    return commandsByNumber.subMap(heldNumber, false, part.mutation(), true).values().stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /**
+   * Returns {@code source} under its last name before {@code successor}. Names recur after a table
+   * was emptied and attached again, but the earlier parts are then no longer listed.
+   */
+  private @Nullable Part findParent(StoredPart source, Part successor) {
+    return listedParts.stream()
+        .filter(part -> part.firstBlock() == source.part().firstBlock())
+        .filter(part -> part.mutation() <= successor.mutation())
+        .filter(part -> source.equals(new StoredPart(source.tableId(), source.definition(), part)))
+        .max(Comparator.comparingLong(Part::mutation))
+        .orElse(null);
+  }
+
+  private boolean hasOtherInput(Part merged, List<Part> parents) {
+    return listedParts.stream()
+        .anyMatch(part -> part.overlaps(merged) && parents.stream().noneMatch(part::overlaps));
+  }
+
+  private void explainNumbers(long first, long last) {
+    if (first <= last) {
+      explainedNumbers.add(Range.closedOpen(first, last + 1));
+    }
+  }
+}

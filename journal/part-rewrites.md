@@ -1,0 +1,43 @@
+# Following ClickHouse's mutations without digests
+
+## Problem
+
+A mutation gives every part a new name. To avoid a reload, each planner had ClickHouse hash the changed part in pieces of 32,768 rows, and loaded the pieces that differed.
+That read the whole part: the table stalled for about 200 ms at 1.5 million rows, and a much larger part was reloaded. So was the result of every merge.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Times or hashes of single columns | ClickHouse lists no hash per column, and two updates within a second have equal times and sizes |
+| `_block_number` and `_block_offset` as a row's key | Need table settings, and `ATTACH PARTITION FROM` repeats them |
+| Keep pieces, and ask ClickHouse which offsets match the predicate | Scans a column of the part, reloads 32,768 rows for one, and fails after `ALTER ... DELETE` or a merge |
+| Reload all rows with the sort keys of the matching rows | Needs the whole sort key in each segment, and misses rows that enter a range |
+| **Replace the rows in the predicate's ranges** | Chosen. The copy deletes them and loads them again, by one condition on a column that no mutation assigns |
+
+A whole table also finds the parts and the sort keys of those rows, so ClickHouse reads a few granules. Chunks keep the label of their first part, so replicas receive a deletion bitmap and one small chunk.
+Segments that are loaded later include the predicate's column. One that lacks it costs a reload once, and is dropped the second time.
+
+## The proof
+
+`system.mutations` alone proves nothing: it omits a killed mutation that has changed some parts. One statement therefore also lists the replaced parts, and `PartHistory` requires:
+
+1. **Each held part is still listed**, with its hash. Names recur after `TRUNCATE`, `DETACH` and `ATTACH`.
+2. **Each number since the held version is explained**: by a listed mutation, by the first or last block of a listed part, or by a held part that was merged across it. The last case covers inserts whose parts ClickHouse has removed after eight minutes.
+3. **A merge has only held inputs, and their row count.** That excludes `DEDUPLICATE` and applied lightweight deletes.
+
+Anything else is reloaded. That includes replicated tables, which number each partition separately and which no test can run here, and tables with a `TTL`.
+
+`ClickHouseRandomRewriteTest` runs inserts, merges, deletions, and concurrent and killed mutations. Without the second check, all four of its variants found wrong rows.
+
+## Cost
+
+One part of 12 columns, an `UPDATE` of one random id, and the time from the barrier to the new version. ClickHouse 26.7 and the planner shared four cores, at a load average of 100.
+
+| Rows | Mutations | Fastest, median (ms) | Load of the part (ms) |
+|---|---|---|---|
+| 1.5 million | 60 | 28, 39 | 931 |
+| 20 million | 25 | 30, 41 | 5,837 |
+
+A second run had medians of 67 and 54 ms. Its fastest statements took 4.6 ms for the history, 18.6 for the load, and 2.9 for the check of row policies.
+The load has three scalar subqueries that verify its parts. Moving them into the later check may save some of that; it was not tried. Listing 3,000 replaced parts adds about 6 ms.

@@ -111,6 +111,7 @@ A partly superseded entry says which claims no longer hold.
 
 - [change-feeds](change-feeds.md): How MongoDB's and PostgreSQL's streams are proved complete.
 - [neo4j-plugin](neo4j-plugin.md): Exact reads of Neo4j through an undo log.
+- [part-rewrites](part-rewrites.md): Following ClickHouse's mutations and merges without reading whole parts.
 - [part-barriers](part-barriers.md): Barriers and loads for ClickHouse's parts and the lake's files.
 - [sql-generation](sql-generation.md): Generating exact SQL for three engines. *Partly superseded.*
 - [backend-statements](backend-statements.md): Generated statements against hand-written ones. *Partly superseded.*
@@ -133,6 +134,7 @@ A partly superseded entry says which claims no longer hold.
 - [inferred-schemas](inferred-schemas.md): Columns and keys of MongoDB and Neo4j. *Partly superseded.*
 - [lake-connector](lake-connector.md): Decoding and pruning Parquet. *Partly superseded.*
 - [lake-table-layout](lake-table-layout.md): Which files form a table.
+- [lake-table-rule](lake-table-rule.md): Which directories are served without a declaration.
 - [lake-table-formats](lake-table-formats.md): Delta Lake, Iceberg and credentials.
 - [lake-snapshots](lake-snapshots.md): One state of all tables from repeated listings.
 - [lake-requests](lake-requests.md): Fewer S3 requests per query.
@@ -143,7 +145,7 @@ A partly superseded entry says which claims no longer hold.
 - [accepted-primary](accepted-primary.md): Which PostgreSQL host a cluster reads.
 - [engine-versions](engine-versions.md): Differences between engine versions, and how tests find them.
 - [clickhouse-proofs](clickhouse-proofs.md): Server counters against reversed changes, refusals and stale replicas.
-- [lake-file-stems](lake-file-stems.md): Telling datasets apart by file names.
+- [lake-file-stems](lake-file-stems.md): Telling datasets apart by file names. **Superseded** by [lake-table-rule](lake-table-rule.md).
 
 ## Checks
 

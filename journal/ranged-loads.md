@@ -13,7 +13,7 @@ A whole table was one statement. It had to end within a minute, and the feed had
 | Keyset pages: `WHERE k >= ? ORDER BY k LIMIT n` | Needs no estimate, but not every engine can prove an ordered read beside writers |
 | **Ordinary range segments, joined at the end** | Chosen. Each serves queries and follows the feed at once, so resuming is finding the gaps. The join only concatenates chunk lists |
 
-`RangedLoad` reads the key's bounds, starts with about 260,000 rows at the highest keys, and adapts the width towards 2 million rows or 10 s. After a nearly empty range it reads the bounds of the rest again, which removes a high outlier.
+`RangedLoad` reads the key's bounds, starts with about 260,000 rows at the highest keys, and adapts the width towards 4 million rows or 10 s. After a nearly empty range it reads the bounds of the rest again, which removes a high outlier.
 A low outlier still makes the rest one statement.
 
 The lowest range also has the NULLs. To add a column to a whole table, ranges may exist beside it until they replace it.

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Only one thread at a time may load.
  */
 public final class RangedLoad {
-  /** A range grows to this multiple of the first one's rows, while its load stays short. */
-  private static final int MAXIMUM_GROWTH = 8;
+  /** A range grows to this multiple of the first one's rows, which nearly fills a file. */
+  private static final int MAXIMUM_GROWTH = 15;
 
   /** A failure wastes about this much. */
   public static final long TARGET_NANOS = Duration.ofSeconds(10).toNanos();

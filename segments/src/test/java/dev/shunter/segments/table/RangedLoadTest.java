@@ -106,7 +106,7 @@ final class RangedLoadTest {
   private final BoundedFeed feed = new BoundedFeed();
   private final BackendCopies copies = feed.createCopies();
   private final TableCopy copy = copies.findCopy(TABLE);
-  private final RangedLoad load = new RangedLoad(copy, PERIOD_INDEX, ALL_COLUMNS, 500);
+  private final RangedLoad load = new RangedLoad(copy, PERIOD_INDEX, ALL_COLUMNS, 260);
   private volatile boolean canAggregate = true;
   private volatile boolean hasMismatchedValue;
   private volatile IntConsumer loadListener = _ -> {};

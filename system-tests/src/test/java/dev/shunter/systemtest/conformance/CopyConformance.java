@@ -289,7 +289,7 @@ abstract class CopyConformance {
   /** Returns one attempt to load the whole table. */
   final Runnable createRangedLoad(TableCopy copy, String columnName) {
     BitSet columns = selectAllColumns(copy);
-    RangedLoad load = new RangedLoad(copy, findColumn(columnName), columns, 1000);
+    RangedLoad load = new RangedLoad(copy, findColumn(columnName), columns, 500);
     return () -> load.loadTable(createLoad(new Segment(Region.WHOLE_TABLE, columns)), ROW_COUNT);
   }
 

@@ -62,6 +62,9 @@ A partly superseded entry says which claims no longer hold.
 - [isolation](isolation.md): Metering CPU, cancellation and memory per thread.
 - [statement-merging](statement-merging.md): Sharing a statement between concurrent queries. *Partly superseded.*
 - [segments](segments.md): One store of copies, behind shared barriers.
+- [copy-files](copy-files.md): Copies in mapped files, their indexes and their faults.
+- [copy-selection](copy-selection.md): Which rows a small budget holds.
+- [ranged-loads](ranged-loads.md): Loading a large table as ranges.
 - [size-queue](size-queue.md): One queue rule by size.
 - [table-copies](table-copies.md): Validated copies of small tables. **Superseded** by [segments](segments.md).
 - [site-queue](site-queue.md): One queue per backend for fairness and overload. **Superseded** by [size-queue](size-queue.md).

@@ -73,3 +73,30 @@ With constants evaluated outside the engine they took 2.9 to 4.9 s, and on Postg
 
 Of 74 variants of one CSV file, 73 gave PostgreSQL's rows, or its message and line. Both refused the one with a null byte, with different messages.
 Semicolons, blank lines and day-first dates are refused, not guessed: `COPY` has options for the first, and a guess about the others can load wrong rows.
+
+The repetition had 72 variants. All gave PostgreSQL's rows, or an error where it gave one. One message differed, because fields were converted before they were counted; they are now counted first.
+A short line or an impossible date gets a hint that names `DELIMITER` or `DateStyle`. `to_number` keeps the reference's result in the C locale, so the manual recommends `translate` for decimal commas.
+
+## Timing with three planners
+
+Three planners, the clients and PostgreSQL 18 shared four cores of a machine with a load average near 95. Times are in ms, as the range of runs that alternated with PostgreSQL, after one to warm up.
+
+| Statement | Shunter | PostgreSQL |
+|---|---|---|
+| psql: `\copy` of a million rows, temporary | 1,485-1,947 | 1,116-1,382 |
+| The same, saved | 2,197-3,141 | 1,256-1,388 |
+| psql: `\copy` of 100 rows, saved | 62-125 | 1-13 |
+| psql: `CREATE TABLE AS` of a million rows | 1,016-2,514 | 575-658 |
+| psql: `UPDATE` of one of those rows | 563-810 | 67-73 |
+| JDBC: a batch of 20,000 rows, saved | 877-1,211 | 148-242 |
+| JDBC: `CREATE TABLE AS` of 500,000 rows | 681-1,063 | 785-841 |
+
+The worst gap was a small commit, at 250 ms; see [catalog-commit-latency](catalog-commit-latency.md). These changes were measured one at a time:
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Encode four files at a time (a million rows, median of five alternating runs in one process) | 2,049 ms | 1,626 ms | Yes |
+| Decode four files at a time (the same) | 420 ms | 546 ms | No. It also delayed `LIMIT` |
+| A session's catalog in two layers, and cached descriptions (a transaction with one table and 40 comments, single runs) | 990 ms beside 400 tables | 240 ms beside 2,000 | Yes |
+
+Before the last, every statement of a writing transaction described all tables again.

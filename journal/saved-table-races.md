@@ -17,3 +17,14 @@ Each figure is from one run of commit 37bdf6f0 on a busy machine.
 
 Choosing the versions of saved tables at the start of a query would also have hidden the rows written after a revocation, but not those of backends.
 Small appends still write a file per try: they merge the table's last files, and a try that merges would always lose against one that does not.
+
+## Schedules, revocations, volumes and copies
+
+| Problem | Options | Chosen |
+|---|---|---|
+| A user's commit got 40001 beside a scheduled refresh | Repeat the statement; let every refresh overwrite, which can undo a confirmed one | An entry also stores the version of its last unscheduled commit, and users' commits compare that one |
+| A transaction could commit after its user lost the right to write | A majority round per statement, which is most of a batch's time | The commit checks the used rights again |
+| A mount point without its volume took confirmed files | A marker that the first commit creates, which misses an unmounted first commit | The operator creates it |
+| A cluster that starts from copied data directories has the original's log id, and deleted its files | A directory per process, which leaks at each restart; member addresses, which a copy can share | Claim files that the catalog lists; see `WorkspaceDirectory` |
+
+A copy that runs while the original is stopped cannot be told from a moved cluster. It deletes the files that it no longer uses, unless the original has written a claim since.

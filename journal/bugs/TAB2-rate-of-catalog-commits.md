@@ -1,6 +1,6 @@
 # TAB2: the catalog commits about four transactions per second
 
-Open, without a test, since only a timed one could show it.
+Measured on commit 37bdf6f0. The waits for ticks are [gone](../catalog-commit-latency.md); commits still run one at a time.
 
 Each commit is conditional on the revision of the whole catalog, and returns when all members have activated it, which waits for ticks and heartbeats.
 One autocommit `INSERT` into a saved table took 259 ms (median of 16, three planners on a busy machine).

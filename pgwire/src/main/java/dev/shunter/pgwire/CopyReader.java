@@ -9,6 +9,7 @@ import dev.shunter.core.conversion.BinaryCodec;
 import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.text.Texts;
 import dev.shunter.core.type.Type;
@@ -32,6 +33,7 @@ public final class CopyReader {
   private final EvaluationContext context;
   private final List<Type> types;
   private final List<Type> baseTypes;
+  private final @Nullable String[] fields;
 
   /** From each of these rows on, a row's line number exceeds its index by the mapped value. */
   private final TreeMap<Long, Long> lineOffsets = new TreeMap<>(Map.of(0L, 1L));
@@ -47,6 +49,7 @@ public final class CopyReader {
     this.request = request;
     this.context = context;
     types = request.columns().stream().map(ResultColumn::type).toList();
+    fields = new String[types.size()];
     baseTypes = types.stream().map(Type::withoutModifiers).toList();
   }
 
@@ -126,19 +129,39 @@ public final class CopyReader {
     if (!lines.readLine()) {
       return false;
     }
-    for (int index = 0; index < types.size(); index++) {
-      if (!lines.hasField()) {
-        throw createFormatError(
-            "missing data for column \"" + request.columns().get(index).name() + "\"");
-      }
-      fieldText = readField(lines, index);
-      columnIndex = index;
-      appendValue(rows, Casts.cast(fieldText, Type.UNKNOWN, baseTypes.get(index), context));
+    int fieldCount = 0;
+    while (fieldCount < types.size() && lines.hasField()) {
+      fields[fieldCount] = readField(lines, fieldCount);
+      fieldCount++;
     }
     if (types.isEmpty() ? lines.hasRemainingText() : lines.hasField()) {
       throw createFormatError("extra data after last expected column");
     }
+    try {
+      appendFields(rows, fieldCount);
+    } catch (SqlException error) {
+      if (fieldCount < types.size()) {
+        error.withHint(
+            "The line has %d of %d fields. Check DELIMITER, and remove blank lines, titles and totals."
+                .formatted(fieldCount, types.size()));
+      } else if (error.getState() == SqlState.DATETIME_FIELD_OVERFLOW && !context.isDayFirst()) {
+        error.withHint("If the day precedes the month, run SET DateStyle = 'ISO, DMY' first.");
+      }
+      throw error;
+    }
     return true;
+  }
+
+  private void appendFields(BatchWriter rows, int fieldCount) {
+    for (int index = 0; index < types.size(); index++) {
+      if (index == fieldCount) {
+        throw createFormatError(
+            "missing data for column \"" + request.columns().get(index).name() + "\"");
+      }
+      fieldText = fields[index];
+      columnIndex = index;
+      appendValue(rows, Casts.cast(fieldText, Type.UNKNOWN, baseTypes.get(index), context));
+    }
   }
 
   private @Nullable String readField(CopyLineParser lines, int index) {

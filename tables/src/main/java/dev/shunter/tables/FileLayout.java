@@ -1,6 +1,7 @@
 package dev.shunter.tables;
 
 import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.concurrent.ParallelTasks;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
@@ -17,18 +18,17 @@ final class FileLayout {
   /** Smaller appends are merged with the table's last files, which keeps the file list short. */
   private static final long SEPARATE_APPEND_BYTE_COUNT = 1 << 20;
 
-  private final Workspace workspace;
-  private final List<TableColumn> columns;
-  private final List<FileSegment> files = new ArrayList<>();
-  private final List<Segment> pending = new ArrayList<>();
-  private final List<Type> types;
-  private long pendingByteCount;
+  /** The files that one commit encodes at a time. Each takes up to 32 MB of heap. */
+  private static final int CONCURRENT_FILE_COUNT =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() >> 29,
+          1,
+          Math.min(8, Runtime.getRuntime().availableProcessors()));
 
-  private FileLayout(Workspace workspace, CreatedTable table) {
-    this.workspace = workspace;
-    columns = table.createHandle().describeTable().columns();
-    types = table.definition().listTypes();
-  }
+  /** The segments of one file: either that file itself, or rows that are still to be written. */
+  record Group(List<Segment> segments, long valueByteCount) {}
+
+  private FileLayout() {}
 
   /** Returns the files that hold all rows of {@code table}, in order. */
   static List<StoredFile> writeFiles(Workspace workspace, CreatedTable table) {
@@ -46,40 +46,63 @@ final class FileLayout {
         : writeSegments(workspace, table.withSegments(List.copyOf(added)));
   }
 
-  private static List<FileSegment> writeSegments(Workspace workspace, CreatedTable table) {
-    FileLayout layout = new FileLayout(workspace, table);
-    for (Segment segment : table.segments()) {
-      if (segment instanceof FileSegment file) {
-        layout.writePendingRows();
-        layout.files.add(file);
-      } else {
-        layout.pending.add(segment);
-        layout.pendingByteCount += ((LocalSegment) segment).getByteCount();
-        if (layout.pendingByteCount >= FILE_VALUE_BYTE_COUNT) {
-          layout.writePendingRows();
+  /** Divides {@code segments} into files, in order. */
+  static List<Group> groupSegments(List<Segment> segments) {
+    List<Group> groups = new ArrayList<>();
+    List<Segment> pending = new ArrayList<>();
+    long pendingByteCount = 0;
+    for (int index = 0; index < segments.size(); index++) {
+      Segment segment = segments.get(index);
+      if (segment instanceof FileSegment) {
+        groups.add(new Group(List.of(segment), segment.getByteCount()));
+        continue;
+      }
+      pending.add(segment);
+      pendingByteCount += segment.getByteCount();
+      if (pendingByteCount >= FILE_VALUE_BYTE_COUNT
+          || index + 1 == segments.size()
+          || segments.get(index + 1) instanceof FileSegment) {
+        // Preceding files of similar size are included, so that n small commits leave log n files.
+        while (!groups.isEmpty()
+            && Segment.countRows(groups.getLast().segments()) <= 2 * Segment.countRows(pending)
+            && groups.getLast().valueByteCount() + pendingByteCount <= FILE_VALUE_BYTE_COUNT) {
+          pendingByteCount += groups.getLast().valueByteCount();
+          pending.addAll(0, groups.removeLast().segments());
         }
+        groups.add(new Group(List.copyOf(pending), pendingByteCount));
+        pending.clear();
+        pendingByteCount = 0;
       }
     }
-    layout.writePendingRows();
-    return layout.files;
+    return groups;
   }
 
-  /** Includes preceding files of similar size, so that n small commits leave log n files. */
-  private void writePendingRows() {
-    if (pending.isEmpty()) {
-      return;
+  private static List<FileSegment> writeSegments(Workspace workspace, CreatedTable table) {
+    List<TableColumn> columns = table.createHandle().describeTable().columns();
+    List<Type> types = table.definition().listTypes();
+    List<Group> groups = groupSegments(table.segments());
+    FileSegment[] files = new FileSegment[groups.size()];
+    List<Integer> newIndexes = new ArrayList<>();
+    for (int index = 0; index < files.length; index++) {
+      List<Segment> segments = groups.get(index).segments();
+      if (segments.size() == 1 && segments.getFirst() instanceof FileSegment file) {
+        files[index] = file;
+      } else {
+        newIndexes.add(index);
+      }
     }
-    while (!files.isEmpty()
-        && files.getLast().getRowCount() <= 2 * Segment.countRows(pending)
-        && files.getLast().file().valueByteCount() + pendingByteCount <= FILE_VALUE_BYTE_COUNT) {
-      pendingByteCount += files.getLast().file().valueByteCount();
-      pending.addFirst(files.removeLast());
-    }
-    WorkMeter.requireTemporaryBytes(2 * pendingByteCount);
-    List<Batch> batches = new ArrayList<>();
-    pending.forEach(segment -> segment.readRows().forEach(batches::add));
-    files.add(new FileSegment(() -> workspace, workspace.writeFile(columns, batches), types));
-    pending.clear();
-    pendingByteCount = 0;
+    ParallelTasks.runTasks(
+        newIndexes.size(),
+        CONCURRENT_FILE_COUNT,
+        () -> {},
+        task -> {
+          Group group = groups.get(newIndexes.get(task));
+          WorkMeter.requireTemporaryBytes(2 * group.valueByteCount());
+          List<Batch> batches = new ArrayList<>();
+          group.segments().forEach(segment -> segment.readRows().forEach(batches::add));
+          files[newIndexes.get(task)] =
+              new FileSegment(() -> workspace, workspace.writeFile(columns, batches), types);
+        });
+    return List.of(files);
   }
 }

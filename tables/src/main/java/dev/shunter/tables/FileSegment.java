@@ -15,6 +15,11 @@ import java.util.stream.IntStream;
 record FileSegment(Supplier<Workspace> workspace, StoredFile file, List<Type> types)
     implements Segment {
   @Override
+  public long getByteCount() {
+    return file.valueByteCount();
+  }
+
+  @Override
   public String getId() {
     return file.name();
   }

@@ -31,7 +31,8 @@ final class LocalSegment implements Segment {
     return buffer.getRowCount();
   }
 
-  long getByteCount() {
+  @Override
+  public long getByteCount() {
     return buffer.getByteCount();
   }
 

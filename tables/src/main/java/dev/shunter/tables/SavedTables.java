@@ -44,6 +44,7 @@ public final class SavedTables implements AutoCloseable {
     final List<TableHandle> handles;
     final Map<String, StoredSchema> schemas;
     final Set<String> usedSchemas;
+    final Set<RelationName> names;
 
     /** Sessions with the same views share a catalog, and keep it reachable. */
     private final Cache<CatalogSnapshot, CatalogSnapshot> catalogs =
@@ -52,6 +53,10 @@ public final class SavedTables implements AutoCloseable {
     private Listing(List<TableHandle> handles, Map<String, StoredSchema> schemas) {
       this.schemas = schemas;
       this.handles = handles;
+      names =
+          handles.stream()
+              .map(handle -> handle.definition().name())
+              .collect(Collectors.toUnmodifiableSet());
       usedSchemas =
           Stream.concat(
                   schemas.keySet().stream(),
@@ -66,6 +71,7 @@ public final class SavedTables implements AutoCloseable {
 
   /** {@code handles} has the keys of {@code entries}. */
   record Snapshot(
+      long revision,
       Map<String, StoredTable> entries,
       UserDirectory users,
       Map<String, TableHandle> handles,
@@ -86,7 +92,9 @@ public final class SavedTables implements AutoCloseable {
     this.store = store;
     this.users = users;
     workspace = configuration == null ? null : new Workspace(configuration, store, logId);
-    snapshot = new Snapshot(Map.of(), users.get(), Map.of(), new Listing(List.of(), Map.of()));
+    snapshot =
+        createSnapshot(
+            new Snapshot(0, Map.of(), users.get(), Map.of(), new Listing(List.of(), Map.of())));
   }
 
   /** Returns the schemas that have a table, and those of CREATE SCHEMA. */
@@ -205,38 +213,42 @@ public final class SavedTables implements AutoCloseable {
         stored.changedAt());
   }
 
-  @SuppressWarnings("ReferenceEquality")
+  /** Every statement of every session asks this several times. */
   private boolean isCurrent(Snapshot candidate) {
-    return candidate.entries() == store.getEntries(StoredTable.SECTION)
-        && candidate.listing().schemas == store.getEntries(StoredSchema.SECTION)
-        && candidate.users().equals(users.get());
+    return candidate.revision() == store.getRevision() && candidate.users().equals(users.get());
+  }
+
+  private synchronized Snapshot refreshSnapshot() {
+    if (!isCurrent(snapshot)) {
+      snapshot = createSnapshot(snapshot);
+    }
+    return snapshot;
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private synchronized Snapshot refreshSnapshot() {
-    Snapshot previous = snapshot;
-    if (!isCurrent(previous)) {
-      UserDirectory currentUsers = users.get();
-      Map<String, StoredTable> entries = store.getEntries(StoredTable.SECTION);
-      Map<String, StoredSchema> schemas = store.getEntries(StoredSchema.SECTION);
-      Map<String, TableHandle> handles = new TreeMap<>();
-      entries.forEach(
-          (key, table) ->
-              handles.put(
-                  key,
-                  table == previous.entries().get(key) && currentUsers.equals(previous.users())
-                      ? previous.handles().get(key)
-                      : TableHandle.create(
-                          table.resolveDefinition(currentUsers), table.countRows())));
-      snapshot =
-          new Snapshot(
-              entries,
-              currentUsers,
-              handles,
-              handles.equals(previous.handles()) && schemas == previous.listing().schemas
-                  ? previous.listing()
-                  : new Listing(List.copyOf(handles.values()), schemas));
-    }
-    return snapshot;
+  private Snapshot createSnapshot(Snapshot previous) {
+    long revision = store.getRevision();
+    UserDirectory currentUsers = users.get();
+    Map<String, StoredTable> entries = store.getEntries(StoredTable.SECTION);
+    Map<String, StoredSchema> schemas = store.getEntries(StoredSchema.SECTION);
+    Map<String, TableHandle> handles = new TreeMap<>();
+    entries.forEach(
+        (key, table) ->
+            handles.put(
+                key,
+                previous.handles().get(key) instanceof TableHandle handle
+                        && table == previous.entries().get(key)
+                        && handle.getOwner().equals(table.resolveOwner(currentUsers))
+                    ? handle
+                    : TableHandle.create(
+                        table.resolveDefinition(currentUsers), table.countRows())));
+    return new Snapshot(
+        revision,
+        entries,
+        currentUsers,
+        handles,
+        handles.equals(previous.handles()) && schemas.equals(previous.listing().schemas)
+            ? previous.listing()
+            : new Listing(List.copyOf(handles.values()), schemas));
   }
 }

@@ -10,6 +10,9 @@ interface Segment {
 
   long getRowCount();
 
+  /** Estimates the heap of the rows. */
+  long getByteCount();
+
   Iterable<Batch> readColumns(List<Integer> columnIndexes);
 
   Iterable<Batch> readRows();

@@ -4,7 +4,6 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import dev.shunter.access.User;
 import dev.shunter.access.view.SessionViews;
 import dev.shunter.catalog.CatalogSnapshot;
@@ -75,14 +74,6 @@ public final class SessionTables {
     }
   }
 
-  private record CachedCatalog(
-      CatalogSnapshot base,
-      SavedTables.Listing listing,
-      List<TableHandle> handles,
-      Set<RelationName> changedNames,
-      Map<String, Boolean> schemaChanges,
-      CatalogSnapshot catalog) {}
-
   final TableSpace space;
 
   final SavedTables saved;
@@ -90,6 +81,7 @@ public final class SessionTables {
 
   private final TableSession session;
   private final Supplier<User> user;
+  private final SessionCatalogs catalogs = new SessionCatalogs();
   private final AtomicReference<SavedTables.@Nullable Snapshot> pinnedVersions =
       new AtomicReference<>();
   private final Set<LocalSegment> segments = new HashSet<>(0);
@@ -98,7 +90,6 @@ public final class SessionTables {
   private final Set<LocalSegment> recentSegments = new HashSet<>(0);
 
   private volatile State state = State.EMPTY;
-  private volatile @Nullable CachedCatalog cache;
   private State committedState = State.EMPTY;
   private boolean hasWritten;
 
@@ -115,35 +106,12 @@ public final class SessionTables {
   /** Returns {@code base} with the tables that this session sees. */
   public CatalogSnapshot extendCatalog(CatalogSnapshot base) {
     State current = state;
-    SavedTables.Listing listing = saved.getSnapshot().listing();
-    List<TableHandle> handles = current.handles.get();
-    if (handles.isEmpty()
-        && listing.handles.isEmpty()
-        && listing.schemas.isEmpty()
-        && current.schemaChanges.isEmpty()) {
-      return base;
-    }
-    Set<RelationName> changedNames = current.changes.keySet();
-    CachedCatalog cached = cache;
-    if (cached == null
-        || !cached.base().equals(base)
-        || !cached.listing().equals(listing)
-        || !cached.handles().equals(handles)
-        || !cached.changedNames().equals(changedNames)
-        || !cached.schemaChanges().equals(current.schemaChanges)) {
-      Set<String> schemas =
-          Sets.filter(
-              Sets.union(listing.schemas.keySet(), current.schemaChanges.keySet()),
-              schema -> current.schemaChanges.getOrDefault(schema, true));
-      CatalogSnapshot catalog =
-          changedNames.isEmpty() && current.schemaChanges.isEmpty()
-              ? TableHandle.extendCatalog(listing.extendCatalog(base), handles, Set.of())
-              : TableHandle.extendCatalog(base, listHandles(current, listing), schemas);
-      cached =
-          new CachedCatalog(base, listing, handles, changedNames, current.schemaChanges, catalog);
-      cache = cached;
-    }
-    return cached.catalog();
+    return catalogs.extendCatalog(
+        base,
+        saved.getSnapshot().listing(),
+        current.changes.keySet(),
+        current.schemaChanges,
+        current.handles.get());
   }
 
   /** Makes the next read of a saved table choose the versions of all of them anew. */

@@ -1,27 +1,21 @@
 package dev.shunter.tables;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.catalog.TableColumn;
-import dev.shunter.core.catalog.TableConstraint;
 import dev.shunter.core.catalog.TableDetails;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
-import dev.shunter.core.type.Types;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.Vector;
-import dev.shunter.sql.TableCommand.Identity;
-import dev.shunter.sql.TableCommand.Index;
-import dev.shunter.sql.TableCommand.IndexKind;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -54,17 +48,13 @@ record TableHandle(TableDefinition definition, long minimumRowCount)
   }
 
   Table describeTable() {
+    TableDescription description = TableDescription.getFor(definition);
     return new Table(
         BackendDirectory.SYSTEM_BACKEND,
         definition.name().schema(),
         definition.name().name(),
-        definition.columns().stream()
-            .map(column -> new TableColumn(column.name(), column.type(), !column.isNotNull()))
-            .toList(),
-        definition.indexes().stream()
-            .filter(index -> index.kind() == IndexKind.PRIMARY_KEY)
-            .flatMap(index -> definition.findColumnIndexes(index).stream())
-            .toList(),
+        description.columns(),
+        description.primaryKey(),
         List.of(),
         this);
   }
@@ -108,51 +98,24 @@ record TableHandle(TableDefinition definition, long minimumRowCount)
     List<Integer> storedIndexes = new ArrayList<>(columnIndexes);
     storedIndexes.removeIf(rowNumberIndex::equals);
     long firstRow = 0;
-    for (Segment segment : session.getTables().requireTable(definition).segments()) {
-      for (Batch batch : segment.readColumns(storedIndexes)) {
-        List<Vector> columns = new ArrayList<>(batch.columns());
-        if (columnIndexes.contains(rowNumberIndex)) {
-          long[] numbers = LongStream.range(firstRow, firstRow + batch.rowCount()).toArray();
-          columns.add(
-              columnIndexes.indexOf(rowNumberIndex),
-              new LongVector(numbers, null, numbers.length, false));
-        }
-        firstRow += batch.rowCount();
-        context.cancellation().throwIfCancelled();
-        sink.accept(new Batch(columns, batch.rowCount()));
+    List<Segment> segments = session.getTables().requireTable(definition).segments();
+    for (Batch batch :
+        Iterables.concat(Lists.transform(segments, each -> each.readColumns(storedIndexes)))) {
+      List<Vector> columns = new ArrayList<>(batch.columns());
+      if (columnIndexes.contains(rowNumberIndex)) {
+        long[] numbers = LongStream.range(firstRow, firstRow + batch.rowCount()).toArray();
+        columns.add(
+            columnIndexes.indexOf(rowNumberIndex),
+            new LongVector(numbers, null, numbers.length, false));
       }
+      firstRow += batch.rowCount();
+      context.cancellation().throwIfCancelled();
+      sink.accept(new Batch(columns, batch.rowCount()));
     }
   }
 
   @Override
   public TableDetails details() {
-    Map<String, TableDetails.ColumnDetails> columns = new HashMap<>();
-    for (TableDefinition.ColumnDefinition column : definition.columns()) {
-      String identityCode =
-          switch (column.identity()) {
-            case Identity.NONE -> "";
-            case Identity.SERIAL, Identity.BY_DEFAULT -> "d";
-            case Identity.ALWAYS -> "a";
-          };
-      columns.put(
-          column.name(),
-          new TableDetails.ColumnDetails(
-              null, column.findDefaultText(), identityCode, Types.getTypeModifier(column.type())));
-    }
-    return new TableDetails(
-            null, columns, definition.listKeys().stream().map(TableHandle::describeKey).toList())
-        .withComments(definition.comments());
-  }
-
-  private static TableConstraint describeKey(Index key) {
-    return new TableConstraint(
-        key.name(),
-        key.columnNames(),
-        false,
-        false,
-        key.kind() == IndexKind.PRIMARY_KEY
-            ? new TableConstraint.PrimaryKey()
-            : new TableConstraint.UniqueKey(
-                key.areNullsDistinct(), key.kind() == IndexKind.UNIQUE_INDEX));
+    return TableDescription.getFor(definition).details();
   }
 }

@@ -46,6 +46,11 @@ record TestSegment(String id, Batch batch) implements Segment {
   }
 
   @Override
+  public long getByteCount() {
+    return batch.estimateByteCount();
+  }
+
+  @Override
   public Iterable<Batch> readColumns(List<Integer> columnIndexes) {
     return List.of(
         Batches.selectColumns(batch, columnIndexes.stream().mapToInt(index -> index).toArray()));

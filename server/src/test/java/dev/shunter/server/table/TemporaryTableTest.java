@@ -5,6 +5,7 @@ import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
 
 /** What a comparison with PostgreSQL cannot show: isolation, limits and resources. */
 class TemporaryTableTest {
@@ -191,6 +193,26 @@ class TemporaryTableTest {
           .getCopyAPI()
           .copyIn("COPY t FROM STDIN CSV", new StringReader("\ufeffa\n\\.\nb\n\\.\n"));
       assertThat(runSql(connection, "TABLE t")).containsExactly("a", "\\.", "b");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2;2025-11-23 | The line has 1 of 2 fields. Check DELIMITER
+          ''           | The line has 1 of 2 fields
+          2,23.11.2025 | SET DateStyle
+          """)
+  void namesTheLineAndTheRemedyOfAnUpload(String line, String hint) throws Exception {
+    try (Connection connection = node.connect("ana")) {
+      runSql(connection, "CREATE TEMP TABLE t (id int, day date)");
+      CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+      StringReader data = new StringReader("1,2025-03-04\n" + line + "\n");
+      assertThatThrownBy(() -> copies.copyIn("COPY t FROM STDIN CSV", data))
+          .hasMessageContainingAll("COPY t, line 2", hint);
+      assertThat(runSql(connection, "TABLE t")).isEmpty();
     }
   }
 

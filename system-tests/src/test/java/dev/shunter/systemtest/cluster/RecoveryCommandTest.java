@@ -11,6 +11,7 @@ import dev.shunter.sandbox.PlannerDescription;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.process.ManagedProcess;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ class RecoveryCommandTest {
         Sandbox.up(SharedFixtures.createSandboxOptions("recovery").backends("sales").build())) {
       try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
           Statement statement = connection.createStatement()) {
+        statement.execute("CREATE TABLE public.kept AS SELECT 7 AS value");
         statement.execute("CREATE VIEW public.answer AS SELECT 'answer 42' AS text");
       }
       List<String> majority = List.of("planner2", "planner3");
@@ -53,6 +55,7 @@ class RecoveryCommandTest {
       try (Connection connection = SharedFixtures.openConnection(sandbox, 0);
           Statement statement = connection.createStatement()) {
         statement.execute("CREATE VIEW public.dropped AS SELECT 1 AS value");
+        statement.execute("CREATE TABLE public.lost AS TABLE public.kept");
       }
 
       majority.forEach(sandbox::resume);
@@ -65,7 +68,8 @@ class RecoveryCommandTest {
                   .contains("The other cluster:"));
       assertThat(runClusterCommand(sandbox, "keep", "planner2"))
           .containsPattern("The clusters differ in the view .*dropped")
-          .doesNotContain("answer");
+          .contains("The clusters differ in the table public.lost")
+          .doesNotContain("answer", "public.kept");
       assertThat(readVersion(sandbox, 1)).isGreaterThan(recoveredVersion);
 
       String backupFile = sandbox.getDirectory().resolve("backup").toString();
@@ -88,6 +92,9 @@ class RecoveryCommandTest {
 
       waitForResult(sandbox, 0, "answer 42");
       assertThat(readVersion(sandbox, 0)).isGreaterThan(HIGHEST_SEEN_VERSION);
+      try (Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+        assertThat(Queries.readValue(connection, "TABLE public.kept")).isEqualTo("7");
+      }
     }
   }
 

@@ -14,11 +14,15 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Saved tables in a real S3 server, while the planner that writes them is killed. */
+/**
+ * Saved tables in a real S3 server, while the writing planner, that server or all planners are
+ * killed.
+ */
 @Timeout(400)
 class SavedTableCrashTest {
   private static final int ROW_COUNT = 20_000;
@@ -57,6 +61,25 @@ class SavedTableCrashTest {
       }
       int lastVersion = readVersion(cluster, 2);
       assertThat(lastVersion).isBetween(version, version + 1);
+
+      // The planner's pooled connections to the object store are all dropped.
+      writeVersion(cluster, lastVersion + 1);
+      objectStore.kill("lake");
+      objectStore.start("lake");
+      writeVersion(cluster, lastVersion + 2);
+
+      List<String> names = List.of("planner1", "planner2", "planner3");
+      names.forEach(cluster::kill);
+      try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        names.forEach(name -> executor.execute(() -> cluster.start(name)));
+      }
+      assertThat(readVersion(cluster, 1)).isEqualTo(lastVersion + 2);
+    }
+  }
+
+  private static void writeVersion(Sandbox cluster, int version) throws SQLException {
+    try (Connection connection = SharedFixtures.openConnection(cluster, 0)) {
+      Sql.executeStatement(connection, WRITE.formatted(version, ROW_COUNT));
     }
   }
 

@@ -72,7 +72,11 @@ public final class Workspace implements AutoCloseable {
   /** Returns a durable file, which is deleted unless a transaction adds it to a table. */
   public StoredFile writeFile(List<TableColumn> columns, List<Batch> batches) {
     byte[] content =
-        runOperation("encode a file", () -> ParquetEncoder.encodeFile(columns, batches));
+        WorkMeter.getCurrent()
+            .runComputation(
+                () ->
+                    runOperation(
+                        "encode a file", () -> ParquetEncoder.encodeFile(columns, batches)));
     String name =
         awaitOperation(
             "write a file",

@@ -41,3 +41,28 @@ Elapsed time was rejected as the measure. Under overload it would abandon local 
 
 `RandomQueryTest.localPlansAgreeWithPostgresql` with 1,500 queries (4,500 executions) had no mismatch.
 In the first run on real engines at scale 1, local plans answered 90% of the dispatch mix and 98% of the stationary mix; most of the others read a table that was not yet held whole.
+
+## What it gained by itself
+
+`cc7b9506` against `734f61cd`, alternately on a quiet 32-core machine with a new sandbox for each run. No answer was wrong.
+
+    bin/shunter bench peak --engines real --scale 1 --planners 1 --mix stationary --warm-up 40 --duration 15 --saturate 30 --profile 0 --check-share 0.03
+
+| Three runs each | Without | With local plans |
+|---|---|---|
+| Planner CPU per query at saturation, ms | 1.45, 1.49, 4.99 | 1.28, 1.36, 1.19 |
+| The same for look-ups alone | 1.11, 1.16, 1.21 | 1.01, 0.98, 0.91 |
+| Queries/s in the closed loop | 7,504, 7,576, 711 | 7,987, 7,193, 8,499 |
+| At 1,200 queries/s: p50, ms | 17.3, 18.1, 18.6 | 17.7, 21.8, 16.8 |
+| At 1,200 queries/s: p99, ms | 150, 167, 191 | **231, 287, 193** |
+
+**The guess that they would double the rate again was wrong.** They save 14% of the CPU. The prototype was measured against `ec65f4c2` and on the dispatch mix, which has 10% new shapes; this baseline already has table versions and an index on every searched column.
+The closed loop left 5 to 10 cores idle, so waits bound its rate. The third run without local plans collapsed while most cores were idle, and was not traced.
+
+**The p99 got worse, and that was not traced either.** The slowest 1% all sent a statement, presumably during ClickHouse's mutations, which were still digested then.
+By the code, such a query waits for the read index and the pending range twice, once in the local plan and once in the searched one, and its uncovered class is seldom warm.
+
+## Found afterwards
+
+- `SELECT 1 FROM t HAVING true` has a table but no scan, and failed in a local plan without backends.
+- A version that is a checksum has a slow barrier, which is weighed against the fragment's statement. A local plan has none, so any such barrier above 1 ms ruled it out. It now uses the table's recent statements.

@@ -32,6 +32,7 @@ final class MinorityFault {
   private final ScaleTarget target;
   private final Kind kind;
   private final List<String> planners;
+  private final List<String> declaredPlanners;
 
   enum Kind {
     KILL,
@@ -41,7 +42,9 @@ final class MinorityFault {
 
   record Outcome(List<QueryRecord> records, String resultLine, boolean hasPassed) {}
 
-  MinorityFault(ScaleTarget target, Kind kind) {
+  /** {@code declaredPlanners} are those that fail; if empty, the largest minority does. */
+  MinorityFault(ScaleTarget target, Kind kind, List<String> declaredPlanners) {
+    this.declaredPlanners = declaredPlanners;
     this.target = target;
     this.kind = kind;
     planners =
@@ -50,16 +53,18 @@ final class MinorityFault {
       throw new SandboxException(
           "--fault needs at least 3 planners, but there are " + planners.size());
     }
+    if (!planners.containsAll(declaredPlanners) || 2 * declaredPlanners.size() >= planners.size()) {
+      throw new SandboxException("--fault-planners must name a minority of " + planners);
+    }
   }
 
   Outcome runLoad(LoadDriver driver, Supplier<Query> workload, double rate, Duration phase)
       throws SQLException {
     String leader = findLeader();
-    List<String> minority = new ArrayList<>(planners);
-    minority.remove(leader);
-    minority.addFirst(leader);
-    int witnessIndex = planners.indexOf(minority.getLast());
-    minority.subList((planners.size() - 1) / 2, minority.size()).clear();
+    List<String> minority = declaredPlanners.isEmpty() ? selectMinority(leader) : declaredPlanners;
+    int witnessIndex =
+        planners.indexOf(
+            planners.stream().filter(name -> !minority.contains(name)).toList().getLast());
     System.out.printf("%nIn %d s, fail %s; %s leads%n", phase.toSeconds(), minority, leader);
 
     var tracker = new ObservationTracker(target.getEndpoints().get(witnessIndex));
@@ -71,12 +76,21 @@ final class MinorityFault {
       List<QueryRecord> records =
           driver.runLoad(workload, _ -> rate, phase.multipliedBy(2), tracker);
       injection.join();
-      return reportOutcome(records, tracker, leader, findFailedPlanners(witnessIndex));
+      List<String> failed =
+          declaredPlanners.isEmpty() ? findFailedPlanners(witnessIndex) : minority;
+      return reportOutcome(records, tracker, leader, failed);
     } finally {
       if (kind == Kind.PAUSE) {
         minority.forEach(target.getSandbox()::resume);
       }
     }
+  }
+
+  private List<String> selectMinority(String leader) {
+    List<String> candidates = new ArrayList<>(planners);
+    candidates.remove(leader);
+    candidates.addFirst(leader);
+    return candidates.subList(0, (planners.size() - 1) / 2);
   }
 
   private void failPlanner(String name) {
@@ -184,8 +198,8 @@ final class MinorityFault {
     return new Outcome(
         records,
         resultLine,
-        failed.size() == (planners.size() - 1) / 2
-            && failed.contains(leader)
+        (!declaredPlanners.isEmpty()
+                || (failed.size() == (planners.size() - 1) / 2 && failed.contains(leader)))
             && tracker.getUnobservedCount() == 0
             && errorCount == 0
             && regressionCount == 0

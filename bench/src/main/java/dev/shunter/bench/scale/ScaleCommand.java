@@ -81,6 +81,13 @@ public final class ScaleCommand implements Callable<Integer> {
   private MinorityFault.@Nullable Kind faultKind;
 
   @Option(
+      names = "--fault-planners",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The planners that --fault fails, such as those of one zone.")
+  private List<String> faultPlanners = List.of();
+
+  @Option(
       names = "--checked-answers",
       paramLabel = "COUNT",
       description = "The size of the even sample of answers that is compared with PostgreSQL.")
@@ -150,7 +157,8 @@ public final class ScaleCommand implements Callable<Integer> {
       }
       if (faultKind != null) {
         MinorityFault.Outcome outcome =
-            new MinorityFault(target, faultKind).runLoad(driver, workload, firstRate, duration);
+            new MinorityFault(target, faultKind, faultPlanners)
+                .runLoad(driver, workload, firstRate, duration);
         sampleRecords(outcome.records());
         resultLines.add(outcome.resultLine());
         hasPassed &= outcome.hasPassed();

@@ -8,6 +8,7 @@ import dev.shunter.sandbox.data.GraphMapping.Endpoint;
 import dev.shunter.sandbox.data.TableDefinition;
 import dev.shunter.sandbox.process.Commands;
 import dev.shunter.sandbox.support.LocalFiles;
+import dev.shunter.sandbox.support.SandboxException;
 import dev.shunter.sandbox.support.Tasks;
 import java.io.File;
 import java.io.IOException;
@@ -83,18 +84,33 @@ public final class Neo4jServer extends BackendServer {
     }
   }
 
+  /** The distribution archive lacks the plugin, which is under the GPL; see bin/package. */
+  private static Path requirePluginFile() {
+    Path home = LocalFiles.getHomeDirectory();
+    if (!Files.isDirectory(home.resolve("lib"))) {
+      return home.resolve("neo4j-plugin/target").resolve(PLUGIN_FILE_NAME);
+    }
+    Path file = home.resolve("lib").resolve(PLUGIN_FILE_NAME);
+    if (!Files.exists(file)) {
+      throw new SandboxException(
+          "the archive does not include the Neo4j plugin: copy shunter-neo4j-plugin-VERSION.jar to "
+              + file
+              + ", or pass --no-change-feeds");
+    }
+    return file;
+  }
+
   @Override
   public void start() {
     Path home = address.directory();
-    Path libraryDirectory = EngineInstaller.createDefault().installNeo4j();
     Path pluginDirectory = LocalFiles.createDirectories(home.resolve("plugins"));
     Path pluginFile = pluginDirectory.resolve(PLUGIN_FILE_NAME);
     LocalFiles.deleteRecursively(pluginFile);
     if (hasPlugin) {
-      Path builtFile =
-          LocalFiles.getHomeDirectory().resolve("neo4j-plugin/target/" + PLUGIN_FILE_NAME);
-      Tasks.callStep("install " + builtFile, () -> Files.copy(builtFile, pluginFile));
+      Path sourceFile = requirePluginFile();
+      Tasks.callStep("install " + sourceFile, () -> Files.copy(sourceFile, pluginFile));
     }
+    Path libraryDirectory = EngineInstaller.createDefault().installNeo4j();
     process.launch(
         Commands.createCommand(
             Commands.getJavaExecutable(),

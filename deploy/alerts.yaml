@@ -42,3 +42,7 @@ groups:
         for: 5m
         annotations:
           summary: '{{ $labels.instance }} refused its last reload. Run "shunter check-config".'
+      - alert: ShunterMaterializedViewStale
+        expr: 'shunter_refresh_delay_seconds > 600'
+        annotations:
+          summary: 'A materialized view is over ten minutes behind its refresh interval. See shunter.query_history.'

@@ -177,6 +177,7 @@ A partly superseded entry says which claims no longer hold.
 - [benchmark-hot-rows](benchmark-hot-rows.md): Checking answers while writers change the rows that are read.
 - [cost-of-the-fixes](cost-of-the-fixes.md): The dispatch mix after the correctness fixes, against 95c7bc85.
 - [earlier-promise-results](earlier-promise-results.md): The fault runs and independent records before 95c7bc85.
+- [full-size](full-size.md): The main job at 128 million rows on separate machines, and how it is measured.
 - [where-the-time-goes](where-the-time-goes.md): The main job at full size, beside its limit, with the shares of computing and waiting.
 - [dispatch-mix](dispatch-mix.md): The first run of the dispatch mix, and what copies and the new queue gain.
 - [third-release-comparison](third-release-comparison.md): What the correctness fixes cost against 38670cd3, and the first run of the portal mix.

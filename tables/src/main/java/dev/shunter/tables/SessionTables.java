@@ -9,6 +9,7 @@ import dev.shunter.access.view.SessionViews;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.DeclaredSchemas;
 import dev.shunter.catalog.store.CatalogTransaction;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tables that one session sees, and their versions within its transaction. Other threads may
- * call only {@link #extendCatalog} and {@link #requireTable}.
+ * call only {@link #extendCatalog} and {@link #readSegments}.
  */
 public final class SessionTables {
   private static final int MAXIMUM_TABLE_COUNT = 10_000;
@@ -131,6 +132,11 @@ public final class SessionTables {
     return state.changes.containsKey(name);
   }
 
+  /** Returns the names of saved tables that the transaction has dropped or renamed. */
+  public List<RelationName> listDroppedNames() {
+    return state.changes.keySet().stream().filter(name -> !state.tables.containsKey(name)).toList();
+  }
+
   /** Tests whether the cluster has another table of {@code name} than the transaction replaces. */
   public boolean hasUnexpectedTable(RelationName name) {
     return saved.getSnapshot().entries().get(TableDefinition.quoteName(name))
@@ -143,6 +149,24 @@ public final class SessionTables {
   /** Makes the commit fail if {@code owner} has been dropped by then. */
   public void requireOwnerAtCommit(User owner) {
     rights.addOwner(owner);
+  }
+
+  /** Makes the commit fail if another transaction drops or renames {@code table} before it. */
+  public void requireTableAtCommit(Table table) {
+    if (table.handle() instanceof TableHandle(TableDefinition definition, _)
+        && !definition.isTemporary()) {
+      RelationName name = definition.name();
+      rights.addCheck(
+          "grant " + definition.id() + name,
+          _ -> {
+            if (!hasUncommittedChange(name)
+                && !(saved.getSnapshot().entries().get(TableDefinition.quoteName(name))
+                        instanceof StoredTable stored
+                    && stored.id().equals(definition.id()))) {
+              throw TableCommit.createConflict(name);
+            }
+          });
+    }
   }
 
   /** Creates or drops the entry of a schema, whatever relations it has. */
@@ -249,7 +273,21 @@ public final class SessionTables {
     if (table == null || !table.definition().equals(definition)) {
       throw TableCommit.createConflict(name);
     }
-    return table;
+    return current.changes.get(name) instanceof SavedChange change
+            && pinnedVersions.get() instanceof SavedTables.Snapshot versions
+        ? change.applyTo(saved.findTable(versions, name), table)
+        : table;
+  }
+
+  /**
+   * Returns the rows that a query reads. A write that reads nothing skips the wait for other
+   * planners' commits, since its own commit is validated against them.
+   */
+  List<Segment> readSegments(TableDefinition definition) {
+    if (!definition.isTemporary()) {
+      pinVersions();
+    }
+    return requireTable(definition).segments();
   }
 
   List<TableDefinition> listDefinitions() {

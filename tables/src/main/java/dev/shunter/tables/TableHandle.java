@@ -98,7 +98,7 @@ record TableHandle(TableDefinition definition, long minimumRowCount)
     List<Integer> storedIndexes = new ArrayList<>(columnIndexes);
     storedIndexes.removeIf(rowNumberIndex::equals);
     long firstRow = 0;
-    List<Segment> segments = session.getTables().requireTable(definition).segments();
+    List<Segment> segments = session.getTables().readSegments(definition);
     for (Batch batch :
         Iterables.concat(Lists.transform(segments, each -> each.readColumns(storedIndexes)))) {
       List<Vector> columns = new ArrayList<>(batch.columns());

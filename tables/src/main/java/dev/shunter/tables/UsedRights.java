@@ -77,7 +77,8 @@ final class UsedRights {
     checks.clear();
   }
 
-  private void addCheck(String object, Consumer<User> check) {
+  /** The commit runs the first {@code check} of each {@code object} and current user. */
+  void addCheck(String object, Consumer<User> check) {
     checks.computeIfAbsent(
         new Right(session.getUser().accountId(), object),
         _ -> {

@@ -1,6 +1,5 @@
 package dev.shunter.access.command;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.shunter.access.Account;
@@ -11,11 +10,13 @@ import dev.shunter.access.UserDirectory;
 import dev.shunter.access.UsersFile.RoleEntry;
 import dev.shunter.access.UsersFile.UserEntry;
 import dev.shunter.access.account.AccountWriter;
+import dev.shunter.access.account.GrantRemoval;
 import dev.shunter.catalog.store.CatalogTransaction;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.pgwire.ScramVerifier;
 import dev.shunter.sql.AccountStatement;
+import dev.shunter.sql.RelationName;
 import dev.shunter.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -113,10 +114,14 @@ public final class SessionAccounts {
 
   /**
    * Adds the edits to {@code transaction}, which has all other changes, unless an author has lost
-   * the needed right.
+   * the needed right. Then revokes the grants on {@code droppedTables}.
    */
-  public void writeChanges(CatalogTransaction transaction) {
+  public void writeChanges(List<RelationName> droppedTables, CatalogTransaction transaction) {
+    GrantRemoval removal = new GrantRemoval(droppedTables);
     if (edits.isEmpty()) {
+      if (removal.hasGrantees(transaction)) {
+        writerSource.get().writeEdits(List.of(removal), transaction);
+      }
       return;
     }
     AccountWriter current = Objects.requireNonNull(writer);
@@ -133,7 +138,9 @@ public final class SessionAccounts {
         }
       }
     }
-    current.writeEdits(Lists.transform(edits, PendingEdit::edit), transaction);
+    current.writeEdits(
+        Stream.concat(edits.stream().map(PendingEdit::edit), Stream.of(removal)).toList(),
+        transaction);
   }
 
   /** Applies the earlier edits again only after another session's commit, or after an error. */

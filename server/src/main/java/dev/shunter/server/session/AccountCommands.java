@@ -5,6 +5,7 @@ import dev.shunter.access.command.GrantTargets;
 import dev.shunter.access.view.SessionViews;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.Relation;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.pgwire.StatementResult;
 import dev.shunter.sql.AccountStatement;
 import dev.shunter.sql.Statement;
@@ -12,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a session's {@link AccountStatement}s, and resolves the objects that they name. */
-record AccountCommands(ClientSession session) implements GrantTargets {
-  StatementResult runCommand(AccountStatement command, String text) {
+record AccountCommands(ClientSession session, AccountStatement command) implements GrantTargets {
+  StatementResult runCommand(String text) {
     session.transaction.requireWritable(command.getTag());
     session.readModelVersion();
     return session.analysis.runWithCurrentCatalog(
@@ -27,7 +28,11 @@ record AccountCommands(ClientSession session) implements GrantTargets {
 
   @Override
   public @Nullable Relation findRelation(Statement.ViewName name) {
-    return session.findRelation(name.schema(), name.name());
+    Relation relation = session.findRelation(name.schema(), name.name());
+    if (relation != null) {
+      recordTarget(relation);
+    }
+    return relation;
   }
 
   @Override
@@ -44,10 +49,13 @@ record AccountCommands(ClientSession session) implements GrantTargets {
   public List<Relation> listRelations(String schema) {
     CatalogSnapshot catalog = session.getCatalog();
     catalog.requireDiscovered(schema);
-    return catalog
-        .streamListedRelations()
-        .filter(relation -> relation.schema().equals(schema))
-        .toList();
+    List<Relation> relations =
+        catalog
+            .streamListedRelations()
+            .filter(relation -> relation.schema().equals(schema))
+            .toList();
+    relations.forEach(this::recordTarget);
+    return relations;
   }
 
   @Override
@@ -55,5 +63,14 @@ record AccountCommands(ClientSession session) implements GrantTargets {
     return session.readUsers().findOwner(name) instanceof User owner
         && !session.getCatalog().getOwnedViews(owner.accountId()).stream()
             .allMatch(SessionViews::isTemporary);
+  }
+
+  /** A grant stores a name, which another table can have by the time of the commit. */
+  private void recordTarget(Relation relation) {
+    if (command instanceof AccountStatement.ChangePrivileges change
+        && change.isGrant()
+        && relation.table() instanceof Table table) {
+      session.getTables().requireTableAtCommit(table);
+    }
   }
 }

@@ -549,8 +549,7 @@ final class ClientSession implements Session, TableSession {
 
   @Override
   public User getActivityUser() {
-    User current = user.getUser();
-    return current.isRole() ? user.getSessionUser().withoutRights() : current;
+    return user.getActivityUser();
   }
 
   /** A function or system table sees every change of views that preceded its statement. */
@@ -604,6 +603,7 @@ final class ClientSession implements Session, TableSession {
       case MODEL_VERSION -> Long.toString(services.engine().readModelVersion());
       case LAST_OBSERVATION_ID -> lastObservationId;
       case IS_SUPERUSER -> user.getUser().isAdministrator() ? "on" : "off";
+      case SettingDefinitions.SESSION_AUTHORIZATION -> user.getSessionUserName();
       case ISOLATION -> transaction.getIsolationLevel();
       case READ_ONLY -> transaction.isReadOnly() ? "on" : "off";
       default -> settings.getValues().findValue(name);

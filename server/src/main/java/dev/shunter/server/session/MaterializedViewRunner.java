@@ -79,9 +79,6 @@ record MaterializedViewRunner(ClientSession session, CancellationToken token) {
             SqlState.INSUFFICIENT_PRIVILEGE,
             "materialized view owner \"" + AccountId.getUserName(ownerId) + "\" no longer exists");
       }
-      if (!session.getUser().accountId().equals(owner.accountId())) {
-        session.setRole(owner.name(), true);
-      }
       // The rows must not depend on whether a client or the schedule refreshes them.
       ZoneId zone = ZoneId.of(view.creation().timeZone());
       session.setSetting(
@@ -92,7 +89,8 @@ record MaterializedViewRunner(ClientSession session, CancellationToken token) {
           SettingDefinitions.DATE_STYLE, view.creation().isDayFirst() ? "DMY" : "MDY", true);
       session.views.changeView(
           new RelationName(view.schema(), view.name()), view, session.views.listViews());
-      return session.prepareQuery(formatQuery(view)).execute(List.of(), token);
+      return session.user.runAsOwner(
+          owner, () -> session.prepareQuery(formatQuery(view)).execute(List.of(), token));
     } catch (SqlException error) {
       throw error.withPosition(0).withHint("The error is in the query of the materialized view.");
     } finally {

@@ -145,7 +145,7 @@ final class SessionStatement implements PreparedStatement {
       case Statement.DropView drop ->
           changeViews("DROP VIEW", commands -> commands.dropViews(drop));
       case Statement.ChangeAccounts(var command) ->
-          new AccountCommands(session).runCommand(command, text);
+          new AccountCommands(session, command).runCommand(text);
       case Statement.Ignored ignored -> new Command(ignored.tag());
       case Statement.Show show -> SettingCommands.showSetting(session, show);
       case Statement.SetSetting set -> SettingCommands.setSetting(session, set);

@@ -23,6 +23,9 @@ final class SessionUser {
   private volatile State state;
   private volatile @Nullable Assumed assumed;
 
+  /** The owner of the materialized view whose query is running. */
+  private volatile @Nullable User queryOwner;
+
   SessionUser(
       AccountService accounts,
       ClientConnection connection,
@@ -41,7 +44,34 @@ final class SessionUser {
 
   /** Returns the current user, without I/O. It has no rights under a role that was revoked. */
   User getUser() {
-    return getUser(role.get());
+    return queryOwner instanceof User owner
+        ? Objects.requireNonNullElseGet(
+            accounts.getUsers().findAccount(owner.accountId()), owner::withoutRights)
+        : getUser(role.get());
+  }
+
+  /** Returns the value of {@code session_user}, by which a view can filter rows. */
+  String getSessionUserName() {
+    return Objects.requireNonNullElseGet(queryOwner, this::getSessionUser).name();
+  }
+
+  /** Returns the user whose sessions and query history the current user may see. */
+  User getActivityUser() {
+    User current = getUser();
+    return current.isRole() && queryOwner == null ? getSessionUser().withoutRights() : current;
+  }
+
+  /**
+   * Runs {@code query} with the rights of {@code owner} alone, since the owner reads its result.
+   * The caller has checked that the current user has the owner's rights.
+   */
+  <T> T runAsOwner(User owner, Supplier<T> query) {
+    queryOwner = owner;
+    try {
+      return query.get();
+    } finally {
+      queryOwner = null;
+    }
   }
 
   /** Returns the later states of the current user, whatever role the session has by then. */
@@ -76,7 +106,7 @@ final class SessionUser {
     if (role.get() == null) {
       return getSessionUser();
     }
-    User user = getUser();
+    User user = getUser(role.get());
     // A revoked role has no owner ids.
     return user.isRole() || user.ownerIds().isEmpty() ? getSessionUser() : user;
   }

@@ -8,11 +8,13 @@ import dev.shunter.pgcatalog.settings.SessionSettings;
 import dev.shunter.pgcatalog.settings.SettingDefinitions;
 import dev.shunter.pgwire.ClientConnection;
 import dev.shunter.pgwire.Session.TransactionStatus;
+import dev.shunter.sql.RelationName;
 import dev.shunter.sql.Statement;
 import dev.shunter.tables.SessionTables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -322,10 +324,17 @@ final class Transaction {
           views.getState().changes(),
           transaction -> {
             views.writeChanges(transaction);
-            accounts.writeChanges(transaction);
+            accounts.writeChanges(listDroppedTables(), transaction);
           });
       views.finishCommit();
     }
+  }
+
+  /** A table that a view replaces within the transaction passes its grants on. */
+  private List<RelationName> listDroppedTables() {
+    return tables.listDroppedNames().stream()
+        .filter(name -> views.getState().changes().getOrDefault(name, Optional.empty()).isEmpty())
+        .toList();
   }
 
   private void finish(boolean isCommit) {

@@ -99,6 +99,33 @@ class SavedTableTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"READ COMMITTED, 1 3 4", "REPEATABLE READ, 1 2 3"})
+  void readsOneCommitOfAllTablesAfterAnInsert(String level, String expectedRows)
+      throws SQLException {
+    runSql(ana, "CREATE TABLE t (a int PRIMARY KEY); INSERT INTO t VALUES (1), (2)");
+    runSql(ana, "CREATE TABLE u AS TABLE t");
+    runSql(ana, "BEGIN ISOLATION LEVEL " + level, "INSERT INTO t VALUES (3)");
+    runSql(otherAna, "UPDATE t SET a = 4 WHERE a = 2; UPDATE u SET a = 4 WHERE a = 2");
+    assertThat(runSql(ana, "TABLE u EXCEPT TABLE t")).isEmpty();
+    assertThat(runSql(ana, "TABLE t")).containsExactlyInAnyOrder(expectedRows.split(" "));
+    runSql(ana, "INSERT INTO t SELECT 5 FROM t LIMIT 1", "COMMIT");
+    assertThat(runSql(otherAna, "TABLE t")).containsExactlyInAnyOrder("1", "3", "4", "5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DELETE FROM t, INSERT INTO t VALUES (2)",
+    "INSERT INTO t VALUES (2), ALTER TABLE t OWNER TO bob",
+    "INSERT INTO t VALUES (2), DROP TABLE t"
+  })
+  void readsNoOutdatedRowsInATransactionThatCannotCommit(String write, String concurrentWrite)
+      throws SQLException {
+    runSql(ana, "CREATE TABLE t AS SELECT 1 AS a", "BEGIN", write);
+    runSql(administrator, concurrentWrite);
+    assertThat(catchState(ana, "TABLE t")).isEqualTo("40001");
+  }
+
   @Test
   void commitsTablesAndViewsTogether() throws SQLException {
     runSql(ana, "BEGIN", "CREATE TABLE t AS SELECT 1 AS a", "CREATE VIEW v AS TABLE t");

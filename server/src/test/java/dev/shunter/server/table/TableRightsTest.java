@@ -213,6 +213,92 @@ class TableRightsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          GRANT SELECT ON t TO bob          | DROP TABLE t
+          GRANT SELECT (a) ON t TO bob      | DROP TABLE t
+          GRANT SELECT ON t TO analysts     | DROP TABLE t
+          GRANT SELECT ON t TO bob          | ALTER TABLE t RENAME TO u
+          GRANT SELECT ON t TO bob          | DROP SCHEMA team CASCADE
+          """)
+  void passesNoGrantToALaterTableOfTheSameName(String grant, String removal) throws SQLException {
+    try (Connection bob = createBob()) {
+      runSql(administrator, grant);
+      assertThat(runSql(bob, "SELECT a FROM t")).containsExactly("1");
+      runSql(ana, removal);
+      runSql(administrator, "CREATE TABLE t AS SELECT 2 AS a");
+      assertThat(catchState(bob, "SELECT a FROM t")).isEqualTo("42501");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE t; CREATE TABLE t AS SELECT 2",
+        "DROP TABLE t; CREATE VIEW t AS SELECT 2",
+        "CREATE TABLE n AS SELECT 2; ALTER TABLE t RENAME TO u; ALTER TABLE n RENAME TO t",
+        "SAVEPOINT s; DROP TABLE t; ROLLBACK TO s; UPDATE t SET a = 2"
+      })
+  void keepsTheGrantsOfATableThatOneTransactionReplaces(String statements) throws SQLException {
+    try (Connection bob = createBob()) {
+      runSql(administrator, "GRANT SELECT ON t TO bob");
+      runSql(ana, ("BEGIN;" + statements + ";COMMIT").split(";"));
+      assertThat(runSql(bob, "TABLE t")).containsExactly("2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "ALL TABLES IN SCHEMA team"})
+  void commitsNoGrantOnATableThatWasDroppedConcurrently(String target) throws SQLException {
+    try (Connection bob = createBob()) {
+      runSql(administrator, "BEGIN", "GRANT SELECT ON " + target + " TO bob");
+      runSql(ana, "DROP TABLE t", "CREATE TABLE t AS SELECT 2");
+      assertThat(catchState(administrator, "COMMIT")).isEqualTo("40001");
+      assertThat(catchState(bob, "TABLE t")).isEqualTo("42501");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"admin, NONE", "bob, NONE", "bob, analysts"})
+  void storesNoActivityOfTheUserWhoRefreshesTheViewOfARole(String userName, String role)
+      throws SQLException {
+    runSql(
+        ana,
+        "SET ROLE analysts",
+        "CREATE MATERIALIZED VIEW m AS SELECT query FROM pg_stat_activity WITH NO DATA");
+    createBob().close();
+    try (Connection refresher = node.connect(userName, "currentSchema=team");
+        Connection other = node.connect(userName)) {
+      runSql(other, "SELECT 'secret'");
+      runSql(refresher, "SET ROLE " + role, "REFRESH MATERIALIZED VIEW m");
+    }
+    assertThat(runSql(ana, "TABLE m")).isEmpty();
+  }
+
+  @Test
+  void storesNoRowsThatAViewShowsOnlyToTheRefreshingUser() throws SQLException {
+    runSql(
+        administrator,
+        "CREATE VIEW v AS SELECT * FROM unnest('{ana,admin}'::text[]) n WHERE n = session_user",
+        "GRANT SELECT ON v TO ana");
+    runSql(ana, "CREATE MATERIALIZED VIEW m AS TABLE v");
+    runSql(administrator, "REFRESH MATERIALIZED VIEW m", "REVOKE SELECT ON v FROM ana");
+    assertThat(runSql(ana, "TABLE m")).containsExactly("ana");
+  }
+
+  @Test
+  void refreshesTheViewOfARoleAsAnImpersonatedMember() throws SQLException {
+    runSql(ana, "SET ROLE analysts", "CREATE MATERIALIZED VIEW m AS SELECT user WITH NO DATA");
+    try (Connection bob = createBob()) {
+      runSql(administrator, "REVOKE analysts FROM bob; GRANT ana TO bob");
+      runSql(bob, "SET ROLE ana", "REFRESH MATERIALIZED VIEW m");
+      assertThat(runSql(bob, "SELECT m.*, user FROM m")).containsExactly("analysts|ana");
+    }
+  }
+
   private Connection createBob() throws SQLException {
     runSql(
         administrator,

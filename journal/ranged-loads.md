@@ -24,6 +24,7 @@ The lowest range also has the NULLs. To add a column to a whole table, ranges ma
   read once more while all ranges are held: that fails on such a value, and the feed drops the ranges if one is written later. The next attempt then uses one statement.
 - **Neo4j refuses `min` and `max` beside writers**, since it has no snapshot. A test with a writer found that. The bounds are then computed from a scan of the key.
 - **An update can cost a range.** MongoDB reports only the changed fields, so a row that moves into a held range may lack values. The load fills such gaps three times before it gives up.
+- **A slow backend lost ranges that were already read.** In a run on starved cores, loads of MongoDB ended with a timeout after 43 and 65 s, presumably in the barrier or the wait for the feed that follow the rows. Those steps are now repeated, up to six times.
 
 ## Not built
 

@@ -8,7 +8,7 @@ import java.util.List;
  * A region that is not held, and whose load would pay.
  *
  * @param benefitNanos the backend time that it would recently have saved
- * @param gainNanos that time, less the share of its load that it must repay
+ * @param gainNanos what it is expected to save, less the share of its load that it must repay
  * @param surplusNanos the part of the benefit from misses beyond the minimum for a load
  * @param scanNanos what its load takes beyond {@code loadNanos}, once for all regions of a batch
  * @param byteCount its estimated size

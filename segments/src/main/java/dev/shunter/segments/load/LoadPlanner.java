@@ -290,7 +290,7 @@ final class LoadPlanner {
       return new Selection.Item(candidate, group, false, false, candidate.addedByteCount(), nanos);
     }
     if (findWholeTableLoad(candidate) != null) {
-      nanos = EVICTION_RATIO * candidate.benefitNanos();
+      nanos = Math.max(nanos, EVICTION_RATIO * candidate.benefitNanos());
     }
     long heldNanos =
         candidate.replacedSegments().stream().mapToLong(Segment::getBenefitNanos).sum();

@@ -226,10 +226,9 @@ final class TableDemand {
         copy.getStatementDuration().getNanos()
             + (long) (Math.max(0, missingRowCount) * estimator.getNanosPerRow());
     long scanNanos = estimateScanNanos(region.columnIndex());
-    int paybackRatio =
-        region.isWholeTable() && demand.missCount >= SUSTAINED_MISS_COUNT && hasAmpleSpace()
-            ? AMPLE_PAYBACK_RATIO
-            : Segment.PAYBACK_RATIO;
+    boolean isLasting =
+        region.isWholeTable() && demand.missCount >= SUSTAINED_MISS_COUNT && hasAmpleSpace();
+    int paybackRatio = isLasting ? AMPLE_PAYBACK_RATIO : Segment.PAYBACK_RATIO;
     // A scan costs as much for a region of no rows, so it must pay sooner.
     if (paybackRatio * (demand.nanos - scanNanos) <= loadNanos
         || (Double.isNaN(tableRowCount) && byteCount > MAXIMUM_UNMEASURED_BYTE_COUNT)) {
@@ -248,7 +247,8 @@ final class TableDemand {
         this,
         region,
         demand.nanos,
-        demand.nanos - (double) loadNanos / paybackRatio,
+        // Ranges can serve the recent misses as well, but not those of other keys that will follow.
+        demand.nanos - (double) loadNanos / paybackRatio + (isLasting ? getMissedNanos() : 0),
         counted.nanos * (1 - MINIMUM_MISS_COUNT / counted.missCount),
         loadNanos,
         scanNanos,

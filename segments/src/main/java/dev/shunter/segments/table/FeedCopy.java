@@ -27,6 +27,9 @@ final class FeedCopy extends TableCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedCopy.class);
   private static final long FEED_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A late barrier or feed should not cost the rows that a load has already read. */
+  private static final int MAXIMUM_ATTEMPT_COUNT = 6;
+
   FeedCopy(Table table, ChangeTracking.Rows tracking, BackendAccess backend, Barriers barriers) {
     super(table, tracking, backend, barriers);
   }
@@ -44,19 +47,37 @@ final class FeedCopy extends TableCopy {
   public void loadSegments(SegmentLoad load) {
     // Starts the feed, which must cover the load's position.
     readCurrentState();
-    TableState.Position loaded = requirePosition(new SegmentReader(this, load).readSnapshot());
-    // A load without a snapshot is right only from a position after its end.
-    TableState.Position end = requirePosition(readCurrentState());
-    List<Segment> segments = updateNewSegments(load.segments(), loaded, end);
+    TableState.Position position = requirePosition(new SegmentReader(this, load).readSnapshot());
+    List<Segment> segments = load.segments();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        // A load without a snapshot is right only from a position after its end.
+        TableState.Position end = requirePosition(readCurrentState());
+        segments = updateNewSegments(segments, position, end);
+        position = end;
+        addNewSegments(segments, end);
+        return;
+      } catch (SqlException failure) {
+        load.progress().getCancellation().throwIfCancelled();
+        if (!isBusy(failure) || attempt == MAXIMUM_ATTEMPT_COUNT) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private void addNewSegments(List<Segment> segments, TableState.Position position) {
     updateLock.runExclusively(
         () -> {
-          startAt(end);
-          applyChanges(end);
-          startAt(end);
+          startAt(position);
+          applyChanges(position);
+          startAt(position);
           if (!(findState() instanceof TableState.Position current)) {
             throw createChangeError();
+          } else if (current.compareTo(position) < 0) {
+            throw SqlException.createStatementTimeout();
           }
-          addSegments(updateNewSegments(segments, end, current), current);
+          addSegments(updateNewSegments(segments, position, current), current);
         });
   }
 
@@ -75,8 +96,11 @@ final class FeedCopy extends TableCopy {
     BackgroundMeter.runTask(
         () -> {
           SegmentMap segmentMap = new SegmentMap(segments);
-          if (!(readChanges(segmentMap, from, to) instanceof TableChanges.Rows rows)) {
-            throw createChangeError();
+          TableChanges changes = readChanges(segmentMap, from, to);
+          if (!(changes instanceof TableChanges.Rows rows)) {
+            throw changes == TableChanges.Gap.LATE
+                ? SqlException.createStatementTimeout()
+                : createChangeError();
           }
           ChangeApplication application = createApplication(segmentMap, rows.changes(), from, to);
           application.buildChunks().forEach(Segment::setChunks);
@@ -104,11 +128,14 @@ final class FeedCopy extends TableCopy {
     }
   }
 
-  private static boolean isBusyOrUnavailable(RuntimeException failure) {
-    return failure instanceof BackendUnavailableException
-        || (failure instanceof SqlException error
-            && (error.getState() == SqlState.QUERY_CANCELED
-                || error.getState() == SqlState.INSUFFICIENT_RESOURCES));
+  static boolean isBusyOrUnavailable(RuntimeException failure) {
+    return failure instanceof BackendUnavailableException || isBusy(failure);
+  }
+
+  private static boolean isBusy(RuntimeException failure) {
+    return failure instanceof SqlException error
+        && (error.getState() == SqlState.QUERY_CANCELED
+            || error.getState() == SqlState.INSUFFICIENT_RESOURCES);
   }
 
   private void moveCopy(TableState.Position from, TableState.Position to) {

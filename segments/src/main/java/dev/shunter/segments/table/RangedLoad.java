@@ -173,15 +173,16 @@ public final class RangedLoad {
   }
 
   private @Nullable KeyBounds readBounds(Region region, SegmentLoad load) {
-    hasFailedBounds = true;
-    KeyBounds bounds =
-        KeyBounds.readBounds(
-            copy,
-            new Region(columnIndex, region.low(), region.high()),
-            System.nanoTime() + RANGE_TIMEOUT_NANOS,
-            load.progress().getCancellation());
-    hasFailedBounds = false;
-    return bounds;
+    try {
+      return KeyBounds.readBounds(
+          copy,
+          new Region(columnIndex, region.low(), region.high()),
+          System.nanoTime() + RANGE_TIMEOUT_NANOS,
+          load.progress().getCancellation());
+    } catch (SqlException failure) {
+      hasFailedBounds = !FeedCopy.isBusyOrUnavailable(failure);
+      throw failure;
+    }
   }
 
   /** Returns the highest region that none of {@code ascendingRanges} has. */

@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** A backend with one table, whose loaded rows and reported changes a test sets. */
-class MemoryFeed implements BackendAccess, Connector, CopySource {
+public class MemoryFeed implements BackendAccess, Connector, CopySource {
   record Sequence(int number) implements TableState.Position {
     @Override
     public int compareTo(TableState.Position other) {
@@ -51,7 +51,7 @@ class MemoryFeed implements BackendAccess, Connector, CopySource {
     return LocalChannel.connectReplica(copies, new SegmentStore(copies.getByteLimit(), _ -> {}));
   }
 
-  BackendCopies createCopies() {
+  public BackendCopies createCopies() {
     BackendCopies copies = new BackendCopies(this);
     copies.setByteLimit(Long.MAX_VALUE);
     return copies;

@@ -34,7 +34,9 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -88,8 +90,8 @@ final class RangedLoadTest {
         @Override
         public void executeFragment(
             PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
-          if (hasMismatchedValue) {
-            throw new SqlException(SqlState.DATATYPE_MISMATCH, "a value does not fit");
+          if (boundsFailure != null) {
+            throw boundsFailure;
           }
           sink.accept(computeBounds(((BoundsFragment) fragment).plan.input()));
         }
@@ -108,7 +110,7 @@ final class RangedLoadTest {
   private final TableCopy copy = copies.findCopy(TABLE);
   private final RangedLoad load = new RangedLoad(copy, PERIOD_INDEX, ALL_COLUMNS, 260);
   private volatile boolean canAggregate = true;
-  private volatile boolean hasMismatchedValue;
+  private volatile SqlException boundsFailure;
   private volatile IntConsumer loadListener = _ -> {};
   private int loadCount;
 
@@ -178,6 +180,36 @@ final class RangedLoadTest {
   }
 
   @Test
+  void keepsTheRowsOfARangeWhileTheFeedIsLate() {
+    loadListener =
+        number -> {
+          if (number > 1) {
+            assertThat(load.listRanges()).hasSize(number - 1);
+          }
+          moveRows(number, 5000L, -5000L);
+          Supplier<TableChanges> changes = feed.changes;
+          AtomicInteger callCount = new AtomicInteger();
+          feed.changes =
+              () -> callCount.incrementAndGet() < 3 ? TableChanges.Gap.LATE : changes.get();
+        };
+
+    loadTable(ALL_COLUMNS);
+
+    assertThat(readWholeTable()).isEqualTo(feed.rows);
+  }
+
+  @Test
+  void keepsUsingRangesAfterATimeoutOfTheBounds() {
+    boundsFailure = SqlException.createStatementTimeout();
+    assertThatThrownBy(() -> loadTable(ALL_COLUMNS)).isSameAs(boundsFailure);
+    boundsFailure = null;
+
+    loadTable(ALL_COLUMNS);
+
+    assertThat(loadCount).isGreaterThan(3);
+  }
+
+  @Test
   void dividesTheRowsBesideAnOutlier() {
     feed.rows.set(1, createRow(1, Long.MAX_VALUE));
     List<Long> rowCounts = new ArrayList<>();
@@ -201,7 +233,7 @@ final class RangedLoadTest {
 
   @Test
   void usesOneStatementAfterTheBoundsHaveFailed() {
-    hasMismatchedValue = true;
+    boundsFailure = new SqlException(SqlState.DATATYPE_MISMATCH, "a value does not fit");
     assertThatThrownBy(() -> loadTable(ALL_COLUMNS)).isInstanceOf(SqlException.class);
 
     loadTable(ALL_COLUMNS);

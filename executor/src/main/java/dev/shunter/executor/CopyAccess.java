@@ -2,9 +2,11 @@ package dev.shunter.executor;
 
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.scheduler.queue.SlotRequest;
 import dev.shunter.segments.table.BackendAccess;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs the barriers and loads of a backend's copies in its queue, as upkeep. */
@@ -21,23 +23,25 @@ record CopyAccess(Backend backend) implements BackendAccess {
 
   @Override
   public <T> T runBarrier(long flowKey, long deadlineNanos, Supplier<T> action) {
-    return runInSlot(flowKey, deadlineNanos, action);
+    return runWideBarrier(flowKey, deadlineNanos, _ -> action.get());
   }
 
   /** A flow of its own keeps a load from waiting behind the statements that it will replace. */
   @Override
   public <T> T runLoad(long deadlineNanos, Supplier<T> action) {
-    return runInSlot(deadlineNanos, deadlineNanos, action);
+    return runBarrier(deadlineNanos, deadlineNanos, action);
   }
 
-  private <T> T runInSlot(long flowKey, long deadlineNanos, Supplier<T> action) {
+  @Override
+  public <T> T runWideBarrier(
+      long flowKey, long deadlineNanos, Function<SpareConnections, T> action) {
     return backend.runInSlot(
         SlotRequest.createUpkeep(flowKey),
         deadlineNanos,
         new CancellationToken(),
-        _ -> {
+        slot -> {
           backend.requireAvailable();
-          T result = action.get();
+          T result = action.apply(backend.getQueue().getSpareConnections(slot));
           backend.recordResponse(System.nanoTime());
           return result;
         });

@@ -57,14 +57,17 @@ public interface CopySource {
    */
   Map<Scope, TableState> readBarrier(Set<Scope> scopes, long deadlineNanos);
 
+  /** As {@link #readBarrier(Set, long)}, but only the request's joint scopes share one instant. */
+  default Map<Scope, TableState> readBarrier(BarrierRequest request) {
+    return readBarrier(request.scopes(), request.deadlineNanos());
+  }
+
   /**
-   * As {@link #readBarrier(Set, long)}, but only the states of {@code jointScopes}, a subset of
-   * {@code scopes}, must belong to one instant. An engine without snapshots needs further requests
-   * to prove that.
+   * Returns a value that is equal for the scopes whose barriers share their requests. A barrier
+   * does not wait for those of other groups. Does no I/O.
    */
-  default Map<Scope, TableState> readBarrier(
-      Set<Scope> scopes, Set<Scope> jointScopes, long deadlineNanos) {
-    return readBarrier(scopes, deadlineNanos);
+  default Object getBarrierGroup(Scope scope) {
+    return CopySource.class;
   }
 
   /**

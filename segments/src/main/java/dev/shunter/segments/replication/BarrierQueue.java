@@ -1,6 +1,9 @@
 package dev.shunter.segments.replication;
 
+import dev.shunter.core.connector.BarrierRequest;
 import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.SpareConnections;
+import dev.shunter.core.connector.TableState;
 import dev.shunter.segments.table.BackendAccess;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.BarrierTimes;
@@ -9,11 +12,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +27,9 @@ final class BarrierQueue {
   static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** From one start to the next, while requests never cease. */
+  private static final long SHORTEST_PERIOD_NANOS = Duration.ofMillis(5).toNanos();
 
   /** Receives the events of a queue's readings, outside its monitor. Must not block. */
   interface Listener {
@@ -33,16 +41,20 @@ final class BarrierQueue {
     /** {@code scopes} is empty if the reading got no slot. Precedes its failed requests. */
     void handleFailedReading(Set<CopySource.Scope> scopes, Throwable failure);
 
-    void handleFailedRequest(BarrierRequest request);
+    void handleFailedRequest(ScopeRequest request);
   }
 
-  /** Its requests are constant once it is no longer {@link #nextReading}. */
+  /** Its scopes are constant once it is no longer {@link #nextReading}. */
   private static final class Reading {
-    final List<BarrierRequest> requests = new ArrayList<>();
+    /** Those without an answer. Guarded by the queue. */
+    final List<ScopeRequest> requests = new ArrayList<>();
+
     final Set<CopySource.Scope> scopes = new LinkedHashSet<>();
     final Set<CopySource.Scope> jointScopes = new HashSet<>();
-    final CompletableFuture<Barrier> result = new CompletableFuture<>();
-    boolean hasSlot;
+    final CompletableFuture<Map<CopySource.Scope, TableState>> result = new CompletableFuture<>();
+
+    /** 0 until the reading has a slot. */
+    volatile long startOrder;
   }
 
   private final BackendCopies copies;
@@ -66,7 +78,7 @@ final class BarrierQueue {
   }
 
   /** Returns false if the queue has been abandoned. */
-  boolean addRequest(BarrierRequest request) {
+  boolean addRequest(ScopeRequest request) {
     Reading reading;
     boolean isNew;
     boolean needsTask;
@@ -89,7 +101,7 @@ final class BarrierQueue {
       backend.getScheduler().startTask(this::runReadings);
     }
     if (isNew) {
-      var _ = reading.result.whenComplete((barrier, _) -> finishReading(reading, barrier));
+      var _ = reading.result.whenComplete((states, _) -> finishReading(reading, states));
       backend.failOnOutage(reading.result);
     }
     return true;
@@ -105,18 +117,50 @@ final class BarrierQueue {
     readings.forEach(reading -> reading.result.cancel(false));
   }
 
-  private void finishReading(Reading reading, @Nullable Barrier barrier) {
+  private void finishReading(Reading reading, @Nullable Map<CopySource.Scope, TableState> states) {
     closeReading(reading);
-    if (barrier == null) {
-      reading.requests.forEach(listener::handleFailedRequest);
+    List<ScopeRequest> requests = takeRequests(reading, _ -> true);
+    if (states == null) {
+      requests.forEach(listener::handleFailedRequest);
+    } else {
+      answerRequests(reading, requests, reading.jointScopes, states);
+    }
+  }
+
+  private void answerEarly(Reading reading, Map<CopySource.Scope, TableState> states) {
+    answerRequests(
+        reading,
+        takeRequests(
+            reading,
+            request ->
+                request.scopes().size() == 1 && states.keySet().containsAll(request.scopes())),
+        Set.of(),
+        states);
+  }
+
+  private void answerRequests(
+      Reading reading,
+      List<ScopeRequest> requests,
+      Set<CopySource.Scope> jointScopes,
+      Map<CopySource.Scope, TableState> states) {
+    if (requests.isEmpty()) {
       return;
     }
     try {
-      listener.handleBarrier(barrier);
+      listener.handleBarrier(
+          new Barrier(
+              lastBarrierId.incrementAndGet(), reading.startOrder, requests, jointScopes, states));
     } catch (RuntimeException failure) {
       listener.handleFailedReading(reading.scopes, failure);
-      reading.requests.forEach(listener::handleFailedRequest);
+      requests.forEach(listener::handleFailedRequest);
     }
+  }
+
+  private synchronized List<ScopeRequest> takeRequests(
+      Reading reading, Predicate<ScopeRequest> filter) {
+    List<ScopeRequest> taken = reading.requests.stream().filter(filter).toList();
+    reading.requests.removeIf(filter);
+    return taken;
   }
 
   private void runReadings() {
@@ -124,23 +168,30 @@ final class BarrierQueue {
       long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
       try {
         reading.result.complete(
-            backend.runBarrier(flowKey, deadlineNanos, () -> readBarrier(reading, deadlineNanos)));
+            backend.runWideBarrier(
+                flowKey, deadlineNanos, spares -> readBarrier(reading, spares, deadlineNanos)));
       } catch (RuntimeException | Error failure) {
         closeReading(reading);
-        listener.handleFailedReading(reading.hasSlot ? reading.scopes : Set.of(), failure);
+        listener.handleFailedReading(reading.startOrder > 0 ? reading.scopes : Set.of(), failure);
         reading.result.completeExceptionally(failure);
       }
       if (hasNextReading()) {
-        // Under load, barriers then take half of a connection's time instead of all.
-        backend.getScheduler().pauseTask(Math.min(times.getFastestNanos(), LONGEST_PAUSE_NANOS));
+        // Under load, barriers then take at most half of a connection's time instead of all.
+        long fastestNanos = times.getFastestNanos();
+        backend
+            .getScheduler()
+            .pauseTask(
+                Math.min(
+                    Math.max(fastestNanos, SHORTEST_PERIOD_NANOS - fastestNanos),
+                    LONGEST_PAUSE_NANOS));
       }
     }
   }
 
-  private Barrier readBarrier(Reading reading, long deadlineNanos) {
+  private Map<CopySource.Scope, TableState> readBarrier(
+      Reading reading, SpareConnections spares, long deadlineNanos) {
     closeReading(reading);
-    reading.hasSlot = true;
-    long id = lastBarrierId.incrementAndGet();
+    reading.startOrder = lastBarrierId.incrementAndGet();
     copies.recordBarrier();
     Future<?> lateness =
         backend
@@ -148,12 +199,15 @@ final class BarrierQueue {
             .scheduleAction(
                 () -> listener.handleLateReading(this, reading.scopes), times.getLateNanos());
     try {
-      return new Barrier(
-          id,
-          reading.requests,
-          reading.scopes,
-          reading.jointScopes,
-          copies.getBarriers().readStates(reading.scopes, reading.jointScopes, deadlineNanos));
+      return copies
+          .getBarriers()
+          .readStates(
+              new BarrierRequest(
+                  reading.scopes,
+                  reading.jointScopes,
+                  deadlineNanos,
+                  spares,
+                  states -> answerEarly(reading, states)));
     } finally {
       lateness.cancel(false);
     }

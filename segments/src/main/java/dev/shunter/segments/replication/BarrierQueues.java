@@ -9,22 +9,22 @@ import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.BarrierTimes;
 import dev.shunter.segments.table.TaskScheduler;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Assigns requests to barriers. They share one queue as long as its barriers are quick and succeed.
- * Otherwise each set of tables gets a separate queue, so that a locked, slow or failing table
- * affects only its own queries. Thread-safe.
+ * Assigns requests to barriers. Those of one group share a queue as long as its barriers are quick
+ * and succeed. Otherwise each set of tables gets a separate queue, so that a locked, slow or
+ * failing table affects only its own queries. Thread-safe.
  */
 final class BarrierQueues {
   private static final Logger LOGGER = LoggerFactory.getLogger(BarrierQueues.class);
@@ -36,53 +36,57 @@ final class BarrierQueues {
   /** For the tables of a separate barrier that was late or failed. */
   private static final Duration LONG_ISOLATION = Duration.ofSeconds(10);
 
+  /**
+   * @param groups the {@link CopySource#getBarrierGroup} of each scope of its requests
+   * @param tables null for a shared queue
+   */
+  private record QueueKey(Set<Object> groups, @Nullable Set<Table> tables) {}
+
   private final BackendCopies copies;
   private final TaskScheduler scheduler;
   private final BarrierTimes times;
   private final Consumer<Barrier> barrierSink;
-  private final Consumer<BarrierRequest> refusalSink;
+  private final Consumer<ScopeRequest> refusalSink;
   private final AtomicLong lastBarrierId = new AtomicLong();
-  private final AtomicReference<BarrierQueue> sharedQueue;
-  private final LoadingCache<Set<Table>, BarrierQueue> separateQueues;
+  private final LoadingCache<QueueKey, BarrierQueue> queues;
 
   /** Until when the requests with all tables of a key are refused. The empty key means all. */
   private final Map<Set<Table>, Long> resumptionNanos = new ConcurrentHashMap<>();
 
   /** Each request reaches one of the sinks, which must not block. */
   BarrierQueues(
-      BackendCopies copies, Consumer<Barrier> barrierSink, Consumer<BarrierRequest> refusalSink) {
+      BackendCopies copies, Consumer<Barrier> barrierSink, Consumer<ScopeRequest> refusalSink) {
     this.copies = copies;
     this.barrierSink = barrierSink;
     this.refusalSink = refusalSink;
     scheduler = copies.getAccess().getScheduler();
     times = copies.getBarriers().getTimes();
-    sharedQueue = new AtomicReference<>(createSharedQueue());
-    separateQueues =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .weakValues()
-            .build(
-                tables ->
-                    new BarrierQueue(
-                        copies, lastBarrierId, tables.hashCode(), new SeparateListener(tables)));
+    queues = Caffeine.newBuilder().executor(Runnable::run).weakValues().build(this::createQueue);
   }
 
-  void addRequest(BarrierRequest request) {
-    if (isSuspended(request)
-        || !times.canShareBarrier(request.scopes())
-        || !Objects.requireNonNull(sharedQueue.get()).addRequest(request)) {
+  void addRequest(ScopeRequest request) {
+    if (!times.canShareBarrier(request.scopes()) || !tryAddRequest(request, null)) {
       addSeparateRequest(request);
     }
   }
 
-  private void addSeparateRequest(BarrierRequest request) {
-    if (isSuspended(request) || !separateQueues.get(collectTables(request)).addRequest(request)) {
+  private void addSeparateRequest(ScopeRequest request) {
+    if (!tryAddRequest(request, collectTables(request))) {
       refusalSink.accept(request);
     }
   }
 
+  private boolean tryAddRequest(ScopeRequest request, @Nullable Set<Table> tables) {
+    if (isSuspended(request) || !(copies.findSource() instanceof CopySource source)) {
+      return false;
+    }
+    Set<Object> groups = HashSet.newHashSet(1);
+    request.scopes().forEach(scope -> groups.add(source.getBarrierGroup(scope)));
+    return queues.get(new QueueKey(groups, tables)).addRequest(request);
+  }
+
   /** Tests whether a barrier has just failed, so that a query should not depend on the next. */
-  private boolean isSuspended(BarrierRequest request) {
+  private boolean isSuspended(ScopeRequest request) {
     if (resumptionNanos.isEmpty()) {
       return false;
     }
@@ -90,11 +94,11 @@ final class BarrierQueues {
     return resumptionNanos.keySet().stream().anyMatch(collectTables(request)::containsAll);
   }
 
-  /**
-   * A new flow keeps the late barrier of the previous queue from making the next ones seem long.
-   */
-  private BarrierQueue createSharedQueue() {
-    return new BarrierQueue(copies, lastBarrierId, scheduler.getNanos(), new SharedListener());
+  /** A new flow keeps the late barrier of a shared queue from making its successor's seem long. */
+  private BarrierQueue createQueue(QueueKey key) {
+    return key.tables instanceof Set<Table> tables
+        ? new BarrierQueue(copies, lastBarrierId, key.hashCode(), new SeparateListener(tables))
+        : new BarrierQueue(copies, lastBarrierId, scheduler.getNanos(), new SharedListener());
   }
 
   private void suspendTables(Set<Table> tables, Throwable failure) {
@@ -105,7 +109,7 @@ final class BarrierQueues {
     resumptionNanos.put(tables, scheduler.getNanos() + SUSPENSION_NANOS);
   }
 
-  private static Set<Table> collectTables(BarrierRequest request) {
+  private static Set<Table> collectTables(ScopeRequest request) {
     return request.scopes().stream()
         .map(CopySource.Scope::table)
         .collect(Collectors.toUnmodifiableSet());
@@ -121,7 +125,7 @@ final class BarrierQueues {
     @Override
     public void handleLateReading(BarrierQueue queue, Set<CopySource.Scope> scopes) {
       times.isolateTables(scopes, SHORT_ISOLATION);
-      sharedQueue.compareAndSet(queue, createSharedQueue());
+      queues.asMap().values().remove(queue);
       queue.abandonRequests();
     }
 
@@ -134,7 +138,7 @@ final class BarrierQueues {
     }
 
     @Override
-    public void handleFailedRequest(BarrierRequest request) {
+    public void handleFailedRequest(ScopeRequest request) {
       addSeparateRequest(request);
     }
   }
@@ -163,7 +167,7 @@ final class BarrierQueues {
     }
 
     @Override
-    public void handleFailedRequest(BarrierRequest request) {
+    public void handleFailedRequest(ScopeRequest request) {
       refusalSink.accept(request);
     }
   }

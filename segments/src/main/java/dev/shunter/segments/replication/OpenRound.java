@@ -16,22 +16,24 @@ final class OpenRound {
   }
 
   private final long id;
+  private final long startOrder;
   private final Set<CopySource.Scope> jointScopes;
   private final Map<Consumer<PublisherMessage>, Recipient> recipients = new LinkedHashMap<>(2);
   private final Map<CopySource.Scope, Answer> unsentAnswers = new HashMap<>();
 
   OpenRound(Barrier barrier) {
     id = barrier.id();
+    startOrder = barrier.startOrder();
     jointScopes = barrier.jointScopes();
-    for (BarrierRequest request : barrier.requests()) {
+    for (ScopeRequest request : barrier.requests()) {
       Recipient recipient = recipients.computeIfAbsent(request.replica(), _ -> new Recipient());
       recipient.openScopes.addAll(request.scopes());
       recipient.lastRequestId = Math.max(recipient.lastRequestId, request.requestId());
     }
   }
 
-  long getId() {
-    return id;
+  long getStartOrder() {
+    return startOrder;
   }
 
   boolean isJoint(CopySource.Scope scope) {

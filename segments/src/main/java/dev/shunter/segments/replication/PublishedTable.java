@@ -57,7 +57,7 @@ final class PublishedTable {
   private TableState unchangedSince;
 
   private long lastRequestNanos;
-  private long lastTargetRoundId;
+  private long lastStartOrder;
   private boolean isUpdating;
   private long retryDelayNanos;
   private long retryNanos;
@@ -185,7 +185,7 @@ final class PublishedTable {
           target ->
               (target.isPending && !target.equals(newest))
                       || (target.state instanceof TableState.Parts
-                          && target.round.getId() < lastTargetRoundId)
+                          && target.round.getStartOrder() < lastStartOrder)
                   ? Answer.Absent.SKIPPED
                   : null);
       isUpdating = !targets.isEmpty();
@@ -193,7 +193,7 @@ final class PublishedTable {
         copy.setPending(false);
         return null;
       }
-      lastTargetRoundId = targets.getFirst().round.getId();
+      lastStartOrder = targets.getFirst().round.getStartOrder();
       return targets.getFirst();
     }
   }

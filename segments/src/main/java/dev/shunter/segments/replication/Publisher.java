@@ -69,7 +69,7 @@ public final class Publisher {
     switch (message) {
       case ReplicaMessage.ReadIndex(long requestId, var scopeSets) ->
           scopeSets.forEach(
-              scopes -> barriers.addRequest(new BarrierRequest(replica, requestId, scopes)));
+              scopes -> barriers.addRequest(new ScopeRequest(replica, requestId, scopes)));
       case ReplicaMessage.RightsCheck check -> rights.addRequest(replica, check);
       case ReplicaMessage.RightsCancellation(long requestId) ->
           rights.cancelRequest(replica, requestId);
@@ -102,8 +102,9 @@ public final class Publisher {
   }
 
   private void startRound(Barrier barrier) {
+    Set<CopySource.Scope> scopes = barrier.collectScopes();
     // A copy's monitor precedes the publisher's.
-    for (CopySource.Scope scope : barrier.scopes()) {
+    for (CopySource.Scope scope : scopes) {
       if (copies.findCopy(scope.table()) instanceof TableCopy copy
           && !barrier.states().containsKey(scope)) {
         copy.resetCopy(DropCause.OMITTED_TABLE);
@@ -111,7 +112,7 @@ public final class Publisher {
     }
     OpenRound round = new OpenRound(barrier);
     synchronized (this) {
-      for (CopySource.Scope scope : barrier.scopes()) {
+      for (CopySource.Scope scope : scopes) {
         if (barrier.states().get(scope) instanceof TableState state
             && tables.get(BackendCopies.getCopiedTable(scope.table()))
                 instanceof PublishedTable table) {
@@ -125,7 +126,7 @@ public final class Publisher {
     }
   }
 
-  private void refuseRequest(BarrierRequest request) {
+  private void refuseRequest(ScopeRequest request) {
     request.replica().accept(new PublisherMessage.Refusal(request.requestId(), request.scopes()));
   }
 
@@ -160,7 +161,7 @@ public final class Publisher {
     for (Table table : listIdleTables()) {
       if (copies.findTracking(table) != null) {
         barriers.addRequest(
-            new BarrierRequest(NO_REPLICA, 0, Set.of(new CopySource.Scope(table, null))));
+            new ScopeRequest(NO_REPLICA, 0, Set.of(new CopySource.Scope(table, null))));
       }
     }
   }

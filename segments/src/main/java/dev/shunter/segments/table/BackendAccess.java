@@ -2,8 +2,10 @@ package dev.shunter.segments.table;
 
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.SpareConnections;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** How the store reaches a backend. Thread-safe. */
@@ -19,6 +21,12 @@ public interface BackendAccess {
    * @param flowKey equal for the barriers that may wait for each other, and share a duration
    */
   <T> T runBarrier(long flowKey, long deadlineNanos, Supplier<T> action);
+
+  /** As {@link #runBarrier}, for an action that may borrow further connections. */
+  default <T> T runWideBarrier(
+      long flowKey, long deadlineNanos, Function<SpareConnections, T> action) {
+    return runBarrier(flowKey, deadlineNanos, () -> action.apply(SpareConnections.NONE));
+  }
 
   /** As {@link #runBarrier}, for an action of any duration. */
   <T> T runLoad(long deadlineNanos, Supplier<T> action);

@@ -55,6 +55,11 @@ public final class BarrierTimes {
     return fastestNanos;
   }
 
+  /** Scales the duration of work to an unloaded backend, by how much slower barriers are now. */
+  long removeLoad(long nanos) {
+    return (long) (nanos * Math.min(1, (1.0 + fastestNanos) / (1 + fastestRecentNanos)));
+  }
+
   public long getLateNanos() {
     return Math.max(SHORTEST_LATE_NANOS, LATE_RATIO * fastestRecentNanos);
   }

@@ -1,6 +1,7 @@
 package dev.shunter.segments.table;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.BarrierRequest;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.TableState;
 import java.time.Duration;
@@ -26,11 +27,10 @@ public final class Barriers {
   }
 
   /** As {@link CopySource#readBarrier}, in a slot that the caller holds. */
-  public Map<CopySource.Scope, TableState> readStates(
-      Set<CopySource.Scope> scopes, Set<CopySource.Scope> jointScopes, long deadlineNanos) {
+  public Map<CopySource.Scope, TableState> readStates(BarrierRequest request) {
     long startNanos = backend.getScheduler().getNanos();
-    var states = backend.getCopySource().readBarrier(scopes, jointScopes, deadlineNanos);
-    times.recordReading(scopes, backend.getScheduler().getNanos() - startNanos);
+    var states = backend.getCopySource().readBarrier(request);
+    times.recordReading(request.scopes(), backend.getScheduler().getNanos() - startNanos);
     return states;
   }
 
@@ -42,7 +42,7 @@ public final class Barriers {
         .runBarrier(
             table.hashCode(),
             deadlineNanos,
-            () -> readStates(Set.of(scope), Set.of(scope), deadlineNanos))
+            () -> readStates(BarrierRequest.createJoint(Set.of(scope), deadlineNanos)))
         .get(scope);
   }
 }

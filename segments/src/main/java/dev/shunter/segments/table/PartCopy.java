@@ -139,19 +139,20 @@ final class PartCopy extends TableCopy {
         || (target != null && target.isShownBy(oldState))) {
       return;
     }
-    long startNanos = System.nanoTime();
+    long startNanos = backend.getScheduler().getNanos();
     SegmentLoad load =
         new SegmentLoad(
             getSegmentMap().getSegments(),
             Math.max(MINIMUM_REFRESH_BYTE_LIMIT, 2 * getByteCount()),
-            startNanos + REFRESH_TIMEOUT_NANOS);
+            System.nanoTime() + REFRESH_TIMEOUT_NANOS);
     PartRows rows =
         readLatestParts(
             load, labelsByPart, target != null && target.isWholeTable() ? target : null);
     commitState(oldState, rows.state, rows.chunks, List.of(), RowImages.NONE);
     labelsByPart = rows.labelsByPart;
+    // Benefits count a backend's unloaded time, so a busy one would make upkeep outweigh them.
     double nanosPerByte =
-        (System.nanoTime() - startNanos)
+        barriers.getTimes().removeLoad(backend.getScheduler().getNanos() - startNanos)
             / (1.0 + rows.chunks.keySet().stream().mapToLong(Segment::getByteCount).sum());
     rows.chunks
         .keySet()

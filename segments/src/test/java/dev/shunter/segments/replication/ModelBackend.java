@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.BarrierRequest;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.CopySource;
@@ -61,6 +62,8 @@ final class ModelBackend implements BackendAccess, Connector, CopySource, PartRi
   /** The calls that a test can delay or fail. */
   enum Call {
     BARRIER,
+    /** Proves one instant for several tables of parts, after a barrier has listed them. */
+    CUT,
     UPDATE,
     RIGHTS,
     STATEMENT
@@ -175,26 +178,32 @@ final class ModelBackend implements BackendAccess, Connector, CopySource, PartRi
 
   @Override
   public Map<Scope, TableState> readBarrier(Set<Scope> scopes, long deadlineNanos) {
-    return readBarrier(scopes, scopes, deadlineNanos);
+    return readBarrier(BarrierRequest.createJoint(scopes, deadlineNanos));
   }
 
   @Override
-  public Map<Scope, TableState> readBarrier(
-      Set<Scope> scopes, Set<Scope> jointScopes, long deadlineNanos) {
+  public Map<Scope, TableState> readBarrier(BarrierRequest request) {
     calls.add(Call.BARRIER);
     int firstIndex = history.getLastIndex();
     scheduler.pauseTask(MILLISECOND + scheduler.drawNanos(MILLISECOND));
-    int jointIndex = drawIndexSince(firstIndex);
     Map<Scope, TableState> states = new HashMap<>();
-    for (Scope scope : scopes) {
+    for (Scope scope : request.scopes()) {
       callListener.accept(Call.BARRIER, scope.table());
-      putState(
-          states,
-          scope,
-          scope,
-          jointScopes.contains(scope) ? jointIndex : drawIndexSince(firstIndex));
+      putState(states, scope, scope, drawIndexSince(firstIndex));
     }
+    if (tracking == Tracking.PARTS && !request.jointScopes().isEmpty()) {
+      request.earlyStates().accept(Map.copyOf(states));
+      runCall(Call.CUT, ModelHistory.TABLES.getFirst());
+    }
+    int jointIndex = drawIndexSince(firstIndex);
+    states.keySet().removeAll(request.jointScopes());
+    request.jointScopes().forEach(scope -> putState(states, scope, scope, jointIndex));
     return states;
+  }
+
+  @Override
+  public Object getBarrierGroup(Scope scope) {
+    return tracking == Tracking.FILES ? List.of(scope.table(), scope.partitions() == null) : NAME;
   }
 
   @Override

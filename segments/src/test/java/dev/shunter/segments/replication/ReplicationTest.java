@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.segments.chunk.KeyRanges;
 import dev.shunter.segments.load.Miss;
@@ -23,6 +24,8 @@ import dev.shunter.segments.table.TableCopy;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -129,6 +132,75 @@ final class ReplicationTest {
 
           assertThat(LongStream.of(1, 5, 9).mapToObj(id -> runLookup(TABLE, id, SECOND)))
               .containsExactly(Outcome.HIT, Outcome.HIT, Outcome.STATEMENTS);
+        });
+  }
+
+  @Test
+  void answersOneTableBeforeTheCutOfSeveral() {
+    runScenario(
+        Tracking.PARTS,
+        () -> {
+          CompletableFuture<Boolean> cutEnd = new CompletableFuture<>();
+          // Both requests then wait for the same barrier.
+          backend.callListener = (_, _) -> scheduler.pauseTask(10 * MILLISECOND);
+          replica.replica.requestReadIndex(Set.of(createScope(OTHER_TABLE)));
+          scheduler.pauseTask(5 * MILLISECOND);
+          backend.callListener =
+              (call, _) ->
+                  scheduler.waitForSignal(
+                      call == Call.CUT ? cutEnd : CompletableFuture.completedFuture(true));
+          ReadTicket joint =
+              replica.replica.requestReadIndex(
+                  Set.of(createScope(TABLE), createScope(OTHER_TABLE)));
+          ReadTicket single = replica.replica.requestReadIndex(Set.of(createScope(TABLE)));
+
+          scheduler.pauseTask(40 * MILLISECOND);
+          boolean isSingleAnswered = single.getFinalAnswer().isDone();
+          boolean isJointAnswered = joint.getFirstAnswer().isDone();
+          cutEnd.complete(true);
+          assertThat(List.of(isSingleAnswered, isJointAnswered)).containsExactly(true, false);
+        });
+  }
+
+  @Test
+  void readsTheBarriersOfOtherGroupsConcurrently() {
+    runScenario(
+        Tracking.FILES,
+        () -> {
+          backend.callListener =
+              (_, table) -> scheduler.pauseTask(table.equals(TABLE) ? 40 * MILLISECOND : 0);
+          ReadTicket slow = replica.replica.requestReadIndex(Set.of(createScope(TABLE)));
+          scheduler.pauseTask(2 * MILLISECOND);
+          ReadTicket fast = replica.replica.requestReadIndex(Set.of(createScope(OTHER_TABLE)));
+
+          scheduler.waitForSignal(fast.getFinalAnswer());
+          assertThat(slow.getFirstAnswer()).isNotDone();
+        });
+  }
+
+  /** The backend is 100 times slower, and so its update of 1 s stands for 10 ms. */
+  @Test
+  void chargesACopyNoUpkeepForTheLoadOfItsBackend() {
+    runScenario(
+        Tracking.PARTS,
+        () -> {
+          backend.callListener =
+              (call, _) -> scheduler.pauseTask(call == Call.UPDATE ? SECOND : 200 * MILLISECOND);
+          for (int count = 0; count < 10; count++) {
+            ModelHistory.TABLES.forEach(this::waitForRound);
+          }
+          writeRow(1);
+          waitForRound(TABLE);
+          scheduler.pauseTask(SECOND);
+
+          assertThat(
+                  publisher
+                      .copiesByTable
+                      .get(TABLE)
+                      .getSegmentMap()
+                      .findWholeTable()
+                      .getBenefitNanos())
+              .isBetween(-20 * MILLISECOND, -1L);
         });
   }
 
@@ -285,6 +357,15 @@ final class ReplicationTest {
   private void writeRow(long id) {
     backend.history.writeRows(ModelHistory.TABLES, id);
     ModelHistory.TABLES.forEach(table -> backend.history.mergeParts(table, 0));
+  }
+
+  private void waitForRound(Table table) {
+    scheduler.waitForSignal(
+        replica.replica.requestReadIndex(Set.of(createScope(table))).getFinalAnswer());
+  }
+
+  private static CopySource.Scope createScope(Table table) {
+    return new CopySource.Scope(table, null);
   }
 
   private static Lookup lookUp(Table table, long id) {

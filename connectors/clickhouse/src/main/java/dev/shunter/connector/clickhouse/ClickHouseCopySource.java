@@ -2,6 +2,7 @@ package dev.shunter.connector.clickhouse;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.shunter.connector.clickhouse.copy.BarrierReader;
 import dev.shunter.connector.clickhouse.copy.PartLoader;
 import dev.shunter.connector.clickhouse.copy.RewriteFinder;
 import dev.shunter.connector.clickhouse.copy.TableLoadSession;
@@ -9,11 +10,9 @@ import dev.shunter.connector.clickhouse.copy.TrackedTable;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
 import dev.shunter.connector.clickhouse.http.QueryRunner;
 import dev.shunter.connector.clickhouse.pruning.FilteredScan;
-import dev.shunter.connector.clickhouse.snapshot.ChangeToken;
-import dev.shunter.connector.clickhouse.snapshot.CutReader;
-import dev.shunter.connector.clickhouse.snapshot.Source;
 import dev.shunter.connector.clickhouse.snapshot.TokenReader;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.BarrierRequest;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.PartRewrites;
@@ -25,7 +24,6 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.Batch;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,11 +42,11 @@ final class ClickHouseCopySource implements CopySource {
   private final BiFunction<SessionOptions, Map<Table, TrackedTable>, StateSession> sessionFactory;
 
   /** One for each set of tables, so that a barrier never waits for sessions or for other tables. */
-  private final LoadingCache<Set<Table>, TokenReader> tokenReaders =
+  private final LoadingCache<Set<Table>, BarrierReader.Readers> tokenReaders =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumSize(MAXIMUM_READER_COUNT)
-          .build(_ -> new TokenReader());
+          .build(_ -> new BarrierReader.Readers(new TokenReader(), new TokenReader()));
 
   private final LoadingCache<Table, Optional<TrackedTable>> trackedTables =
       Caffeine.newBuilder()
@@ -70,32 +68,15 @@ final class ClickHouseCopySource implements CopySource {
 
   @Override
   public Map<Scope, TableState> readBarrier(Set<Scope> scopes, long deadlineNanos) {
-    return readBarrier(scopes, scopes, deadlineNanos);
+    return readBarrier(BarrierRequest.createJoint(scopes, deadlineNanos));
   }
 
   @Override
-  public Map<Scope, TableState> readBarrier(
-      Set<Scope> scopes, Set<Scope> jointScopes, long deadlineNanos) {
-    QueryRunner runner = QueryRunner.createUnattended(client, deadlineNanos);
-    TokenReader tokenReader =
-        tokenReaders.get(scopes.stream().map(Scope::table).collect(Collectors.toSet()));
-    Map<Scope, TrackedTable> tables = findTables(scopes, Scope::table);
-    Set<Source.Tracked> jointSources = collectParts(findTables(jointScopes, Scope::table));
-    Map<Source.Tracked, ChangeToken> tokens = new HashMap<>();
-    Runnable catalogCheck =
-        () ->
-            tables
-                .values()
-                .removeAll(TrackedTable.findOutdatedTables(tables.values(), tokenReader, runner));
-    if (jointSources.size() > 1) {
-      tokens.putAll(new CutReader(client, tokenReader).readCut(jointSources, catalogCheck, runner));
-    } else {
-      catalogCheck.run();
-    }
-    Set<Source.Tracked> otherSources = collectParts(tables);
-    otherSources.removeAll(tokens.keySet());
-    tokens.putAll(tokenReader.readTokens(otherSources, runner));
-    return TrackedTable.findStates(tables, tokens);
+  public Map<Scope, TableState> readBarrier(BarrierRequest request) {
+    Set<Table> tables = request.scopes().stream().map(Scope::table).collect(Collectors.toSet());
+    return new BarrierReader(
+            client, tokenReaders.get(tables), request, findTables(request.scopes(), Scope::table))
+        .readStates();
   }
 
   @Override
@@ -149,7 +130,7 @@ final class ClickHouseCopySource implements CopySource {
     }
     return new PartLoader(
         tracked,
-        tokenReaders.get(Set.of(table)),
+        tokenReaders.get(Set.of(table)).parts(),
         QueryRunner.createUnattended(client, deadlineNanos));
   }
 
@@ -165,11 +146,5 @@ final class ClickHouseCopySource implements CopySource {
       }
     }
     return tables;
-  }
-
-  private static Set<Source.Tracked> collectParts(Map<Scope, TrackedTable> tables) {
-    return tables.values().stream()
-        .map(TrackedTable::getParts)
-        .collect(Collectors.toCollection(HashSet::new));
   }
 }

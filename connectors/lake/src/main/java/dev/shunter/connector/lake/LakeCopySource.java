@@ -13,6 +13,7 @@ import dev.shunter.connector.lake.store.S3Store;
 import dev.shunter.connector.lake.table.DataFile;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.BarrierRequest;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.FragmentArguments;
@@ -109,18 +110,24 @@ final class LakeCopySource implements CopySource, PartRights {
 
   @Override
   public Map<Scope, TableState> readBarrier(Set<Scope> scopes, long deadlineNanos) {
-    return readBarrier(scopes, scopes, deadlineNanos);
+    return readBarrier(BarrierRequest.createJoint(scopes, deadlineNanos));
+  }
+
+  /** The listing of a whole table must not delay those of its partitions, or of other tables. */
+  @Override
+  public Object getBarrierGroup(Scope scope) {
+    return List.of(scope.table(), scope.partitions() == null);
   }
 
   @Override
-  public Map<Scope, TableState> readBarrier(
-      Set<Scope> scopes, Set<Scope> jointScopes, long deadlineNanos) {
+  public Map<Scope, TableState> readBarrier(BarrierRequest request) {
+    Set<Scope> jointScopes = request.jointScopes();
     List<Set<Scope>> groups = new ArrayList<>();
-    Sets.difference(scopes, jointScopes).forEach(scope -> groups.add(Set.of(scope)));
+    Sets.difference(request.scopes(), jointScopes).forEach(scope -> groups.add(Set.of(scope)));
     if (!jointScopes.isEmpty()) {
       groups.add(jointScopes);
     }
-    ReadScope readScope = ReadScope.createWithDeadline(deadlineNanos);
+    ReadScope readScope = ReadScope.createWithDeadline(request.deadlineNanos());
     LakeSnapshot origin =
         new LakeSnapshot(resources.backendName(), resources.listings(), Set.of(), readScope);
     Map<Scope, TableState> states = new ConcurrentHashMap<>();

@@ -22,7 +22,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A MergeTree table whose parts and definition determine its rows. Thread-safe. */
@@ -32,7 +34,7 @@ public final class TrackedTable {
   private final ChangeTracking.Coarse tracking;
   private final Source.ListedParts parts;
   private final Source.Definition definition;
-  private final List<Source.Assumption> assumptions;
+  private final List<Source.Tracked> policies;
   private final Source.Grant grant;
   private volatile @Nullable KnownState latestState;
 
@@ -41,10 +43,8 @@ public final class TrackedTable {
     this.parts = parts;
     tracking = handle.isFinal() ? ChangeTracking.Coarse.VERSION : ChangeTracking.Coarse.PARTS;
     definition = handle.getStoredColumns();
-    assumptions =
+    policies =
         List.of(
-            definition,
-            Source.PlainProfile.INSTANCE,
             new Source.RowPolicies(parts.name(), "", false),
             new Source.RowPolicies(new TableName(parts.name().database(), ""), "", false));
     grant =
@@ -75,14 +75,22 @@ public final class TrackedTable {
    */
   public static List<TrackedTable> findOutdatedTables(
       Collection<TrackedTable> tables, TokenReader reader, QueryRunner runner) {
+    return findOutdatedTables(tables, TrackedTable::listCatalogSources, reader, runner);
+  }
+
+  /** Returns those {@code tables} whose {@code checkedSources} differ from their discovery. */
+  static List<TrackedTable> findOutdatedTables(
+      Collection<TrackedTable> tables,
+      Function<TrackedTable, List<Source.Tracked>> checkedSources,
+      TokenReader reader,
+      QueryRunner runner) {
     Set<Source.Tracked> sources = new HashSet<>();
-    for (TrackedTable table : tables) {
-      sources.addAll(table.assumptions);
-      sources.add(table.grant);
-    }
+    tables.forEach(table -> sources.addAll(checkedSources.apply(table)));
     try {
       Map<Source.Tracked, ChangeToken> tokens = reader.readTokens(sources, runner);
-      return tables.stream().filter(table -> !table.isSatisfiedBy(tokens)).toList();
+      return tables.stream()
+          .filter(table -> !areSatisfied(checkedSources.apply(table), tokens))
+          .toList();
     } catch (SqlException error) {
       if (error.getState() != SqlState.INSUFFICIENT_PRIVILEGE
           && error.getState() != SqlState.SERIALIZATION_FAILURE) {
@@ -91,7 +99,9 @@ public final class TrackedTable {
       return tables.size() == 1
           ? List.copyOf(tables)
           : tables.stream()
-              .flatMap(table -> findOutdatedTables(List.of(table), reader, runner).stream())
+              .flatMap(
+                  table ->
+                      findOutdatedTables(List.of(table), checkedSources, reader, runner).stream())
               .toList();
     }
   }
@@ -153,13 +163,25 @@ public final class TrackedTable {
   }
 
   boolean hasRowPolicy(TokenReader reader, QueryRunner runner) {
-    List<Source.Tracked> policies = List.copyOf(assumptions.subList(2, assumptions.size()));
     return reader.readTokens(policies, runner).values().stream()
         .anyMatch(token -> !token.revision().isEmpty());
   }
 
-  private boolean isSatisfiedBy(Map<Source.Tracked, ChangeToken> tokens) {
-    return assumptions.stream()
-        .allMatch(assumption -> assumption.isSatisfiedBy(requireNonNull(tokens.get(assumption))));
+  List<Source.Tracked> listAccessSources() {
+    return Stream.concat(policies.stream(), Stream.of(Source.PlainProfile.INSTANCE, grant))
+        .toList();
+  }
+
+  List<Source.Tracked> listCatalogSources() {
+    return Stream.concat(Stream.of(definition), listAccessSources().stream()).toList();
+  }
+
+  private static boolean areSatisfied(
+      List<Source.Tracked> sources, Map<Source.Tracked, ChangeToken> tokens) {
+    return sources.stream()
+        .allMatch(
+            source ->
+                !(source instanceof Source.Assumption assumption)
+                    || assumption.isSatisfiedBy(requireNonNull(tokens.get(source))));
   }
 }

@@ -9,6 +9,7 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Finds a cut: tokens that were all current at one moment. ClickHouse lists one table after
@@ -26,9 +27,23 @@ public record CutReader(ClickHouseClient client, TokenReader tokenReader) {
    */
   public Map<Tracked, ChangeToken> readCut(
       Set<Tracked> sources, Runnable catalogCheck, QueryRunner runner) {
+    return readCut(sources, catalogCheck, () -> tokenReader.readTokens(sources, runner), runner);
+  }
+
+  /**
+   * As {@link #readCut(Set, Runnable, QueryRunner)}.
+   *
+   * @param reader returns new tokens of at least {@code sources}. It runs at least once, and only
+   *     after {@code catalogCheck}
+   */
+  public Map<Tracked, ChangeToken> readCut(
+      Set<Tracked> sources,
+      Runnable catalogCheck,
+      Supplier<Map<Tracked, ChangeToken>> reader,
+      QueryRunner runner) {
     if (sources.size() <= 1 && sources.stream().allMatch(Source::isAtomic)) {
       catalogCheck.run();
-      return tokenReader.readTokens(sources, runner);
+      return reader.get();
     }
     List<ReversalGuard> guards = ReversalGuard.streamGuards(sources.stream()).toList();
     CounterBaseline baseline = new CounterBaseline(client, tokenReader);
@@ -41,7 +56,7 @@ public record CutReader(ClickHouseClient client, TokenReader tokenReader) {
       List<Map<Tracked, ChangeToken>> readings =
           canReadTwice && readingCount >= 2
               ? tokenReader.readPartsTwice(sources, runner)
-              : List.of(tokenReader.readTokens(sources, runner));
+              : List.of(reader.get());
       for (Map<Tracked, ChangeToken> reading : readings) {
         Map<Tracked, ChangeToken> previous = current;
         List<Tracked> previouslyChanged = changed;

@@ -9,5 +9,5 @@ import java.util.function.Consumer;
  *
  * @param replica the channel to its sender
  */
-record BarrierRequest(
+record ScopeRequest(
     Consumer<PublisherMessage> replica, long requestId, Set<CopySource.Scope> scopes) {}

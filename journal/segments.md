@@ -1,5 +1,7 @@
 # One store of segments
 
+[Table versions](table-versions.md) have replaced the validation of reads and the late copies that this file describes.
+
 ## Problem
 
 A query cost 14 to 23 ms of CPU, and one ClickHouse look-up costs more than a whole query may. There were three kinds

@@ -39,7 +39,6 @@ public final class LocalExecution {
   private final CpuSite cpu;
   private final ExecutionCopies copies;
   private @Nullable LocalStatistics statistics;
-  private boolean hasOpenReads;
 
   LocalExecution(
       ExecutionRequest request,
@@ -54,21 +53,6 @@ public final class LocalExecution {
     this.resources = resources;
     this.cpu = cpu;
     copies = new ExecutionCopies(store, request);
-  }
-
-  /**
-   * Starts the barriers that {@link #run} will probably need, without waiting for them. The caller
-   * must call {@link #releaseReads} unless it calls {@code run}.
-   */
-  public void requestReadIndexes() {
-    if (plan.getScans().expectsHit()) {
-      var _ = openReads().requestReadIndexes(request.context());
-    }
-  }
-
-  /** Ends the open requests, and releases the pinned versions. */
-  public void releaseReads() {
-    copies.finishRun();
   }
 
   /**
@@ -148,11 +132,10 @@ public final class LocalExecution {
     for (String backendName : plan.getBackendNames()) {
       Backend backend = request.backends().apply(backendName);
       backend.requireAvailable();
-      if (!hasOpenReads && copies.addBackend(backend, fragments, false) == null) {
+      if (copies.addBackend(backend, fragments, false) == null) {
         throw new LocalPlanException(false);
       }
     }
-    hasOpenReads = true;
     return copies.getReads();
   }
 

@@ -2,7 +2,6 @@ package dev.shunter.engine.report;
 
 import dev.shunter.engine.execution.Attempt;
 import dev.shunter.engine.execution.RunTrace;
-import dev.shunter.engine.retry.RetryCause;
 import dev.shunter.executor.FragmentStatistics;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -46,17 +45,11 @@ public final class BackendMetrics {
         timers.queueDuration().record(fragment.slotWaitNanos(), TimeUnit.NANOSECONDS);
       }
     }
-    for (RetryCause cause : attempt.getHistory()) {
-      if (cause instanceof RetryCause.LostSnapshot lost) {
-        countRetry(lost.error().getBackend(), "snapshot");
-      } else if (cause instanceof RetryCause.RejectedPushdown rejection) {
-        countRetry(rejection.backend(), "rejection");
-      }
+    for (Attempt.Retry retry : attempt.getRetries()) {
+      registry
+          .counter("shunter.backend.retries", "backend", retry.backend(), "cause", retry.cause())
+          .increment();
     }
-  }
-
-  private void countRetry(String backend, String cause) {
-    registry.counter("shunter.backend.retries", "backend", backend, "cause", cause).increment();
   }
 
   private Timers createTimers(String backend) {

@@ -100,22 +100,16 @@ final class ExperimentRunner implements AutoCloseable {
     runningTokens.add(cancellation);
     Future<?> cutOff =
         Timeouts.scheduleAction(() -> cancelExperiment(cancellation), experiment.getCutOffNanos());
-    Throwable failure = null;
-    try {
-      recorder
-          .runner()
-          .getExecutor()
-          .runMetered(request.user(), cancellation, limits.deadlineNanos(), attempt::run)
-          .close();
-    } catch (RuntimeException | Error thrown) {
-      failure = thrown;
-    }
+    RunRecorder.EndedAttempt end = recorder.runAttempt(request, decision, attempt, limits);
     cutOff.cancel(false);
     runningTokens.remove(cancellation);
-    RunResult result = recorder.recordAttempt(request, decision, attempt, limits.kind(), failure);
+    if (end.rows() != null) {
+      end.rows().close();
+    }
     RunTrace trace = attempt.getTrace();
     permit.release(RunTrace.sumBusyTime(List.of(trace)));
-    recorder.appendObservation(request, trace, result.status(), experiment.listSamples(result));
+    recorder.appendObservation(
+        request, trace, end.result().status(), experiment.listSamples(end.result()));
     recorder
         .log()
         .addExperiment(
@@ -123,7 +117,7 @@ final class ExperimentRunner implements AutoCloseable {
             decision,
             trace,
             recorder.cluster().getCurrentModel().version(),
-            failure == null,
+            end.rows() != null,
             experiment.getRivalNanos());
   }
 

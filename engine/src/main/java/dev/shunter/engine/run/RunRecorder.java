@@ -3,6 +3,7 @@ package dev.shunter.engine.run;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.vector.BatchSource;
 import dev.shunter.engine.execution.Attempt;
 import dev.shunter.engine.execution.PlanRunner;
 import dev.shunter.engine.execution.QueryRequest;
@@ -19,21 +20,34 @@ import dev.shunter.planner.RunResult.Status;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Records the usage and the observations of attempts. Thread-safe. */
+/**
+ * Runs attempts within their user's limits, and records their usage and observations. Thread-safe.
+ */
 record RunRecorder(
     ClusterNode<Model> cluster, PlanRunner runner, QueryLog log, BackendMetrics metrics) {
-  /** Records an attempt that has ended, and returns its result. */
-  RunResult recordAttempt(
-      QueryRequest request,
-      Decision decision,
-      Attempt attempt,
-      Attempt.Kind kind,
-      @Nullable Throwable failure) {
+  /** An attempt that has ended, with either its rows or its failure. */
+  record EndedAttempt(RunResult result, @Nullable BatchSource rows, @Nullable Throwable failure) {}
+
+  EndedAttempt runAttempt(
+      QueryRequest request, Decision decision, Attempt attempt, Attempt.Limits limits) {
+    BatchSource rows = null;
+    Throwable failure = null;
+    try {
+      rows =
+          runner
+              .getExecutor()
+              .runMetered(
+                  request.user(), limits.cancellation(), limits.deadlineNanos(), attempt::run);
+    } catch (RuntimeException | Error thrown) {
+      failure = thrown;
+    }
     log.addUsage(request.user(), attempt.getTrace());
     metrics.recordAttempt(attempt);
-    return attempt
-        .getTrace()
-        .createResult(classifyEnd(kind, failure), decision.subject().estimation().model());
+    Status status = classifyEnd(limits.kind(), failure);
+    return new EndedAttempt(
+        attempt.getTrace().createResult(status, decision.subject().estimation().model()),
+        rows,
+        failure);
   }
 
   /** Logs the observation of an attempt that answers no client. */

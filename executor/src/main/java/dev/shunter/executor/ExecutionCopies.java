@@ -27,10 +27,16 @@ final class ExecutionCopies {
   private final ExecutionRequest request;
   private final Map<String, Integer> invalidRunCounts = new HashMap<>(0);
   private volatile @Nullable QueryReads reads;
+  private boolean acceptsSlowBarriers;
 
   ExecutionCopies(SegmentStore store, ExecutionRequest request) {
     this.store = store;
     this.request = request;
+  }
+
+  /** Applies to the runs that start later. */
+  void acceptSlowBarriers() {
+    acceptsSlowBarriers = true;
   }
 
   /** Returns the reads of the current run, once {@link #createReads} has returned any. */
@@ -85,7 +91,7 @@ final class ExecutionCopies {
       return null;
     }
     if (reads == null) {
-      reads = new QueryReads(request.tableSizes());
+      reads = new QueryReads(request.tableSizes(), acceptsSlowBarriers);
     }
     return reads.addBackend(
         backend.getName(),

@@ -127,6 +127,11 @@ public final class LocalExecution {
     return statistics;
   }
 
+  /** Makes the run read copies even if their barriers take longer than statements. */
+  public void acceptSlowBarriers() {
+    copies.acceptSlowBarriers();
+  }
+
   private QueryReads openReads() {
     List<PlannedFragment> fragments = List.of(new PlannedFragment(plan.getScans(), true));
     for (String backendName : plan.getBackendNames()) {

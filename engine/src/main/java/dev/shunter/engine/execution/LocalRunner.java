@@ -107,12 +107,17 @@ public final class LocalRunner {
     }
     boolean isUnlimited =
         policy.kind() == Policy.Kind.LOCAL || limits.kind() == Attempt.Kind.EXPERIMENT;
-    return runner
-        .getExecutor()
-        .createLocalExecution(
-            runner.createRequest(context, limits, Map.of(), subject.estimation()::findRowCount),
-            compiled,
-            isUnlimited ? Long.MAX_VALUE : computeWorkLimit(subject));
+    LocalExecution execution =
+        runner
+            .getExecutor()
+            .createLocalExecution(
+                runner.createRequest(context, limits, Map.of(), subject.estimation()::findRowCount),
+                compiled,
+                isUnlimited ? Long.MAX_VALUE : computeWorkLimit(subject));
+    if (policy.kind() == Policy.Kind.LOCAL) {
+      execution.acceptSlowBarriers();
+    }
+    return execution;
   }
 
   /** The cost is the mean of latency and work, so the usual work is at most twice the cost. */

@@ -47,10 +47,20 @@ public final class QueryReads implements AutoCloseable {
 
   private final ToDoubleFunction<Table> tableSizes;
   private final Map<String, CopyReads> readsByBackend = new ConcurrentHashMap<>(4);
+  private final boolean acceptsSlowBarriers;
 
   /** {@code tableSizes} returns the model's row count of a table, or NaN. */
   public QueryReads(ToDoubleFunction<Table> tableSizes) {
+    this(tableSizes, false);
+  }
+
+  /**
+   * @param acceptsSlowBarriers whether copies serve a table whose barrier takes longer than a
+   *     statement
+   */
+  public QueryReads(ToDoubleFunction<Table> tableSizes, boolean acceptsSlowBarriers) {
     this.tableSizes = tableSizes;
+    this.acceptsSlowBarriers = acceptsSlowBarriers;
   }
 
   /**
@@ -196,7 +206,8 @@ public final class QueryReads implements AutoCloseable {
     for (FilteredScan scan : fragment.getScans()) {
       if (scan != null
           && !(readsByBackend.get(scan.getTable().backend()) instanceof CopyReads backend
-              && backend.canServeScan(scan, statementNanos))) {
+              && backend.canServeScan(
+                  scan, acceptsSlowBarriers ? Long.MAX_VALUE : statementNanos))) {
         return false;
       }
       hasScan |= scan != null;

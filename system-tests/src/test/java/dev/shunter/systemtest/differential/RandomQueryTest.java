@@ -10,6 +10,7 @@ import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.SandboxOptions;
 import dev.shunter.sandbox.data.Dataset;
+import dev.shunter.sandbox.data.Sql;
 import dev.shunter.sandbox.support.Tasks;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.sql.Connection;
@@ -77,6 +78,7 @@ class RandomQueryTest {
                     .plannerSetting("limits.copy_memory", "64MB")
                     .build());
         Connection connection = SharedFixtures.openConnection(sandbox, 0)) {
+      Sql.executeStatement(connection, "SET shunter.policy = 'local'");
       for (Relation table : listRelations()) {
         waitForLocalPlan(connection, table);
       }
@@ -86,7 +88,7 @@ class RandomQueryTest {
               readValue(
                   connection,
                   "SELECT avg((placement LIKE 'local(%')::int) FROM shunter.queries"
-                      + " WHERE policy = 'local'"))
+                      + " WHERE policy = 'local' AND text NOT LIKE 'EXPLAIN%'"))
           .asDouble()
           .as("share of local plans")
           .isGreaterThan(0.9);

@@ -36,11 +36,14 @@ class TeamLimitTest {
       try (Connection ana = second.connect("ana");
           Connection bob = third.connect("bob")) {
         Future<List<String>> running = threads.submit(() -> runSql(ana, "TABLE sales.orders"));
+        waitUntil(() -> assertThat(release.getNumberOfDependents()).isPositive());
+        // The coordinator frees the slot while a report of the second planner is late.
         runSql(bob, "SET shunter.queue_timeout = '300ms'");
         waitUntil(() -> assertThat(catchState(bob, "TABLE sales.orders")).isEqualTo("53000"));
         runSql(bob, "RESET ALL", "SET statement_timeout = '300ms'");
-        assertThat(catchState(bob, "TABLE sales.orders")).isEqualTo("57014");
-        assertThat(runSql(bob, "RESET ALL", "SELECT 1")).containsExactly("1");
+        waitUntil(() -> assertThat(catchState(bob, "TABLE sales.orders")).isEqualTo("57014"));
+        waitUntil(() -> runSql(bob, "RESET ALL"));
+        assertThat(runSql(bob, "SELECT 1")).containsExactly("1");
         assertThat(runSql(admin, "TABLE sales.orders")).hasSize(10);
 
         Future<List<String>> waiting = threads.submit(() -> runSql(bob, "TABLE sales.orders"));

@@ -42,7 +42,8 @@ class LargeCatalogTest {
                 "type: memory", "type: memory, refresh_interval: 1h"),
             backend);
     connection = node.connect("admin");
-    // A configured view reads salaries.
+    // A configured view reads salaries, which the background must not read after this method.
+    runSql(connection, "TABLE reports.total_pay");
     assertThat(backend.readTableNames).as("the tables read at the start").isSubsetOf("salaries");
     backend.readTableNames.clear();
   }

@@ -46,8 +46,12 @@ class LocalPlanTest {
             store,
             other);
     connection = CopiedBackend.openConnection(node);
-    CopiedBackend.waitForCopies(connection, "SELECT id FROM store.a");
-    CopiedBackend.waitForCopies(connection, "SELECT id FROM other.b");
+    for (String table : List.of("store.a", "other.b")) {
+      waitUntil(
+          () ->
+              assertThat(runSql(connection, "EXPLAIN ANALYZE SELECT id FROM " + table))
+                  .contains("Placement: local(" + table + ")"));
+    }
   }
 
   @AfterEach

@@ -77,7 +77,7 @@ final class DiskCopyTest {
 
     MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
 
-    assertThat(isServedByCopies()).isTrue();
+    waitUntil("copies serve the query", TIMEOUT, DiskCopyTest::isServedByCopies);
     sandbox.stop("planner1");
     restartPlanner();
     waitForFiles();

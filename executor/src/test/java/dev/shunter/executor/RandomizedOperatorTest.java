@@ -124,11 +124,20 @@ class RandomizedOperatorTest {
 
   @RepeatedTest(150)
   void marksLikeAnUncorrelatedIn() {
+    checkUncorrelatedIn(1, 2);
+  }
+
+  @RepeatedTest(100)
+  void marksLikeAnUncorrelatedInOfManyColumns() {
+    checkUncorrelatedIn(3, 5);
+  }
+
+  private void checkUncorrelatedIn(int minimumKeyCount, int maximumKeyCount) {
     RandomTable left = RandomTable.create(builder, random, "a", 150);
     RandomTable right = RandomTable.create(builder, random, "b", 150);
     List<Expression> equalities =
         random
-            .ints(random.nextInt(1, 6), 0, RandomTable.TYPES.size())
+            .ints(random.nextInt(minimumKeyCount, maximumKeyCount + 1), 0, RandomTable.TYPES.size())
             .<Expression>mapToObj(
                 index ->
                     new Comparison(

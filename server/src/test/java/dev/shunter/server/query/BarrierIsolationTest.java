@@ -60,10 +60,10 @@ class BarrierIsolationTest {
   void lockedTableDelaysNoOtherTable() {
     var locked = requestLockedBarrier();
     for (int index = 0; index < 3; index++) {
-      assertThatIsServed(requestBarrier("b"));
+      assertThatIsServed(requestBarrier("b"), "b");
     }
     var joint = requestBarrier("a", "b");
-    assertThatIsServed(requestBarrier("b"));
+    assertThatIsServed(requestBarrier("b"), "b");
     assertThat(List.of(locked, joint)).noneMatch(CompletableFuture::isDone);
     lockRelease.complete(true);
     assertThat(locked.join()).containsKey(createScope("a"));
@@ -86,9 +86,10 @@ class BarrierIsolationTest {
     var failing = requestBarrier("a");
     var healthy = requestBarrier("b");
     lockRelease.complete(true);
-    assertThat(List.of(first, healthy)).allSatisfy(BarrierIsolationTest::assertThatIsServed);
+    assertThatIsServed(first, "c");
+    assertThatIsServed(healthy, "b");
     assertThat(failing.join()).isEmpty();
-    assertThatIsServed(requestBarrier("b", "c"));
+    assertThatIsServed(requestBarrier("b", "c"), "b", "c");
   }
 
   /** HIST304. */
@@ -101,8 +102,12 @@ class BarrierIsolationTest {
         .allSatisfy(barrier -> assertThat(barrier).succeedsWithin(TIMEOUT).isEqualTo(Map.of()));
   }
 
-  private static void assertThatIsServed(CompletableFuture<Map<Scope, PinnedRound.Pin>> barrier) {
-    assertThat(barrier).succeedsWithin(TIMEOUT).isNotEqualTo(Map.of());
+  private static void assertThatIsServed(
+      CompletableFuture<Map<Scope, PinnedRound.Pin>> barrier, String... tableNames) {
+    assertThat(barrier).succeedsWithin(TIMEOUT);
+    assertThat(barrier.join().keySet())
+        .map(scope -> scope.table().name())
+        .containsExactlyInAnyOrder(tableNames);
   }
 
   private CompletableFuture<Map<Scope, PinnedRound.Pin>> requestLockedBarrier() {

@@ -207,6 +207,12 @@ public final class ConnectorHarness implements AutoCloseable {
         "no run has read a copy: " + query + "; " + getCopies().getStatistics());
   }
 
+  /** Tests whether copies gave rows to the last successful run of this thread. */
+  static boolean hasLastRunReadCopies() {
+    return LAST_STATISTICS.get().fragments().stream()
+        .anyMatch(fragment -> fragment.statementCount() == 0 && fragment.rowCount() > 0);
+  }
+
   /** Pushes the largest subtrees, and after a rejection only scans, as the server finally does. */
   public PushedRun runPushed(String query, ZoneId timeZone) {
     List<String> nativeTexts = new ArrayList<>();

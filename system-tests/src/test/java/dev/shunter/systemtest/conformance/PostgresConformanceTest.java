@@ -78,7 +78,16 @@ class PostgresConformanceTest extends ConnectorConformance {
   protected Set<String> getPushedSections() {
     Set<String> sections =
         SqlSections.addToCommon(
-            "folded-comparison", "other-function", "other-aggregate", "error", "guarded-error");
+            "folded-comparison",
+            "numeric-division",
+            "interval-multiple",
+            "exact-average",
+            "percentile",
+            "navigation-window",
+            "other-function",
+            "other-aggregate",
+            "error",
+            "guarded-error");
     VersionedEngine engine = VersionedEngine.POSTGRESQL;
     if (!engine.getSelectedVersion().equals(engine.getNewestVersion())) {
       // Shunter keeps their uses of Unicode's case and of power.

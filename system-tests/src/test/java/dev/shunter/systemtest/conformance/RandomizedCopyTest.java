@@ -108,7 +108,7 @@ final class RandomizedCopyTest {
       for (Future<?> reader : readers) {
         reader.get();
       }
-      assertThat(hasChangedAnswer).as("a commit has changed an answer").isTrue();
+      assertThat(hasChangedAnswer).as("a commit has changed an answer of copies").isTrue();
     }
   }
 
@@ -144,6 +144,8 @@ final class RandomizedCopyTest {
                 .formatted(draws.nextInt(draws.nextInt(8) == 0 ? ROW_COUNT : HOT_ID_COUNT));
         referenceIndex.set(states.size() - 1);
         Outcome outcome = sortRows(harness.runPushed(query, ZoneOffset.UTC).outcome());
+        boolean hasReadCopies =
+            outcome.errorCode() == null && ConnectorHarness.hasLastRunReadCopies();
         int stateCount = states.size();
         List<Outcome> expected = new ArrayList<>();
         do {
@@ -152,7 +154,8 @@ final class RandomizedCopyTest {
         assertThat(expected).as(query).contains(outcome);
         assertThat(outcome.errorCode()).as(query).isIn(null, "22012");
         referenceIndex.set(0);
-        if (!hasChangedAnswer.get()
+        if (hasReadCopies
+            && !hasChangedAnswer.get()
             && !outcome.equals(sortRows(reference.runUnpushed(query, ZoneOffset.UTC)))) {
           hasChangedAnswer.set(true);
         }

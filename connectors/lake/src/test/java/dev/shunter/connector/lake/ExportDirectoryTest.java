@@ -439,6 +439,12 @@ final class ExportDirectoryTest extends DirectorySuite {
         "o_20240101-201505123 o_20240101-203007223",
         "o_20250101_20031115 o_20250101_20031116",
         "chunk_7 chunk_8",
+        "8f4a6c0d2e1b3a57-7e3b91c400000000_1234567_data.0 8f4a6c0d2e1b3a57-7e3b91c400000001_7654321_data.0",
+        "data_0_1_0.snappy data_0_2_0.snappy",
+        "0000_part_00 0001_part_00",
+        "run-1700000000000-part-block-0-r-00000-snappy run-1700000000000-part-block-0-r-00001-snappy",
+        "LOAD00000001 LOAD00000002",
+        "01HN3Z8QKXVWTSRPMJGFEDCBAY 01HN3Z8QKXVWTSRPMJGFEDCBAZ",
         "t_2024 t_2025",
         "sales_2024_01 sales-mar-2024 2024-04_sales sales_Jun2024",
         "sales202402 sales202403",
@@ -516,6 +522,19 @@ final class ExportDirectoryTest extends DirectorySuite {
     assertThat(readTables(connector)).containsExactly(Set.copyOf(paths));
   }
 
+  /** FILE560. The copied rows have another value, so they change no result for the original. */
+  @ParameterizedTest
+  @ValueSource(strings = {"eu - Copy", "eu_2", "EU"})
+  void servesAPartitionWithTheFilesOfAnotherUnderItsOwnValue(String value) throws Exception {
+    writeFiles("region=eu/day=1/part-0 region=us/day=1/part-0");
+    Scan scan = Plans.createScan(createScan(connector, "t").table(), List.of(2));
+    Files.copy(
+        directory.resolve("t/region=eu/day=1/part-0.parquet"),
+        Files.createDirectories(directory.resolve("t/region=" + value + "/day=1"))
+            .resolve("part-0.parquet"));
+    assertThat(readRows(connector, scan)).containsExactlyInAnyOrder("eu", "us", value);
+  }
+
   /** FILE810. With 20 partitions, the filter narrows the listing. */
   @ParameterizedTest
   @ValueSource(strings = {"day=1/backfill", "part-0", "day=01/part-0"})
@@ -525,9 +544,6 @@ final class ExportDirectoryTest extends DirectorySuite {
     }
     Scan scan = Plans.createScan(createScan(connector, "t").table(), List.of(0, 2));
     String path = writeFiles(file).getFirst();
-    if (file.endsWith("backfill")) {
-      Files.delete(directory.resolve("t/day=1/part-0.parquet"));
-    }
     Filter filter = new Filter(scan, LakeFixture.matchKeys(scan, "day", List.of(1L)));
     assertThatThrownBy(() -> readRows(connector, filter)).hasMessageContaining(path);
   }

@@ -446,6 +446,17 @@ final class LayoutTest {
     }
   }
 
+  /** FILE54. */
+  @ParameterizedTest
+  @ValueSource(strings = {"PAR1 and no footer", ""})
+  void findsAFileTableAtAStartWhileItsSiblingIsOverwritten(String content) throws Exception {
+    writeQuery(directory.resolve("shop/orders.parquet"), "SELECT 1 AS order_id");
+    Files.writeString(directory.resolve("shop/customers.parquet"), content);
+    declarePaths(Map.of("shop_orders", "shop/orders.parquet"));
+    assertThat(connector.discoverTables()).extracting(Table::name).containsExactly("shop_orders");
+    assertThat(readTable("shop_orders")).containsExactly("1");
+  }
+
   /** ADM32. */
   @Test
   void keepsATableHiddenThatAnEarlierReleaseExcludedByAWildcard() throws Exception {

@@ -90,7 +90,8 @@ final class Declarations {
     for (int number = 2; entriesByName.containsKey(freeName); number++) {
       freeName = name + "_" + number;
     }
-    entriesByName.put(freeName, entry);
+    // The configuration expands ${...} in values, but not in keys.
+    entriesByName.put(freeName, entry.replace("${", "$${"));
     return this;
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.sandbox.data.Sql;
 import dev.shunter.systemtest.support.Policies;
 import dev.shunter.systemtest.support.SharedFixtures;
+import dev.shunter.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -104,6 +105,22 @@ class TransferredRowsTest {
       }
     }
     assertThat(rowCounts).anyMatch(rowCount -> rowCount >= 2000 && rowCount <= 2500);
+  }
+
+  /** The search for one NULL is priced as if it ended early, but it reads the whole collection. */
+  @Test
+  @KnownBug(id = "QRY1700", symptom = "statements that filter the subquery")
+  void scansAnUnindexedSubqueryOfNotInOnce() throws SQLException {
+    String query =
+        "EXPLAIN SELECT count(*) FROM warehouse.shipments WHERE shipment_id IN (5, 7001, 14000) AND order_id NOT IN (SELECT nullif(event_id, -1) FROM events.carrier_events)";
+    try (Connection connection =
+        SharedFixtures.openConnection(SharedFixtures.getRealSandbox(), 0)) {
+      Policies.applyPolicy(connection, "prior", query, 0);
+      assertThat(readRows(connection, query))
+          .filteredOn(row -> row.getFirst().contains("[events] Filter"))
+          .as("the statements that filter the subquery")
+          .hasSizeLessThan(2);
+    }
   }
 
   /** Also resets the policy, since a query of a system view has fewer candidates. */

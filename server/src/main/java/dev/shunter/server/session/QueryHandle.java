@@ -22,6 +22,8 @@ import dev.shunter.pgwire.StatementResult;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.QueryTemplate;
+import dev.shunter.sql.RelationName;
+import dev.shunter.sql.RelationUse;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.PlanProperties;
@@ -189,7 +191,9 @@ final class QueryHandle {
         });
   }
 
-  /** As in PostgreSQL, a prepared query looks for new tables again only if the path changes. */
+  /**
+   * As in PostgreSQL, a query looks for new tables again only if the path or a relation changes.
+   */
   private void verifySearchPath() {
     if (!searchPath.equals(verifiedSearchPath)) {
       if (session.analysis.discoverShadowingTables(query.getTemplate())) {
@@ -197,6 +201,13 @@ final class QueryHandle {
       }
       verifiedSearchPath = searchPath;
     }
+  }
+
+  private static List<RelationName> listNamedRelations(QueryTemplate template) {
+    return template.getRelationUses().stream()
+        .filter(use -> use.viewOwner() == null)
+        .map(RelationUse::relation)
+        .toList();
   }
 
   /** Updates the query, and returns whether its template has changed. */
@@ -432,6 +443,9 @@ final class QueryHandle {
         throw new ResultTypeChangedException();
       }
       publishedColumns = expectedColumns;
+      if (!listNamedRelations(template).equals(listNamedRelations(query.getTemplate()))) {
+        verifiedSearchPath = List.of();
+      }
     }
     if (template.getRelationHash() != query.getTemplate().getRelationHash()
         || !searchPath.equals(session.getSearchPath())) {

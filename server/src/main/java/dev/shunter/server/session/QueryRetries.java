@@ -230,7 +230,7 @@ final class QueryRetries implements RequestSource {
   }
 
   private void restartWithCurrentQuery() {
-    handle.refreshQuery();
+    handle.updateQuery();
     variant = null;
     mismatchError = null;
     laziness = Laziness.NONE;

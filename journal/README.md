@@ -62,6 +62,7 @@ A partly superseded entry says which claims no longer hold.
 - [isolation](isolation.md): Metering CPU, cancellation and memory per thread.
 - [statement-merging](statement-merging.md): Sharing a statement between concurrent queries. *Partly superseded.*
 - [segments](segments.md): One store of copies, behind shared barriers.
+- [table-versions](table-versions.md): Immutable versions, a publisher and its replicas; why a busy backend lost its copies.
 - [copy-files](copy-files.md): Copies in mapped files, their indexes and their faults.
 - [copy-selection](copy-selection.md): Which rows a small budget holds.
 - [ranged-loads](ranged-loads.md): Loading a large table as ranges.
@@ -195,4 +196,4 @@ A partly superseded entry says which claims no longer hold.
 ## Bugs
 
 Each `bugs/ID-title.md` records who found a bug, how it showed, its cause, the fix with its cost, and the test. Bugs with one cause
-share a file, so search for the id. [Known issues](../README.md#known-issues) lists the open ones.
+share a file, so search for the id. [Known issues](../docs/known-issues.md) lists the open ones.

@@ -15,7 +15,7 @@ The dispatch mix ran at 1,200 queries/s on real engines with writers, on a 32-co
 No measured query failed, and none of about 65,000 checked answers per run was wrong.
 
 Every run of the fixed build resembles the slow first run of the release: queries read more rows from the backends, so fewer are served from copies after 45 s of warm-up.
-The fixes were not measured one by one. The refusals come from the admission by template, and are a [known issue](../README.md#known-issues).
+The fixes were not measured one by one. The refusals come from the admission by template, and are a [known issue](../docs/known-issues.md).
 
 ## Later commits
 

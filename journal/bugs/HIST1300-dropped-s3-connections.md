@@ -12,6 +12,6 @@ If it arrives before the check ends, the older requests that still have no respo
 A timeout of 1 s for every request was rejected: it would repeat all requests to an overloaded store.
 
 **Cost.** A check that takes over 1 s adds one listing of one key, and closes the idle connections. If that listing overtakes the check, slow requests start again, at most once each.
-A response that is cut off silently in its body, or a dropped connection that no health check accompanies, still gets HV00N after 10 s; the README lists that limit.
+A response that is cut off silently in its body, or a dropped connection that no health check accompanies, still gets HV00N after 10 s; the known issues list that limit.
 
 **Test.** `StoreFaultTest.replacesSilentlyDroppedConnections`. In the finder's script, all 40 queries now succeed.

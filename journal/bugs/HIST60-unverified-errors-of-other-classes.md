@@ -13,4 +13,4 @@ Cancellations, timeouts, exhausted resources and backend failures are still repo
 
 **Tests.** `BackendTest.verifiesOtherErrorsThatRowValuesCause` and `reportsCancellationsAndRefusalsWithoutAVerification`.
 
-The open HIST60 of the README is another bug with the same id: [slow templates fill a pool](REV1-slow-template-fills-the-pool.md).
+The open HIST60 of the known issues is another bug with the same id: [slow templates fill a pool](REV1-slow-template-fills-the-pool.md).

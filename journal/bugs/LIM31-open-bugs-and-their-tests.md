@@ -12,7 +12,7 @@
 |---|---|
 | ADM96, ADM125, COPY10, CORE123, CORE140, CORE141, HIST53, PLAN3, QRY140 | No longer listed; their tests pass without a marker |
 | CORE101, CORE114, HIST31, HIST60, KA3, KC1, KC3, KC6, USER13, USER62, USER133 | Open, and now have an expected failure |
-| CORE124, KA40 | Open without a test, since no trigger is known. The README marks such ids with † |
+| CORE124, KA40 | Open without a test, since no trigger is known. The known issues mark such ids with † |
 | The others of LIM31 | Open, with their expected failures |
 
 **Remains.** There are more expected failures than before, because more bugs are listed. Those with `isIntermittent` cannot show that their bug is fixed. The deliberate limits have no expected failures, apart from USER106.

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownBugInterceptor.class)
 public @interface KnownBug {
-  /** The bug's id in the README's known issues. */
+  /** The bug's id in docs/known-issues.md. */
   String id();
 
   /** A regular expression to find in the class name or message of the failure or of a cause. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
+import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -296,6 +297,20 @@ class TableRightsTest {
       runSql(administrator, "REVOKE analysts FROM bob; GRANT ana TO bob");
       runSql(bob, "SET ROLE ana", "REFRESH MATERIALIZED VIEW m");
       assertThat(runSql(bob, "SELECT m.*, user FROM m")).containsExactly("analysts|ana");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "TAB1", symptom = "the grant on the dropped view")
+  void passesNoGrantOfAViewToALaterTable() throws SQLException {
+    try (Connection bob = createBob()) {
+      runSql(ana, "CREATE VIEW former AS SELECT 1");
+      runSql(administrator, "GRANT SELECT ON former TO bob");
+      runSql(ana, "DROP VIEW former");
+      runSql(administrator, "CREATE TABLE former AS SELECT 2");
+      assertThat(catchState(bob, "TABLE former"))
+          .as("the grant on the dropped view")
+          .isEqualTo("42501");
     }
   }
 

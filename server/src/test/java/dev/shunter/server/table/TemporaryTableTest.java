@@ -9,10 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
+import dev.shunter.testing.KnownBug;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -181,6 +184,35 @@ class TemporaryTableTest {
       copy.writeToCopy(data, 0, data.length);
       copy.flushCopy();
       connection.abort(Runnable::run);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "TAB2", symptom = "the stored collation")
+  void keepsTheCollationOfAQuery() throws Exception {
+    try (Connection connection = node.connect("ana")) {
+      runSql(connection, "CREATE TEMP TABLE t AS SELECT 'É' COLLATE \"C\" AS code");
+      assertThat(runSql(connection, "SELECT lower(code) FROM t"))
+          .as("the stored collation")
+          .containsExactly("É");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "TAB3", symptom = "zero-length delimited identifier")
+  void updatesARowOfAResultSet() throws Exception {
+    try (Connection connection = node.connect("ana");
+        Statement statement =
+            connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)) {
+      runSql(
+          connection,
+          "CREATE TEMP TABLE t (id int PRIMARY KEY, code text); INSERT INTO t VALUES (1, 'a')");
+      try (ResultSet rows = statement.executeQuery("SELECT id, code FROM t")) {
+        assertThat(rows.next()).isTrue();
+        rows.updateString("code", "b");
+        rows.updateRow();
+      }
+      assertThat(runSql(connection, "TABLE t")).containsExactly("1|b");
     }
   }
 

@@ -55,7 +55,7 @@ final class ManagedBackend implements AutoCloseable {
     }
     backend = new Backend(name, configuration.createConnector(name));
     if (backend.getConnector() instanceof FactRecordingConnector connector) {
-      connector.setFacts(stores.wrapFacts(new BackendFacts(name, catalogStore, cluster)));
+      connector.setFacts(new BackendFacts(name, catalogStore, cluster));
     }
     PrimaryStore primaryStore =
         stores.wrapPrimaryStore(

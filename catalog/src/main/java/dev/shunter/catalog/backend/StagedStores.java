@@ -1,6 +1,5 @@
 package dev.shunter.catalog.backend;
 
-import dev.shunter.core.connector.FactRecordingConnector.Facts;
 import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import dev.shunter.core.inference.InferredTable;
@@ -109,23 +108,6 @@ final class StagedStores {
         return tryStageWrite(
                 () -> stagedPrimaries = updated, () -> store.replacePrimaries(expected, updated))
             || store.replacePrimaries(expected, updated);
-      }
-    };
-  }
-
-  Facts wrapFacts(Facts facts) {
-    return new Facts() {
-      @Override
-      public boolean containsFact(String table, String attribute) {
-        return facts.containsFact(table, attribute);
-      }
-
-      @Override
-      public void offerFact(String table, String attribute) {
-        if (!containsFact(table, attribute)
-            && !tryStageWrite(() -> {}, () -> facts.offerFact(table, attribute))) {
-          facts.offerFact(table, attribute);
-        }
       }
     };
   }

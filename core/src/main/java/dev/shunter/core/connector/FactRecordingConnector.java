@@ -2,7 +2,7 @@ package dev.shunter.core.connector;
 
 /** A connector whose tables depend on earlier states of its backend, which any planner has seen. */
 public interface FactRecordingConnector extends Connector {
-  /** The facts of one backend, which the cluster keeps across restarts. Thread-safe. */
+  /** The facts that earlier releases have stored about one backend. Thread-safe. */
   interface Facts {
     /**
      * Waits, after a planner's start, until it has the cluster's facts.
@@ -10,9 +10,6 @@ public interface FactRecordingConnector extends Connector {
      * @throws BackendUnavailableException if the wait times out
      */
     boolean containsFact(String table, String attribute);
-
-    /** Waits as {@link #containsFact}. The fact can be dropped, so each discovery offers it. */
-    void offerFact(String table, String attribute);
   }
 
   /** Called before the first discovery, and only in a planner. */

@@ -3,16 +3,13 @@ package dev.shunter.catalog.backend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunter.catalog.store.CatalogStore;
-import dev.shunter.core.connector.FactRecordingConnector.Facts;
 import dev.shunter.core.connector.PrimaryTrackingConnector.Primary;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import dev.shunter.core.inference.InferredTable;
 import dev.shunter.core.inference.InferredTableStore;
 import dev.shunter.server.store.InMemoryDefinitionStore;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** OPS302. */
@@ -51,28 +48,5 @@ class StagedStoresTest {
 
     stores.commitWrites();
     assertThat(store.getPrimaries()).isEqualTo(primaries);
-  }
-
-  @Test
-  void offersAFactOnlyAfterTheCommit() {
-    Set<String> offeredTables = new HashSet<>();
-    Facts facts =
-        new Facts() {
-          @Override
-          public boolean containsFact(String table, String attribute) {
-            return offeredTables.contains(table);
-          }
-
-          @Override
-          public void offerFact(String table, String attribute) {
-            offeredTables.add(table);
-          }
-        };
-
-    stores.wrapFacts(facts).offerFact("orders", "separate");
-    assertThat(offeredTables).isEmpty();
-
-    stores.commitWrites();
-    assertThat(offeredTables).containsExactly("orders");
   }
 }

@@ -60,7 +60,8 @@ class StoredBackendStateTest {
         new ClusterState(() -> true, () -> true, _ -> new TreeSet<>(Set.of("old\0\0separate")));
     BackendFacts facts = new BackendFacts("lake", store, cluster);
 
-    new BackendFacts("lake", store, cluster).offerFact("new", "separate");
+    String key = "lake/separate/new";
+    store.commitChanges(transaction -> transaction.putEntry(BackendFacts.SECTION, key, key));
 
     waitUntil(() -> assertThat(facts.containsFact("new", "separate")).isTrue());
     assertThat(facts.containsFact("old", "separate")).isTrue();

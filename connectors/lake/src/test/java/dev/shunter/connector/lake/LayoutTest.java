@@ -461,18 +461,7 @@ final class LayoutTest {
   @Test
   void keepsATableHiddenThatAnEarlierReleaseExcludedByAWildcard() throws Exception {
     Multimap<String, String> storedFacts = HashMultimap.create();
-    FactRecordingConnector.Facts facts =
-        new FactRecordingConnector.Facts() {
-          @Override
-          public boolean containsFact(String table, String attribute) {
-            return storedFacts.containsEntry(table, attribute);
-          }
-
-          @Override
-          public void offerFact(String table, String attribute) {
-            storedFacts.put(table, attribute);
-          }
-        };
+    FactRecordingConnector.Facts facts = storedFacts::containsEntry;
     RelationFilter filter =
         RelationFilter.createDifference(RelationFilter.ALL, (_, name) -> name.endsWith("_data"));
     writeFiles("hr/data_0.parquet", "orders/data_0.parquet");

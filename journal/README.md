@@ -61,7 +61,7 @@ A partly superseded entry says which claims no longer hold.
 - [spilling](spilling.md): Memory accounting and spilling to disk. *Partly superseded.*
 - [isolation](isolation.md): Metering CPU, cancellation and memory per thread.
 - [statement-merging](statement-merging.md): Sharing a statement between concurrent queries. *Partly superseded.*
-- [segments](segments.md): One store of copies, behind shared barriers.
+- [segments](segments.md): One store of copies, behind shared barriers. *Partly superseded* by [table-versions](table-versions.md).
 - [table-versions](table-versions.md): Immutable versions, a publisher and its replicas; why a busy backend lost its copies.
 - [copy-files](copy-files.md): Copies in mapped files, their indexes and their faults.
 - [copy-selection](copy-selection.md): Which rows a small budget holds.
@@ -138,7 +138,7 @@ A partly superseded entry says which claims no longer hold.
 - [mongodb-cpu](mongodb-cpu.md): Where MongoDB's CPU goes, and why look-ups queue.
 - [inferred-schemas](inferred-schemas.md): Columns and keys of MongoDB and Neo4j. *Partly superseded.*
 - [lake-connector](lake-connector.md): Decoding and pruning Parquet. *Partly superseded.*
-- [lake-table-layout](lake-table-layout.md): Which files form a table.
+- [lake-table-layout](lake-table-layout.md): Which files form a table. *Partly superseded* by [lake-table-rule](lake-table-rule.md).
 - [lake-table-rule](lake-table-rule.md): Which directories are served without a declaration.
 - [lake-table-formats](lake-table-formats.md): Delta Lake, Iceberg and credentials.
 - [lake-snapshots](lake-snapshots.md): One state of all tables from repeated listings.

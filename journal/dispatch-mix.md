@@ -1,6 +1,6 @@
 # The dispatch mix, and what copies and the new queue gain
 
-A model wrote the mix's 44 templates from the brief and the schema alone, and validated them only on PostgreSQL.
+A model wrote the mix's 44 templates from a description of the workload and the schema alone, and validated them only on PostgreSQL.
 All runs: one machine with 32 cores, real engines at scale 1, writers on the rows that are read, 3 planners, 1,200 queries/s. Times are in ms.
 
 ## The first run

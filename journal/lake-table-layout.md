@@ -1,5 +1,7 @@
 # Which files form a lake table
 
+[One rule](lake-table-rule.md) now decides which directories are served without a declaration.
+
 ## Problem
 
 A table was a top-level directory, and its data files were chosen by extension. So `finance/invoices/`

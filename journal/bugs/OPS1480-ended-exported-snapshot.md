@@ -1,6 +1,6 @@
 # OPS1480: "invalid snapshot identifier" reached the client
 
-**Found by.** An independent tester's lead, reproduced by a developer.
+**Found by.** Suspected in an independent test, and then reproduced.
 
 **Symptom.** On PostgreSQL 14, a query with several connections got 22023 if the session that had exported its snapshot ended before another connection imported it. With a proxy that delayed the import, 5 of 5 queries failed; on version 18 the connector repeats the query.
 

@@ -1,6 +1,6 @@
 # OPS1481: one planner's brief cut moved all planners to the failover host
 
-**Found by.** An independent tester's lead, reproduced by a developer.
+**Found by.** Suspected in an independent test, and then reproduced.
 
 **Symptom.** One of three planners lost its connections to ClickHouse's `host` for 2 s. All three then read the lagging failover host until `shunter.reset_primary`, although `host` had never failed.
 

@@ -1,6 +1,6 @@
 # OPS1482: a planner whose syncs hung kept its peers' observations without a bound
 
-**Found by.** An independent tester's lead, reproduced by a developer.
+**Found by.** Suspected in an independent test, and then reproduced.
 
 **Symptom.** A planner's `fsync` calls hung, while writes to its preallocated batch log completed. It refused statements at 128 MB of observations, but its heap kept growing, by 12 MB in 12 s, while a peer served queries.
 If those writes hang too, the existing bound of 32 MB holds.

@@ -1,6 +1,6 @@
 # REL70: a pin in a table filter missed its table, or reached another
 
-**Found by** experiments on the lead that a view with `SETTINGS limit` hides its sources. It does not: its syntax tree is complete, and pins and filters work.
+**Found by** experiments on the hypothesis that a view with `SETTINGS limit` hides its sources. It does not: its syntax tree is complete, and pins and filters work.
 
 **Symptom.** A view saw a later insert if it had its own `additional_table_filters`, or if it read a Merge table or a materialized view over shards with `version_columns`.
 A view of a local table and of `cluster()` or `remote()` lost the rows of the shards' tables with the same name.

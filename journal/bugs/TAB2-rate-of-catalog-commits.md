@@ -8,3 +8,5 @@ With 40 writers of one table, 149 of them succeeded in about 40 s, with a median
 Queries were not delayed, and a change of grants took up to 2.3 s.
 
 The fix is to commit a planner's waiting transactions as one entry.
+
+The TAB2 of the [known issues](../../docs/known-issues.md) is another bug with the same id.

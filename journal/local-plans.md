@@ -17,7 +17,7 @@ A prototype that ran the logical plan directly doubled the rate. It had no class
 After the reduction, the order matters little. `JoinOrder` streams the largest input through hash tables of the others, and takes joins that cannot add rows first.
 It uses the search's own `JoinGraph`, so conditions that can fail keep their position. Compiled orders are cached by the ranks of the leaves' row counts; all inputs of one batch have rank 0, so a look-up has one order.
 
-Only the keys of scans reduce other scans. The result of a top-N or an aggregate does not, nor does a key that an expression computes. Such a query exceeds the limit below if its inputs are large, and is searched.
+Only the keys of scans reduce other scans. The result of a top-N or an aggregate does not, nor does a key that an expression computes. Such a query exceeds the limit below if its inputs are large, and is searched. Keys do not cross a view's barrier in either direction: the keys of hidden rows let a reader test a hidden value with an expression that fails on one row of its own table (COPY2000).
 
 ## How it learns
 

@@ -130,6 +130,11 @@ public sealed interface PlanNode {
     public static final Expression MATERIALIZATION_COUNT =
         new Expression.Literal((1L << 60) + 1, Type.BIGINT);
 
+    /** Tests for the count of a view's barrier, or of a materialization. */
+    public boolean hasBarrierCount() {
+      return count.equals(BARRIER_COUNT) || isMaterialization();
+    }
+
     public boolean isMaterialization() {
       return count.equals(MATERIALIZATION_COUNT);
     }

@@ -88,6 +88,9 @@ final class FragmentLeaves {
       }
       case PlanNode.Filter _, PlanNode.Sort _, PlanNode.Aggregate _ ->
           origins.putAll(visitNode(Plans.getChildren(node).getFirst()));
+      // The leaves of a view have its hidden rows. If their keys reduced other leaves, a reader
+      // could learn them from the rows on which its own expressions fail.
+      case PlanNode.Limit limit when limit.hasBarrierCount() -> visitNode(limit.input());
       case PlanNode.Limit _, PlanNode.Window _ ->
           visitNode(Plans.getChildren(node).getFirst())
               .forEach((column, origin) -> origins.put(column, origin.preventReduction()));

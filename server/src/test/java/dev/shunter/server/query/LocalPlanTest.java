@@ -99,6 +99,25 @@ class LocalPlanTest {
         .allMatch(line -> line.contains("actual rows 2)"));
   }
 
+  /** COPY2000. The view's scan has the id 1006, which its limit hides. */
+  @Test
+  void hiddenKeysDoNotDecideOnWhichRowsAReaderFails() throws Exception {
+    runSql(
+        connection,
+        "CREATE VIEW reports.first AS SELECT id FROM store.a WHERE id % 1000 = 6 ORDER BY id LIMIT 1",
+        "GRANT SELECT ON other.b TO ana");
+    String query =
+        """
+        SELECT max(quotient) FROM reports.first
+        JOIN (SELECT id, max(100 / (id - %d)) AS quotient FROM other.b GROUP BY id) b USING (id)""";
+
+    try (Connection reader = node.connect("ana")) {
+      assertThat(runSql(reader, query.formatted(-4))).containsExactly("10");
+      assertThat(catchState(reader, query.formatted(8)))
+          .isEqualTo(catchState(reader, query.formatted(1006)));
+    }
+  }
+
   @Test
   void outdatedCopyGivesWayToStatements() throws Exception {
     String query = "SELECT count(*) FROM store.a JOIN other.b USING (id) WHERE a.id > 4000";

@@ -16,6 +16,7 @@ enum Release {
   private static final String BUILD_SCRIPT =
       """
       set -eo pipefail
+      [ "$(git -C "$1" rev-parse --is-shallow-repository)" = false ] || git -C "$1" fetch --unshallow
       git -C "$1" archive "$2" | tar --extract --directory "$3"
       cd "$3"
       ./mvnw --quiet --batch-mode --threads 1C -Dmaven.test.skip --projects server --also-make package""";

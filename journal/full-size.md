@@ -2,6 +2,63 @@
 
 Where the time goes at 128 million rows on separate machines. Add one table after each big change; [benchmarks](../docs/benchmarks.md#several-machines) has the commands.
 
+## Commit `2ad5c6f6`, on one machine at scale 1
+
+**With copies of all the data, p99 falls from about 810 ms to 63 ms. With copies of 2% nothing is gained, and one of two runs collapsed.**
+
+This is **not the full size**: one virtual machine with 32 AMD EPYC cores and 128 GB held the five real engines, 3 planners, the driver and the writers, with 16 million rows and no network delay.
+**The developers had seen the stationary mix.** The holdout mix was not run.
+
+Each checkout started its own sandbox, and the driver of `2ad5c6f6` drove both:
+
+```sh
+bin/shunter sandbox up --dir D --engines real --scale 1 --planners 3 --copy-share S
+bin/shunter bench peak --dir D --mix stationary --rate 1200 --warm-up 40 --duration 25 --profile 0 --check-share 0.03
+bin/shunter sandbox down --dir D
+```
+
+Each row had a new sandbox and the same seed. The order was `ec65f4c2`, then `2ad5c6f6`, twice, each with share 1 and then 0.02. A third round was planned, but omitted for lack of time; no run was discarded.
+At share 1, `ec65f4c2` holds its copies in memory, and `2ad5c6f6` at most 256 MB, with the rest on disk. Times are in ms, and CPU is per query.
+
+| Build, share, run | p50 | p99 | p99.9 | Worst | p99 of look-ups; tiles; reports; generated | Planners' CPU | Engines' CPU | Statements per query | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| `ec65f4c2`, 1, 1 | 24.9 | 802 | 1,570 | 2,801 | 713; 842; 992; 2,254 | 6.76 | 8.96 | 0.19 | 38% |
+| `ec65f4c2`, 1, 2 | 29.0 | 815 | 1,838 | 2,701 | 858; 729; 634; 2,234 | 7.23 | 10.3 | 0.26 | 31% |
+| `2ad5c6f6`, 1, 1 | 14.5 | 63.5 | 101 | 142 | 60.4; 66.9; 58.6; 107 | 3.89 | 5.79 | 0.01 | 61% |
+| `2ad5c6f6`, 1, 2 | 14.7 | 63.3 | 98.3 | 198 | 62.6; 58.3; 59.6; 111 | 3.85 | 5.68 | 0.00 | 62% |
+| `ec65f4c2`, 0.02, 1 | 21.6 | 375 | 924 | 1,564 | 359; 450; 296; 924 | 5.93 | 11.8 | 0.95 | 31% |
+| `ec65f4c2`, 0.02, 2 | 27.4 | 528 | 1,167 | 2,009 | 503; 594; 431; 1,258 | 6.99 | 12.5 | 1.09 | 24% |
+| `2ad5c6f6`, 0.02, 1 | 24.9 | 361 | 819 | 3,362 | 364; 346; 322; 683 | 6.02 | 13.5 | 1.03 | 24% |
+| `2ad5c6f6`, 0.02, 2 | **454** | **9,625** | 28,534 | 35,008 | 2,553; 24,802; 6,046; 5,533 | 6.64 | 30.3 | 0.87 | 15% |
+
+Each row has about 30,000 measured queries, none of which failed, and 2,106 checked answers, none wrong or undecided. No ledger answer was wrong.
+Writers made 353 to 367 commits/s, but 330 in the collapsed run. The host withheld at most 0.42% of the cores' time.
+
+Both runs of `2ad5c6f6` at share 1:
+
+| Question | Result |
+|---|---|
+| How long | 9.1; 8.9 s of the 25 s: the CPU time of planners and engines, divided by 32 cores |
+| The limit | About 1.8 s, a fifth of that: the same count with one PostgreSQL's 1.9 per query. That figure is of an earlier run at scale 0.5. No limit of latency was measured |
+| Typical request | 14.5; 14.7 at the client |
+| The fastest 90% of look-ups | 13.9; 14.3 at the client. In a planner: planning 0.25, execution with its barriers 9.5; 9.6, the commit 3.4; 3.5 |
+| The slowest 1% of look-ups | 74.0; 78.8 at the client. In a planner: planning 0.3, **execution 67.6; 72.3**, the commit 4.2; 4.5 |
+| Tiles, fastest 90% and slowest 1% | 15.0; 15.2, of which 9.2 in execution. 88.8; 73.6, of which 70.4; 63.4 in execution and 11.2; 4.2 waiting for a connection of the driver |
+| Reports, likewise | 16.2; 16.7, of which 11.6; 11.9 in execution. 67.9; 73.1, of which 60.9; 66.0 |
+| Generated queries, likewise | 34.3; 34.8, of which 3.6 in planning and 26 in execution. 124; 131, of which 107; 113 in execution |
+| The machine | 29; 28% computing, 10% in the kernel, 0.2% disk wait, **61; 62% idle**. It sent 18.5; 15.5 MB/s, wrote 18.3; 16.4 MB/s, and read nothing from disk |
+| Engines' CPU per query | ClickHouse 2.2, S3 2.0, Neo4j 0.6, PostgreSQL 0.5, MongoDB 0.5; 0.4. With at most 0.01 statements per query, that is the writers and the upkeep of copies |
+| Why the last were last | They waited in execution, but not for their own statements: the slowest 1% of look-ups sent 0.05; 0.00 each, and of tiles 0.35; 0.01. Presumably they waited for barriers, which were not timed separately. `support_case`, `charge_breakdown` and `invoice_page` each made 7 to 11% of the slowest 1% |
+
+The hard cases:
+
+1. **The collapse at 2% is not traced.** Neo4j needed 18.7 of CPU per query, or 22 cores, against 0.6 to 1.5 in the other seven rows.
+   The slowest 1% were `live_planned_stops` (44%), `hub_hourly_scans` (27%) and `tower_expected_arrivals` (21%). Logs and plans were not kept.
+2. At 2%, a query sends about one statement, and ClickHouse needs 6.4 to 8.2 of CPU per query in both builds. The machine is at least 69% busy, so these rows also measure contention for its cores.
+3. With full copies, the engines still need more CPU than the planners.
+
+`ec65f4c2` had a worse p99 with full copies than with 2%. With full copies, its slowest 1% of look-ups sent 1.1 to 1.3 statements each.
+
 ## Commit `ec65f4c2`
 
 **At 1,200 queries/s the machines mostly wait. Above that, one engine's work feeds on itself, and more planners make it worse.**

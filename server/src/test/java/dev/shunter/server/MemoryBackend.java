@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,9 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
   /** Runs whenever the planner prepares a fragment. */
   public volatile Runnable preparationListener = () -> {};
+
+  /** Runs before each session opens, and may block or throw. */
+  public volatile Consumer<SessionOptions> sessionListener = _ -> {};
 
   /** Discoveries wait until this completes. */
   public volatile CompletableFuture<Boolean> discoveryStart =
@@ -240,6 +244,7 @@ public final class MemoryBackend implements ConnectorFactory<MemoryBackend.Keys>
 
     @Override
     public BackendSession openSession(SessionOptions options) {
+      sessionListener.accept(options);
       return this;
     }
 

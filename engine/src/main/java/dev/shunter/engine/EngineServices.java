@@ -6,7 +6,6 @@ import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.probe.ProbeScheduler;
 import dev.shunter.engine.report.QueryLog;
 import dev.shunter.engine.run.QueryRunner;
-import dev.shunter.executor.local.LocalPlanException;
 import dev.shunter.model.Model;
 import dev.shunter.planner.Coverage;
 import dev.shunter.planner.Decision;
@@ -36,10 +35,9 @@ record EngineServices(
   }
 
   Coverage findCoverage(QueryRequest request) {
-    return runner.getLocalRunner().findCoverage(request);
-  }
-
-  static Coverage getCoverageAfter(LocalPlanException abandonment) {
-    return abandonment.isCovered() ? Coverage.COSTLY : Coverage.NONE;
+    return request.pinnedSnapshots().isEmpty()
+            && runner.getLocalRunner().hasCopies(request.template())
+        ? Coverage.POSSIBLE
+        : Coverage.NONE;
   }
 }

@@ -4,12 +4,10 @@ import com.google.common.base.Suppliers;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.NoQuorumException;
-import dev.shunter.cluster.VersionedModel;
 import dev.shunter.core.catalog.Catalog;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.engine.execution.PlanRunner;
-import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.engine.probe.ProbeScheduler;
 import dev.shunter.engine.replay.QueryReplay;
@@ -30,7 +28,6 @@ import dev.shunter.engine.report.TableRow;
 import dev.shunter.engine.report.TextRows;
 import dev.shunter.engine.run.QueryRunner;
 import dev.shunter.executor.QueryExecutor;
-import dev.shunter.executor.local.LocalPlanException;
 import dev.shunter.model.Hashes;
 import dev.shunter.model.Model;
 import dev.shunter.planner.Coverage;
@@ -39,6 +36,7 @@ import dev.shunter.planner.Planner;
 import dev.shunter.planner.estimation.ValueHasher;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Policy;
+import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.analyzer.StatementAnalyzer;
 import java.util.HashMap;
 import java.util.List;
@@ -48,7 +46,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Answers queries and reports on them. Thread-safe. Without a majority, methods throw 57P03. */
 public final class QueryEngine implements AutoCloseable {
@@ -91,31 +88,37 @@ public final class QueryEngine implements AutoCloseable {
     maintenance = new MaintenanceScheduler(cluster, runner.getBackends());
   }
 
-  public QueryResult execute(RequestSource requests) {
-    return requireQuorum(() -> new QueryLifecycle(services, requests).runQuery().result());
+  public QueryResult execute(ClientQuery query) {
+    return runQuery(query, true).result();
+  }
+
+  /** Tells, without looking at the parameters, whether copies may have all rows of a query. */
+  public boolean mayReadOnlyCopies(QueryTemplate template) {
+    return services.runner().getLocalRunner().hasCopies(template);
   }
 
   /**
    * Returns the plan as lines of text or one JSON value; with {@code analyze}, after running it.
    */
-  public QueryResult explain(RequestSource requests, boolean analyze, boolean isJson) {
-    return requireQuorum(
-        () -> {
-          if (!analyze) {
-            VersionedModel<Model> model = cluster.beginStatement().finish();
-            QueryRequest request = createBoundRequest(requests);
-            return explainPlan(request, model, services.findCoverage(request), isJson);
-          }
-          QueryLifecycle.Answer answer = new QueryLifecycle(services, requests).runQuery();
-          QueryResult result = answer.result();
-          result.rows().close();
-          return createExplanation(
-              answer.decision(),
-              answer.trace(),
-              result.modelVersion(),
-              result.observationId(),
-              isJson);
-        });
+  public QueryResult explain(ClientQuery query, boolean analyze, boolean isJson) {
+    QueryStateMachine.Finished answer = runQuery(query, analyze);
+    answer.result().rows().close();
+    Decision decision = answer.decision();
+    PlanDescription description =
+        new PlanDescriber(answer.trace().getLastRun())
+            .describePlan(
+                decision.describeReason(),
+                decision.subject().listAlternatives(),
+                getModel().histories().find(decision.subject().classKey()));
+    int replanCount = Math.max(0, answer.trace().getRunCount() - 1);
+    long modelVersion = answer.result().modelVersion();
+    return new QueryResult(
+        new TextRows(
+            isJson
+                ? List.of(ExplainJson.formatPlan(description, modelVersion, replanCount))
+                : new ExplainText(description, modelVersion, replanCount).getLines()),
+        modelVersion,
+        answer.result().observationId());
   }
 
   /** Returns a version that is at least that of every statement that has returned on any node. */
@@ -215,52 +218,8 @@ public final class QueryEngine implements AutoCloseable {
     backgroundSearch.shutdownNow();
   }
 
-  /** A derived constant can fail before any run, so that the query needs another form. */
-  private static QueryRequest createBoundRequest(RequestSource requests) {
-    while (true) {
-      try {
-        return requests.createRequest();
-      } catch (SqlException error) {
-        requests.prepareRetry(error);
-      }
-    }
-  }
-
-  private QueryResult explainPlan(
-      QueryRequest request, VersionedModel<Model> model, Coverage coverage, boolean isJson) {
-    Decision decision = services.choosePlan(request, model.model(), coverage);
-    RunTrace trace;
-    try {
-      trace =
-          decision.plan().isLocal()
-              ? services.runner().getLocalRunner().predictRun(request, decision)
-              : new RunTrace(decision.plan());
-    } catch (LocalPlanException abandonment) {
-      return explainPlan(request, model, EngineServices.getCoverageAfter(abandonment), isJson);
-    }
-    return createExplanation(decision, trace, model.version(), null, isJson);
-  }
-
-  private QueryResult createExplanation(
-      Decision decision,
-      RunTrace trace,
-      long modelVersion,
-      @Nullable String observationId,
-      boolean isJson) {
-    PlanDescription description =
-        new PlanDescriber(trace.getLastRun())
-            .describePlan(
-                decision.describeReason(),
-                decision.subject().listAlternatives(),
-                getModel().histories().find(decision.subject().classKey()));
-    int replanCount = Math.max(0, trace.getRunCount() - 1);
-    return new QueryResult(
-        new TextRows(
-            isJson
-                ? List.of(ExplainJson.formatPlan(description, modelVersion, replanCount))
-                : new ExplainText(description, modelVersion, replanCount).getLines()),
-        modelVersion,
-        observationId);
+  private QueryStateMachine.Finished runQuery(ClientQuery query, boolean runsPlan) {
+    return requireQuorum(() -> new QueryStateMachine(services, query, runsPlan).runQuery());
   }
 
   private Model getModel() {

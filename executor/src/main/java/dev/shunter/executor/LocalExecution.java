@@ -39,6 +39,7 @@ public final class LocalExecution {
   private final CpuSite cpu;
   private final ExecutionCopies copies;
   private @Nullable LocalStatistics statistics;
+  private boolean hasOpenReads;
 
   LocalExecution(
       ExecutionRequest request,
@@ -53,6 +54,21 @@ public final class LocalExecution {
     this.resources = resources;
     this.cpu = cpu;
     copies = new ExecutionCopies(store, request);
+  }
+
+  /**
+   * Starts the barriers that {@link #run} will probably need, without waiting for them. The caller
+   * must call {@link #releaseReads} unless it calls {@code run}.
+   */
+  public void requestReadIndexes() {
+    if (plan.getScans().expectsHit()) {
+      var _ = openReads().requestReadIndexes(request.context());
+    }
+  }
+
+  /** Ends the open requests, and releases the pinned versions. */
+  public void releaseReads() {
+    copies.finishRun();
   }
 
   /**
@@ -137,10 +153,11 @@ public final class LocalExecution {
     for (String backendName : plan.getBackendNames()) {
       Backend backend = request.backends().apply(backendName);
       backend.requireAvailable();
-      if (copies.addBackend(backend, fragments, false) == null) {
+      if (!hasOpenReads && copies.addBackend(backend, fragments, false) == null) {
         throw new LocalPlanException(false);
       }
     }
+    hasOpenReads = true;
     return copies.getReads();
   }
 

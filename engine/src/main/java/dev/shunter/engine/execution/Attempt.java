@@ -10,12 +10,15 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.engine.execution.StagedExecution.Start;
+import dev.shunter.engine.retry.RetryCause;
+import dev.shunter.engine.retry.RetryPolicy;
 import dev.shunter.executor.CapExceededException;
 import dev.shunter.executor.ExecutablePlan;
 import dev.shunter.executor.Execution;
 import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.FragmentStatistics;
+import dev.shunter.executor.LocalExecution;
 import dev.shunter.executor.memory.QueryMemoryException;
 import dev.shunter.model.RowSample;
 import dev.shunter.planner.PlanningSubject;
@@ -34,6 +37,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -43,9 +47,8 @@ import org.jspecify.annotations.Nullable;
  * Runs one plan to a complete result, changing the plan if it meets far more or fewer rows than
  * expected, loses its snapshot, or is rejected by a backend. Used once, by one thread.
  */
-public final class Attempt {
+public final class Attempt implements AutoCloseable {
   private static final int MAXIMUM_ADAPTATION_COUNT = 6;
-  private static final int MAXIMUM_SNAPSHOT_RETRY_COUNT = 8;
   private static final long SNAPSHOT_BACKOFF_NANOS = 2_000_000;
 
   /** On whose behalf an attempt runs. */
@@ -88,16 +91,13 @@ public final class Attempt {
     }
   }
 
-  /** A run that {@code backend} ended, with the cause {@code snapshot} or {@code rejection}. */
-  public record Retry(String backend, String cause) {}
-
   private final PlanRunner runner;
   private final PlanningSubject subject;
   private final EvaluationContext context;
   private final Policy policy;
   private final Limits limits;
   private final RunTrace trace;
-  private final List<Retry> retries = new ArrayList<>();
+  private final List<RetryCause> history = new ArrayList<>(0);
   private final Map<String, RetainedSnapshot> retainedSnapshots = new HashMap<>();
   private final Map<String, RetainedSnapshot> pinnedSnapshots = new HashMap<>();
   private PhysicalPlan plan;
@@ -105,8 +105,12 @@ public final class Attempt {
   private volatile @Nullable RunningPlan running;
   private Restrictions restrictions = Restrictions.NONE;
   private @Nullable PlanSequence sequence;
+  private @Nullable LocalExecution localExecution;
+
+  /** Holds the snapshots, slots and finished results that the next plan may use. */
+  private @Nullable Execution openExecution;
+
   private int adaptationCount;
-  private int snapshotRetryCount;
   private boolean hasDroppedViewFilters;
 
   public Attempt(
@@ -130,8 +134,9 @@ public final class Attempt {
     return trace;
   }
 
-  public List<Retry> getRetries() {
-    return retries;
+  /** Returns the cause of each run after the first. */
+  public List<RetryCause> getHistory() {
+    return history;
   }
 
   /** Returns the plan that runs or last ran, or null before the first. Callable from any thread. */
@@ -162,27 +167,118 @@ public final class Attempt {
         (backend, snapshot) -> pinnedSnapshots.put(backend, snapshot.sessionFactory()));
   }
 
+  /** Makes a local plan use {@code execution}, which may have requested its read indexes. */
+  public void setLocalExecution(@Nullable LocalExecution execution) {
+    localExecution = execution;
+  }
+
+  /** Runs plans until one completes, for an attempt that answers no client. */
   public BatchSource run() {
-    if (plan.isLocal()) {
-      return runner.getLocalRunner().runPlan(subject, plan, context, policy, limits, trace);
+    try (var _ = this) {
+      BatchSource rows = null;
+      while (rows == null) {
+        rows = tryRunPlan();
+      }
+      return rows;
     }
-    if (isStaged()) {
+  }
+
+  /**
+   * Runs the current plan once. Returns null if another run must follow, which is then prepared.
+   * Otherwise the attempt has ended, and must be closed before the query waits for anything.
+   */
+  public @Nullable BatchSource tryRunPlan() {
+    if (plan.isLocal()) {
+      return LocalRunner.runPlan(
+          localExecution != null
+              ? localExecution
+              : runner.getLocalRunner().createExecution(subject, plan, context, policy, limits),
+          subject,
+          trace);
+    }
+    if (history.isEmpty() && isStaged()) {
       admitPlan();
       Start start = createStages().countInputs(new Start(plan, measured), restrictions);
       plan = start.plan();
       measured = start.measured();
     }
-    while (true) {
-      try {
-        return runWithRetries();
-      } catch (SqlException error) {
-        if (error.getState() == SqlState.QUERY_CANCELED
-            || sequence == null
-            || !sequence.tryRecoverFromFailure(error.getState())) {
-          throw error;
-        }
-        startNextStep(sequence);
+    try {
+      return runOrPrepareRetry();
+    } catch (SqlException error) {
+      close();
+      if (error.getState() == SqlState.QUERY_CANCELED
+          || sequence == null
+          || !sequence.tryRecoverFromFailure(error.getState())) {
+        throw error;
       }
+      prepareRetry(new RetryCause.ReplacedStep());
+      return null;
+    }
+  }
+
+  /** Releases the snapshots, slots and finished results. */
+  @Override
+  public void close() {
+    if (openExecution instanceof Execution execution) {
+      openExecution = null;
+      execution.close();
+    }
+  }
+
+  private @Nullable BatchSource runOrPrepareRetry() {
+    try {
+      return runPlan();
+    } catch (CapExceededException exceeded) {
+      if (isPlanFixed()) {
+        throw exceeded;
+      }
+      adaptationCount++;
+      prepareRetry(
+          sequence != null && sequence.hasNextStep()
+              ? new RetryCause.ReplacedStep()
+              : new RetryCause.WrongEstimate());
+    } catch (SqlException error) {
+      close();
+      prepareRetry(diagnoseError(error));
+    }
+    return null;
+  }
+
+  /** Returns why another run may avoid {@code error}, or throws the attempt's error. */
+  private RetryCause diagnoseError(SqlException error) {
+    if (error instanceof SnapshotChangedException change) {
+      pinnedSnapshots.remove(change.getBackend());
+      return new RetryCause.LostSnapshot(change, trace.getElapsedNanos());
+    }
+    if (error instanceof PushdownRejectedException rejection) {
+      if (isPlanFixed()
+          || restrictions.getPushdownLevel(rejection.getBackend()) == PushdownLevel.SCANS) {
+        throw rejection;
+      }
+      return new RetryCause.RejectedPushdown(rejection.getBackend());
+    }
+    if (hasDroppedViewFilters && Laziness.mayDependOnRow(error.getState())) {
+      // The row may be one that the view's filter hides.
+      throw new RejectedFilterException();
+    }
+    Restrictions avoiding = isPlanFixed() ? restrictions : restrictPlans(error);
+    if (avoiding.equals(restrictions)) {
+      throw error;
+    }
+    return new RetryCause.FailedOperator(avoiding);
+  }
+
+  private void prepareRetry(RetryCause cause) {
+    if (RetryPolicy.decideRetry(cause, history) instanceof RetryPolicy.Fail(var error)) {
+      throw error;
+    }
+    history.add(cause);
+    switch (cause) {
+      case RetryCause.LostSnapshot(var change, _) -> prepareSnapshotRetry(change);
+      case RetryCause.ReplacedStep _ -> startNextStep(Objects.requireNonNull(sequence));
+      case RetryCause.RejectedPushdown(var backend) -> replan(lowerPushdownLevel(backend));
+      case RetryCause.FailedOperator(var avoiding) -> replan(avoiding);
+      default -> replan(restrictions);
     }
   }
 
@@ -193,36 +289,6 @@ public final class Attempt {
     retainedSnapshots.clear();
     restrictions = restrictions.withStalls(step.stalls());
     plan = step.plan();
-  }
-
-  private BatchSource runWithRetries() {
-    while (true) {
-      try {
-        return runWithSnapshots();
-      } catch (SnapshotChangedException change) {
-        prepareSnapshotRetry(change);
-        retries.add(new Retry(change.getBackend(), "snapshot"));
-      } catch (PushdownRejectedException rejection) {
-        if (isPlanFixed()
-            || restrictions.getPushdownLevel(rejection.getBackend()) == PushdownLevel.SCANS) {
-          throw rejection;
-        }
-        retries.add(new Retry(rejection.getBackend(), "rejection"));
-        lowerPushdownLevel(rejection.getBackend());
-        replan();
-      } catch (SqlException error) {
-        if (hasDroppedViewFilters && Laziness.mayDependOnRow(error.getState())) {
-          // The row may be one that the view's filter hides.
-          throw new RejectedFilterException();
-        }
-        Restrictions avoiding = isPlanFixed() ? restrictions : restrictPlans(error);
-        if (avoiding.equals(restrictions)) {
-          throw error;
-        }
-        restrictions = avoiding;
-        replan();
-      }
-    }
   }
 
   /**
@@ -250,7 +316,7 @@ public final class Attempt {
         : restrictions;
   }
 
-  private void lowerPushdownLevel(String backend) {
+  private Restrictions lowerPushdownLevel(String backend) {
     PushdownLevel level =
         restrictions.withRejection(backend, plan, context.timeZone()).getPushdownLevel(backend);
     if (level != PushdownLevel.SCANS && subject.query().filteringBackends().contains(backend)) {
@@ -261,7 +327,7 @@ public final class Attempt {
     }
     hasDroppedViewFilters |=
         level == PushdownLevel.SCANS && !subject.query().viewFilters().isEmpty();
-    restrictions = restrictions.withPushdownLevel(backend, level);
+    return restrictions.withPushdownLevel(backend, level);
   }
 
   /** A refusal must precede the counts of the inputs, and depend on the plan's own statements. */
@@ -272,29 +338,24 @@ public final class Attempt {
     }
   }
 
-  private BatchSource runWithSnapshots() {
-    Map<String, RetainedSnapshot> snapshots = new HashMap<>(pinnedSnapshots);
-    snapshots.putAll(retainedSnapshots);
-    try (Execution execution =
-        runner.createExecution(
-            context,
-            limits,
-            Map.copyOf(snapshots),
-            policy.kind().readsCopies() && !hasSideEffects()
-                ? subject.estimation()::findRowCount
-                : null)) {
-      while (true) {
-        BatchSource rows = runPlan(execution);
-        if (rows != null) {
-          trace.setSnapshotIds(execution.getSnapshotIds());
-          return rows;
-        }
-      }
+  private Execution getOrOpenExecution() {
+    if (openExecution == null) {
+      Map<String, RetainedSnapshot> snapshots = new HashMap<>(pinnedSnapshots);
+      snapshots.putAll(retainedSnapshots);
+      openExecution =
+          runner.createExecution(
+              context,
+              limits,
+              Map.copyOf(snapshots),
+              policy.kind().readsCopies() && !hasSideEffects()
+                  ? subject.estimation()::findRowCount
+                  : null);
     }
+    return openExecution;
   }
 
-  /** Returns null if a fragment exceeded its cap, after planning again with what was measured. */
-  private @Nullable BatchSource runPlan(Execution execution) {
+  private BatchSource runPlan() {
+    Execution execution = getOrOpenExecution();
     PlanRunner.CompiledPlan compiled = runner.compilePlan(plan);
     // Every run of a query starts here, whatever has discarded the previous one.
     if (compiled.hasSideEffects() && context.session() instanceof UserSession session) {
@@ -304,7 +365,7 @@ public final class Attempt {
     var current = new RunningPlan(plan, compiled.executable(), execution, startNanos);
     running = current;
     BatchSource rows = null;
-    List<RowSample> samples;
+    boolean hasExceededCap = false;
     String changedBackend = null;
     CountDownLatch monitorEnd =
         isStaged()
@@ -313,9 +374,8 @@ public final class Attempt {
     try {
       rows = execution.run(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
     } catch (CapExceededException exceeded) {
-      if (isPlanFixed()) {
-        throw exceeded;
-      }
+      hasExceededCap = true;
+      throw exceeded;
     } catch (SnapshotChangedException change) {
       changedBackend = change.getBackend();
       throw change;
@@ -324,7 +384,7 @@ public final class Attempt {
         monitorEnd.countDown();
       }
       ExecutionStatistics statistics = execution.getStatistics();
-      samples =
+      List<RowSample> samples =
           trace.addRun(
               plan,
               statistics,
@@ -333,16 +393,11 @@ public final class Attempt {
               rows != null,
               changedBackend);
       recordCompletions(statistics);
-    }
-    if (rows == null) {
-      adaptationCount++;
-      measured = measured.addSamples(samples);
-      if (sequence != null && sequence.hasNextStep()) {
-        startNextStep(sequence);
-      } else {
-        replan();
+      if (hasExceededCap) {
+        measured = measured.addSamples(samples);
       }
     }
+    trace.setSnapshotIds(execution.getSnapshotIds());
     return rows;
   }
 
@@ -370,12 +425,8 @@ public final class Attempt {
   }
 
   private void prepareSnapshotRetry(SnapshotChangedException change) {
-    pinnedSnapshots.remove(change.getBackend());
     if (change.isPreemption()) {
       return;
-    }
-    if (!change.isRetryable() || ++snapshotRetryCount > getSnapshotRetryLimit()) {
-      throw change;
     }
     if (change.getRetainedSnapshot() instanceof RetainedSnapshot snapshot) {
       retainedSnapshots.put(change.getBackend(), snapshot);
@@ -384,25 +435,17 @@ public final class Attempt {
     runner.getBackends().requestRefresh(change.getBackend(), subject.query().tables());
     if (isPlanFixed() || restrictions.unstableBackends().contains(change.getBackend())) {
       long delayNanos =
-          ThreadLocalRandom.current().nextLong(snapshotRetryCount * SNAPSHOT_BACKOFF_NANOS);
+          ThreadLocalRandom.current()
+              .nextLong(RetryPolicy.countConflicts(history) * SNAPSHOT_BACKOFF_NANOS);
       LockSupport.parkNanos(delayNanos);
       trace.addDelay(delayNanos);
     } else {
-      restrictions = restrictions.withUnstableBackend(change.getBackend());
-      replan();
+      replan(restrictions.withUnstableBackend(change.getBackend()));
     }
   }
 
-  /**
-   * Each second of work halves the limit, down to two retries, of which one can change the plan.
-   */
-  private int getSnapshotRetryLimit() {
-    return Math.max(
-        2,
-        (int) Math.ceil(MAXIMUM_SNAPSHOT_RETRY_COUNT / Math.pow(2, trace.getElapsedNanos() / 1e9)));
-  }
-
-  private void replan() {
+  private void replan(Restrictions newRestrictions) {
+    restrictions = newRestrictions;
     retainedSnapshots.clear();
     plan = measured.subject().replan(policy, restrictions);
   }

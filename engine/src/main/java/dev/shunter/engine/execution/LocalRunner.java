@@ -12,13 +12,13 @@ import dev.shunter.executor.LocalExecution;
 import dev.shunter.executor.local.LocalPlan;
 import dev.shunter.executor.local.LocalStatistics;
 import dev.shunter.model.PlanHistory;
-import dev.shunter.planner.Coverage;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.PlanningSubject;
 import dev.shunter.planner.graph.JoinOrder;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Policy;
 import dev.shunter.scheduler.queue.QueryAdmission;
+import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.algebra.PlanSizes;
 import java.time.Duration;
 import java.util.Map;
@@ -45,18 +45,15 @@ public final class LocalRunner {
     this.runner = runner;
   }
 
-  /** Tells, without looking at the parameters, whether copies may cover {@code request}. */
-  public Coverage findCoverage(QueryRequest request) {
-    if (!request.pinnedSnapshots().isEmpty() || request.template().getTables().isEmpty()) {
-      return Coverage.NONE;
-    }
+  /** Tests whether {@code template} has tables, and each has a copy of some of its rows. */
+  public boolean hasCopies(QueryTemplate template) {
     BackendDirectory backends = runner.getBackends();
-    for (Table table : request.template().getTables()) {
+    for (Table table : template.getTables()) {
       if (!runner.getExecutor().hasCopy(backends.getBackend(table.backend()), table)) {
-        return Coverage.NONE;
+        return false;
       }
     }
-    return Coverage.POSSIBLE;
+    return !template.getTables().isEmpty();
   }
 
   /**
@@ -67,23 +64,19 @@ public final class LocalRunner {
   public RunTrace predictRun(QueryRequest request, Decision decision) {
     var limits = Attempt.Limits.createForQuery(request, new QueryAdmission(0));
     RunTrace trace = new RunTrace(decision.plan());
-    trace.setLocalPrediction(
-        createExecution(
-                decision.subject(), decision.plan(), request.context(), request.policy(), limits)
-            .predictRun());
+    trace.setLocalPrediction(createExecution(request, decision, limits).predictRun());
     return trace;
   }
 
-  /** Runs {@code plan}, and adds the run to {@code trace} if copies cover it. */
-  BatchSource runPlan(
-      PlanningSubject subject,
-      PhysicalPlan plan,
-      EvaluationContext context,
-      Policy policy,
-      Attempt.Limits limits,
-      RunTrace trace) {
+  public LocalExecution createExecution(
+      QueryRequest request, Decision decision, Attempt.Limits limits) {
+    return createExecution(
+        decision.subject(), decision.plan(), request.context(), request.policy(), limits);
+  }
+
+  /** Runs {@code execution}, and adds the run to {@code trace} if copies cover it. */
+  static BatchSource runPlan(LocalExecution execution, PlanningSubject subject, RunTrace trace) {
     long startNanos = System.nanoTime();
-    LocalExecution execution = createExecution(subject, plan, context, policy, limits);
     try {
       return execution.run();
     } finally {
@@ -93,7 +86,7 @@ public final class LocalRunner {
     }
   }
 
-  private LocalExecution createExecution(
+  LocalExecution createExecution(
       PlanningSubject subject,
       PhysicalPlan plan,
       EvaluationContext context,

@@ -2,6 +2,7 @@ package dev.shunter.engine.report;
 
 import dev.shunter.engine.execution.Attempt;
 import dev.shunter.engine.execution.RunTrace;
+import dev.shunter.engine.retry.RetryCause;
 import dev.shunter.executor.FragmentStatistics;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -45,11 +46,17 @@ public final class BackendMetrics {
         timers.queueDuration().record(fragment.slotWaitNanos(), TimeUnit.NANOSECONDS);
       }
     }
-    for (Attempt.Retry retry : attempt.getRetries()) {
-      registry
-          .counter("shunter.backend.retries", "backend", retry.backend(), "cause", retry.cause())
-          .increment();
+    for (RetryCause cause : attempt.getHistory()) {
+      if (cause instanceof RetryCause.LostSnapshot lost) {
+        countRetry(lost.error().getBackend(), "snapshot");
+      } else if (cause instanceof RetryCause.RejectedPushdown rejection) {
+        countRetry(rejection.backend(), "rejection");
+      }
     }
+  }
+
+  private void countRetry(String backend, String cause) {
+    registry.counter("shunter.backend.retries", "backend", backend, "cause", cause).increment();
   }
 
   private Timers createTimers(String backend) {

@@ -100,16 +100,22 @@ final class ExperimentRunner implements AutoCloseable {
     runningTokens.add(cancellation);
     Future<?> cutOff =
         Timeouts.scheduleAction(() -> cancelExperiment(cancellation), experiment.getCutOffNanos());
-    RunRecorder.EndedAttempt end = recorder.runAttempt(request, decision, attempt, limits);
+    Throwable failure = null;
+    try {
+      recorder
+          .runner()
+          .getExecutor()
+          .runMetered(request.user(), cancellation, limits.deadlineNanos(), attempt::run)
+          .close();
+    } catch (RuntimeException | Error thrown) {
+      failure = thrown;
+    }
     cutOff.cancel(false);
     runningTokens.remove(cancellation);
-    if (end.rows() != null) {
-      end.rows().close();
-    }
+    RunResult result = recorder.recordAttempt(request, decision, attempt, limits.kind(), failure);
     RunTrace trace = attempt.getTrace();
     permit.release(RunTrace.sumBusyTime(List.of(trace)));
-    recorder.appendObservation(
-        request, trace, end.result().status(), experiment.listSamples(end.result()));
+    recorder.appendObservation(request, trace, result.status(), experiment.listSamples(result));
     recorder
         .log()
         .addExperiment(
@@ -117,7 +123,7 @@ final class ExperimentRunner implements AutoCloseable {
             decision,
             trace,
             recorder.cluster().getCurrentModel().version(),
-            end.rows() != null,
+            failure == null,
             experiment.getRivalNanos());
   }
 

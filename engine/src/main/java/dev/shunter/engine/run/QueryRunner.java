@@ -6,19 +6,12 @@ import dev.shunter.engine.execution.PlanRunner;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.report.BackendMetrics;
 import dev.shunter.engine.report.QueryLog;
-import dev.shunter.executor.local.LocalPlanException;
-import dev.shunter.executor.local.LocalStatistics;
 import dev.shunter.model.Model;
-import dev.shunter.model.PlanSample;
 import dev.shunter.planner.Decision;
-import dev.shunter.planner.QueryClass;
-import dev.shunter.planner.RunResult.Status;
 import dev.shunter.planner.fallback.PlanSequence;
 import dev.shunter.planner.fallback.StatementTimeouts;
-import java.util.List;
-import java.util.function.Consumer;
 
-/** Runs each query's {@link PlanSequence} on the caller's thread. Thread-safe. */
+/** Starts the runs of queries, which share timeouts and experiments. Thread-safe. */
 public final class QueryRunner implements AutoCloseable {
   private final RunRecorder recorder;
   private final ExperimentRunner experiments;
@@ -35,15 +28,12 @@ public final class QueryRunner implements AutoCloseable {
     experiments = new ExperimentRunner(recorder, experimentRowCap);
   }
 
-  /** Blocks until a plan has completed or the query has failed. */
-  public RunOutcome runQuery(
-      QueryRequest request,
-      Decision decision,
-      Attempt.Limits limits,
-      Consumer<Attempt> startListener) {
+  /** Returns the run of {@code decision}, which the caller drives and closes. */
+  public QueryRun startRun(QueryRequest request, Decision decision, Attempt.Limits limits) {
     boolean isLocal = decision.plan().isLocal();
     boolean isRepeatable =
         decision.queryClass() != null
+            && QueryRun.readsBackend(decision)
             && (isLocal || !recorder.runner().compilePlan(decision.plan()).isVolatile());
     // A limit of work bounds a local plan.
     boolean hasFallbacks = isRepeatable && !isLocal;
@@ -64,29 +54,15 @@ public final class QueryRunner implements AutoCloseable {
             request.policy(),
             limits);
     attempt.setPlanSequence(sequence);
-    startListener.accept(attempt);
-    RunRecorder.EndedAttempt end;
-    try (var _ = hasFallbacks ? monitor.registerQuery(sequence, attempt) : null) {
-      end = recorder.runAttempt(request, decision, attempt, limits);
-    }
-    List<PlanSample> samples = sequence.finishQuery(end.result());
-    Status status = end.result().status();
-    if (attempt.getTrace().getLastRun().local() instanceof LocalStatistics statistics
-        && decision.queryClass() instanceof QueryClass queryClass
-        && status == Status.COMPLETED) {
-      queryClass.recordLocalWork(statistics.workNanos());
-    }
-    if (status != Status.COMPLETED && !(end.failure() instanceof LocalPlanException)) {
-      recorder.appendObservation(request, attempt.getTrace(), status, samples);
-    }
-    if (isRepeatable
-        && !request.isDiagnostic()
-        && status != Status.FAILED
-        && sequence.hasRunOnlyIncumbent()
-        && !request.cancellation().isCancelled()) {
-      experiments.sampleQuery(request, decision, end.result());
-    }
-    return new RunOutcome(sequence, attempt.getTrace(), samples, end.rows(), end.failure());
+    attempt.setPinnedSnapshots(request.pinnedSnapshots());
+    return new QueryRun(
+        recorder,
+        request,
+        decision,
+        sequence,
+        attempt,
+        hasFallbacks ? monitor.registerQuery(sequence, attempt) : null,
+        isRepeatable && !request.isDiagnostic() ? experiments : null);
   }
 
   private long findLongestRoundTrip(Decision decision) {

@@ -3,7 +3,6 @@ package dev.shunter.engine.run;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.core.vector.BatchSource;
 import dev.shunter.engine.execution.Attempt;
 import dev.shunter.engine.execution.PlanRunner;
 import dev.shunter.engine.execution.QueryRequest;
@@ -20,34 +19,21 @@ import dev.shunter.planner.RunResult.Status;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs attempts within their user's limits, and records their usage and observations. Thread-safe.
- */
+/** Records the usage and the observations of attempts. Thread-safe. */
 record RunRecorder(
     ClusterNode<Model> cluster, PlanRunner runner, QueryLog log, BackendMetrics metrics) {
-  /** An attempt that has ended, with either its rows or its failure. */
-  record EndedAttempt(RunResult result, @Nullable BatchSource rows, @Nullable Throwable failure) {}
-
-  EndedAttempt runAttempt(
-      QueryRequest request, Decision decision, Attempt attempt, Attempt.Limits limits) {
-    BatchSource rows = null;
-    Throwable failure = null;
-    try {
-      rows =
-          runner
-              .getExecutor()
-              .runMetered(
-                  request.user(), limits.cancellation(), limits.deadlineNanos(), attempt::run);
-    } catch (RuntimeException | Error thrown) {
-      failure = thrown;
-    }
+  /** Records an attempt that has ended, and returns its result. */
+  RunResult recordAttempt(
+      QueryRequest request,
+      Decision decision,
+      Attempt attempt,
+      Attempt.Kind kind,
+      @Nullable Throwable failure) {
     log.addUsage(request.user(), attempt.getTrace());
     metrics.recordAttempt(attempt);
-    Status status = classifyEnd(limits.kind(), failure);
-    return new EndedAttempt(
-        attempt.getTrace().createResult(status, decision.subject().estimation().model()),
-        rows,
-        failure);
+    return attempt
+        .getTrace()
+        .createResult(classifyEnd(kind, failure), decision.subject().estimation().model());
   }
 
   /** Logs the observation of an attempt that answers no client. */

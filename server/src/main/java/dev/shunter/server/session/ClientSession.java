@@ -19,7 +19,6 @@ import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSource;
-import dev.shunter.engine.QueryEngine;
 import dev.shunter.engine.QueryResult;
 import dev.shunter.engine.activity.ActiveStatement;
 import dev.shunter.engine.activity.NodeQueries;
@@ -151,23 +150,21 @@ final class ClientSession implements Session, TableSession {
     return script;
   }
 
-  <T> T runCounted(QueryHandle query, Function<QueryEngine, T> action) {
-    runningQuery = query;
-    try {
-      return manager.runCounted(this, () -> action.apply(services.engine()));
-    } finally {
-      unpinCatalog();
-    }
+  <T> T runCounted(Supplier<T> action) {
+    return manager.runCounted(this, action);
   }
 
   /** Runs all tries of a query, and keeps only the side effects of the run that answers. */
-  QueryResult runWithSideEffects(CancellationToken cancellation, Supplier<QueryResult> tries) {
+  QueryResult runWithSideEffects(
+      QueryHandle query, CancellationToken cancellation, Supplier<QueryResult> tries) {
+    runningQuery = query;
     SideEffects effects = new SideEffects(settings);
     sideEffects = effects;
     try {
       return effects.runQuery(cancellation, tries);
     } finally {
       sideEffects = null;
+      unpinCatalog();
     }
   }
 

@@ -3,22 +3,20 @@ package dev.shunter.server.session;
 import dev.shunter.access.GrantCheck;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.backend.BackendDirectory;
-import dev.shunter.catalog.backend.CatalogPrimaryStore;
 import dev.shunter.catalog.inference.InferredColumnCheck;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.PinnedSnapshot;
-import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.engine.QueryResult;
-import dev.shunter.engine.report.QueryTimes;
 import dev.shunter.pgwire.ResultColumn;
 import dev.shunter.pgwire.ResultTypeChangedException;
 import dev.shunter.pgwire.StatementResult;
+import dev.shunter.server.session.SessionQuery.Purpose;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.QueryTemplate;
@@ -28,20 +26,17 @@ import dev.shunter.sql.Statement;
 import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.analyzer.EnumTypes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A session's query, which follows changes of the catalog and checks grants at every use. */
 final class QueryHandle {
-  /** A writer can add a field during every run. */
-  private static final int MAXIMUM_INFERENCE_RUN_COUNT = 4;
-
   private final ClientSession session;
   private final String text;
   private final List<Type> declaredTypes;
@@ -49,6 +44,7 @@ final class QueryHandle {
   private List<String> searchPath;
   private List<String> verifiedSearchPath = List.of();
   private PreparedQuery query;
+  private boolean isRepeatable;
 
   /** The revision of views and accounts under which {@code query} last proved valid and granted. */
   private long analyzedViewRevision;
@@ -64,6 +60,7 @@ final class QueryHandle {
   QueryHandle(ClientSession session, PreparedQuery query, String text, List<Type> declaredTypes) {
     this.session = session;
     this.query = query;
+    isRepeatable = !PlanProperties.isVolatile(query.getTemplate().getPlan());
     this.text = text;
     this.declaredTypes = declaredTypes;
     literalContext = session.getEvaluationContext();
@@ -112,50 +109,21 @@ final class QueryHandle {
             updateQuery();
           }
           if (publishedColumns == null) {
-            checkInferredColumns(false, Map.of(), token);
+            checkInferredColumns(false, Map.of(), token, session::getStatementTimeout);
           }
           return publishColumns();
         });
   }
 
   StatementResult.Rows execute(List<@Nullable Object> parameters, CancellationToken cancellation) {
-    // A run under revoked grants would reveal rows through its time, counters and errors.
-    QueryTimes times = session.getRecorder().progress.getTimes();
-    times.finishPlanning();
-    session.analysis.updateViews();
-    times.finishMajorityWait();
     wasExecuted = true;
-    session.analysis.refreshListings(query.getTemplate());
     long startNanos = System.nanoTime();
-    long viewRevision = session.getViewRevision();
-    updateQuery();
-    // Views and primaries can change during the run.
-    boolean isRepeatable = isRepeatable();
-    registerBackendReads();
-    Predicate<String> hasNewPrimary =
-        CatalogPrimaryStore.createChangeTest(session.getServices().catalogStore());
-    QueryResult result;
-    try {
-      result = runQuery(parameters, cancellation);
-      if (isRepeatable
-          && session.getViewRevision() != viewRevision
-          && discardIfOutdated(result, hasNewPrimary)) {
-        result = null;
-      }
-    } catch (SqlException error) {
-      if (!isRepeatable
-          || !session.analysis.updateViewsAfter(error)
-          || session.getViewRevision() == viewRevision
-          || !refreshChangesQuery()) {
-        throw error;
-      }
-      result = null;
-    }
-    if (result == null) {
-      result = runQuery(parameters, cancellation);
-    }
+    var execution = new SessionQuery(session, this, parameters, Purpose.EXECUTE, cancellation);
+    QueryResult result =
+        session.runWithSideEffects(
+            this, cancellation, () -> session.getServices().engine().execute(execution));
     session.recordResult(result);
-    if (isRepeatable
+    if (isRepeatable()
         && !literalContext.isDayFirst()
         && result.observationId() != null
         && session.getRecorder().progress.isPlanVisible()) {
@@ -211,7 +179,7 @@ final class QueryHandle {
   }
 
   /** Updates the query, and returns whether its template has changed. */
-  private boolean refreshChangesQuery() {
+  boolean refreshChangesQuery() {
     long fingerprint = query.getTemplate().getFingerprint();
     updateQuery();
     return query.getTemplate().getFingerprint() != fingerprint;
@@ -219,7 +187,7 @@ final class QueryHandle {
 
   /** A volatile query must not run twice. */
   boolean isRepeatable() {
-    return !PlanProperties.isVolatile(query.getTemplate().getPlan());
+    return isRepeatable;
   }
 
   /**
@@ -246,131 +214,18 @@ final class QueryHandle {
     }
   }
 
-  private QueryResult runQuery(List<@Nullable Object> parameters, CancellationToken cancellation) {
-    return session.runWithSideEffects(
-        cancellation, () -> runWithInferredColumns(parameters, cancellation));
-  }
-
-  private QueryResult runWithInferredColumns(
-      List<@Nullable Object> parameters, CancellationToken cancellation) {
-    Map<String, PinnedSnapshot> pinnedSnapshots =
-        checkInferredColumns(true, Map.of(), cancellation);
-    for (int runCount = 0; runCount < MAXIMUM_INFERENCE_RUN_COUNT; runCount++) {
-      Map<String, PinnedSnapshot> snapshots = pinnedSnapshots;
-      QueryResult result =
-          session.runCounted(
-              this,
-              engine ->
-                  engine.execute(
-                      new QueryRetries(session, this, parameters, snapshots, cancellation)));
-      try {
-        if (!discardIfWidened(result, cancellation)) {
-          return result;
-        }
-      } catch (SnapshotChangedException change) {
-        // An update during the search for fractions may have removed one that the query's state
-        // had.
-        if (runCount + 1 == MAXIMUM_INFERENCE_RUN_COUNT
-            || InferredColumnCheck.listChecks(query.getTemplate()).stream()
-                .noneMatch(InferredColumnCheck::hasIntegerDivision)) {
-          throw change;
-        }
-        refreshQuery();
-      }
-      pinnedSnapshots = Map.of();
-    }
-    throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "inferred columns changed during each of %d runs of the query"
-                .formatted(MAXIMUM_INFERENCE_RUN_COUNT))
-        .withHint("Name the columns instead of * or a whole row, or declare the table's columns.");
-  }
-
-  /**
-   * Closes {@code result} and returns true if a column of an integer division now has a fraction,
-   * which may have arrived between the first search and the query's snapshot, or if the query has
-   * met a field without a column.
-   */
-  private boolean discardIfWidened(QueryResult result, CancellationToken cancellation) {
-    QueryTemplate template = query.getTemplate();
-    if (InferredColumnCheck.listChecks(template).stream()
-        .noneMatch(
-            check ->
-                check.hasIntegerDivision() || check.isOutdated(session.getServices().backends()))) {
-      return false;
-    }
-    boolean isWidened = true;
-    try {
-      checkInferredColumns(true, result.snapshotIds(), cancellation);
-      isWidened = isInvalidated(template);
-      if (isWidened
-          && PlanProperties.isVolatile(template.getPlan())
-          && InferredColumnCheck.listChecks(template).stream()
-              .noneMatch(InferredColumnCheck::hasIntegerDivision)) {
-        throw new SqlException(
-                SqlState.FEATURE_NOT_SUPPORTED,
-                "inferred columns changed during a query that calls a volatile function")
-            .withHint("Run the query again.");
-      }
-      return isWidened;
-    } finally {
-      if (isWidened) {
-        result.rows().close();
-      }
-    }
-  }
-
-  /** Tests whether the query has changed by more than a column that {@code template} ignores. */
-  private boolean isInvalidated(QueryTemplate template) {
-    QueryTemplate current = query.getTemplate();
-    return current.getFingerprint() != template.getFingerprint()
-        && (!current.getViews().equals(template.getViews())
-            || !createColumns(current).equals(createColumns(template))
-            || !current.getRelationUses().equals(template.getRelationUses())
-            || InferredColumnCheck.listChecks(template).stream()
-                .anyMatch(check -> check.invalidatesResult(session.getServices().backends())));
-  }
-
-  /** Closes {@code result} and returns true if the query reads a changed view, or the catalogs. */
-  private boolean discardIfOutdated(QueryResult result, Predicate<String> hasNewPrimary) {
-    boolean isOutdated = true;
-    try {
-      isOutdated =
-          refreshChangesQuery()
-              || query.getTemplate().getTables().stream()
-                  .filter(table -> !(table.handle() instanceof Table.Created))
-                  .map(Table::backend)
-                  .anyMatch(hasNewPrimary.or(BackendDirectory.SYSTEM_BACKEND::equals));
-      return isOutdated;
-    } finally {
-      if (isOutdated) {
-        result.rows().close();
-      }
-    }
-  }
-
   StatementResult.Rows explain(
       List<@Nullable Object> parameters,
       boolean isAnalyze,
       boolean isJson,
       CancellationToken cancellation) {
-    session.analysis.updateViews();
-    updateQuery();
-    requireTableGrants();
-    if (isAnalyze) {
-      registerBackendReads();
-    }
+    Purpose purpose = isAnalyze ? Purpose.EXPLAIN_ANALYZE : Purpose.EXPLAIN;
+    var execution = new SessionQuery(session, this, parameters, purpose, cancellation);
     QueryResult result =
         session.runWithSideEffects(
+            this,
             cancellation,
-            () ->
-                session.runCounted(
-                    this,
-                    engine ->
-                        engine.explain(
-                            new QueryRetries(session, this, parameters, Map.of(), cancellation),
-                            isAnalyze,
-                            isJson)));
+            () -> session.getServices().engine().explain(execution, isAnalyze, isJson));
     // A grant on a view keeps the query valid after those on its tables are revoked.
     try {
       requireTableGrants();
@@ -382,7 +237,7 @@ final class QueryHandle {
     return new StatementResult.Rows("EXPLAIN", getExplainColumns(isJson), result.rows());
   }
 
-  private void requireTableGrants() {
+  void requireTableGrants() {
     if (readsUngrantedTable()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "EXPLAIN of a view needs grants on the view's tables");
@@ -446,6 +301,7 @@ final class QueryHandle {
       if (!listNamedRelations(template).equals(listNamedRelations(query.getTemplate()))) {
         verifiedSearchPath = List.of();
       }
+      isRepeatable = !PlanProperties.isVolatile(template.getPlan());
     }
     if (template.getRelationHash() != query.getTemplate().getRelationHash()
         || !searchPath.equals(session.getSearchPath())) {
@@ -482,8 +338,11 @@ final class QueryHandle {
   }
 
   /** Returns the snapshots that were searched, unless the query's tables have changed since. */
-  private Map<String, PinnedSnapshot> checkInferredColumns(
-      boolean searchesFractions, Map<String, String> snapshotIds, CancellationToken cancellation) {
+  Map<String, PinnedSnapshot> checkInferredColumns(
+      boolean searchesFractions,
+      Map<String, String> snapshotIds,
+      CancellationToken cancellation,
+      Supplier<Duration> timeout) {
     QueryTemplate template = query.getTemplate();
     Map<String, PinnedSnapshot> snapshots = new HashMap<>();
     for (InferredColumnCheck check : InferredColumnCheck.listChecks(template)) {
@@ -493,7 +352,7 @@ final class QueryHandle {
               searchesFractions,
               snapshotIds,
               cancellation,
-              session.getStatementTimeout())
+              timeout.get())
           .ifPresent(snapshot -> snapshots.put(check.getBackendName(), snapshot));
       refreshQuery();
     }
@@ -509,7 +368,7 @@ final class QueryHandle {
     new ShadowedRelations(session).requireIntactViews(template);
   }
 
-  private void registerBackendReads() {
+  void registerBackendReads() {
     List<String> backends = new ArrayList<>(2);
     for (Table table : query.getTemplate().getTables()) {
       if (!table.backend().equals(BackendDirectory.SYSTEM_BACKEND)) {
@@ -518,6 +377,11 @@ final class QueryHandle {
       }
     }
     session.transaction.registerReads(backends);
+  }
+
+  /** Returns the versions of all that the latest analysis and its check of the grants have read. */
+  List<Long> getAnalysisVersions() {
+    return List.of(analyzedViewRevision, catalogVersion);
   }
 
   boolean hasSchemaChanged() {
@@ -539,7 +403,7 @@ final class QueryHandle {
     return publishedColumns;
   }
 
-  private static List<ResultColumn> createColumns(QueryTemplate template) {
+  static List<ResultColumn> createColumns(QueryTemplate template) {
     List<String> names = template.getOutputNames();
     List<Type> types = template.getOutputTypes();
     List<ResultColumn> columns = new ArrayList<>(names.size());

@@ -3,6 +3,7 @@ package dev.shunter.server.session;
 import dev.shunter.access.command.Passwords;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.engine.report.QueryProgress;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +14,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StatementRecorder {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatementRecorder.class);
+  private static final Duration LONGEST_TIMEOUT = Duration.ofDays(7);
 
   final QueryProgress progress;
 
@@ -20,6 +22,7 @@ final class StatementRecorder {
   private final SessionManager manager;
   private final String text;
   private final boolean isQuery;
+  private final long startNanos = System.nanoTime();
   private volatile boolean hasStartRecord;
   private @Nullable String preparedText;
   private @Nullable String observationId;
@@ -41,6 +44,13 @@ final class StatementRecorder {
     var recorder = new StatementRecorder(session, manager, Passwords.redactText(text), false);
     recorder.isRedacted = !recorder.text.equals(text);
     return recorder;
+  }
+
+  /** Returns the {@link System#nanoTime} at which the statement times out. */
+  long getDeadlineNanos() {
+    Duration timeout = session.getStatementTimeout();
+    boolean isUnlimited = timeout.isZero() || timeout.compareTo(LONGEST_TIMEOUT) > 0;
+    return startNanos + (isUnlimited ? LONGEST_TIMEOUT : timeout).toNanos();
   }
 
   void setPreparedText(String newText) {

@@ -196,7 +196,7 @@ class DivisionBesideNewFieldsTest {
   void refusesOnlyADivisionIfRowsAreOverwrittenAfterEachRun(@TempDir Path directory)
       throws Exception {
     FeedBackend backend = new FeedBackend();
-    // A changed catalog would earn the statement another four runs.
+    // A changed catalog would earn the statement another run.
     backend.findsNewFields = false;
     backend.overwrittenScanCount = Integer.MAX_VALUE;
     try (TestNode node = startNode(directory, backend);

@@ -11,6 +11,7 @@ import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.planner.search.PushdownLevel;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import java.nio.file.Path;
@@ -117,7 +118,7 @@ class RetryCauseTest {
   void failsIfBareScansAreRejected() {
     addErrors(100, () -> new PushdownRejectedException("sales", "a value is out of range"));
     assertThat(catchState(connection, COUNT)).isEqualTo("HV000");
-    assertThat(sessionDeadlines).hasSizeLessThan(5);
+    assertThat(sessionDeadlines).hasSizeLessThanOrEqualTo(PushdownLevel.values().length);
   }
 
   @Test

@@ -8,14 +8,17 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
-import dev.shunter.engine.RequestSource;
+import dev.shunter.engine.ClientQuery;
+import dev.shunter.engine.QueryResult;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.report.QueryProgress;
+import dev.shunter.engine.retry.RetryCause;
+import dev.shunter.engine.retry.RetryPolicy;
 import dev.shunter.pgcatalog.settings.SessionSettings;
-import dev.shunter.pgcatalog.settings.SettingValues;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.RejectedFilterException;
@@ -25,14 +28,16 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the form of a query for each try of one execution, under one deadline. */
-final class QueryRetries implements RequestSource {
-  private static final Duration LONGEST_TIMEOUT = Duration.ofDays(7);
-
-  /** An inferred schema can widen once for each value that does not fit it. */
-  private static final int MAXIMUM_REBIND_COUNT = 3;
+/** Analyzes and authorizes one execution of a query, and chooses its form for each attempt. */
+final class SessionQuery implements ClientQuery {
+  enum Purpose {
+    EXECUTE,
+    EXPLAIN,
+    EXPLAIN_ANALYZE
+  }
 
   /** The errors with which a backend may react to a table that has changed since its discovery. */
   private static final Set<SqlState> SCHEMA_CHANGE_STATES =
@@ -56,70 +61,149 @@ final class QueryRetries implements RequestSource {
   private final List<@Nullable Object> parameters;
   private final CancellationToken cancellation;
   private final QueryProgress progress;
-  private final long deadlineNanos;
-  private final boolean isRepeatable;
-  private Map<String, PinnedSnapshot> pinnedSnapshots;
+  private final Purpose purpose;
+
+  /** Null for EXPLAIN, and until the rights are confirmed. */
+  private @Nullable ResultValidation validation;
+
+  private @Nullable QueryRequest unconfirmedRequest;
+  private List<Long> unconfirmedVersions = List.of();
   private @Nullable PreparedQuery variant;
   private Laziness laziness = Laziness.NONE;
   private long requestNanos;
-  private int rebindCount;
+
+  /** Whether {@code validation} runs, whose errors no other form of the query avoids. */
+  private boolean isValidating;
+
   private boolean isBound;
   private @Nullable SqlException accessError;
 
   /** The HV004 after which a query without hidden rows runs with late reads. */
   private @Nullable SqlException mismatchError;
 
-  private boolean isViewChanged;
+  private boolean mayRepeatAfterAccessError;
   private boolean hasCheckedDefinitions;
 
-  QueryRetries(
+  SessionQuery(
       ClientSession session,
       QueryHandle handle,
       List<@Nullable Object> parameters,
-      Map<String, PinnedSnapshot> pinnedSnapshots,
+      Purpose purpose,
       CancellationToken cancellation) {
-    this.pinnedSnapshots = pinnedSnapshots;
     this.session = session;
     this.handle = handle;
     this.parameters = parameters;
+    this.purpose = purpose;
     this.cancellation = cancellation;
-    isRepeatable = handle.isRepeatable();
     progress = session.getRecorder().progress;
-    Duration timeout = session.getStatementTimeout();
-    boolean isUnlimited = timeout.isZero() || timeout.compareTo(LONGEST_TIMEOUT) > 0;
-    deadlineNanos = System.nanoTime() + (isUnlimited ? LONGEST_TIMEOUT : timeout).toNanos();
+  }
+
+  @Override
+  public @Nullable QueryRequest findUnconfirmedRequest() {
+    if (purpose != Purpose.EXECUTE || !mayReadOnlyCopies()) {
+      return null;
+    }
+    PreparedQuery query = handle.getQuery();
+    handle.refreshQuery();
+    // A search for fractions must precede the state that the query reads.
+    if (!handle.getQuery().equals(query)
+        || !handle.isRepeatable()
+        || ResultValidation.hasIntegerDivision(query.getTemplate())) {
+      return null;
+    }
+    EvaluationContext context = bindParameters();
+    if (!hasZeroLimit(query.getTemplate().getPlan(), context.parameters())) {
+      unconfirmedVersions = handle.getAnalysisVersions();
+      unconfirmedRequest = createRequest(context, Map.of());
+    }
+    return unconfirmedRequest;
+  }
+
+  private boolean mayReadOnlyCopies() {
+    return session.getServices().engine().mayReadOnlyCopies(handle.getQuery().getTemplate());
+  }
+
+  @Override
+  public void confirmRights() {
+    session.unpinCatalog();
+    progress.getTimes().finishPlanning();
+    session.analysis.updateViews();
+    progress.getTimes().finishMajorityWait();
+    if (purpose == Purpose.EXECUTE) {
+      session.analysis.refreshListings(handle.getQuery().getTemplate());
+    }
+    long viewRevision = session.getViewRevision();
+    handle.updateQuery();
+    if (purpose == Purpose.EXECUTE) {
+      validation = new ResultValidation(session, handle, viewRevision, cancellation);
+    } else {
+      handle.requireTableGrants();
+    }
+    if (purpose != Purpose.EXPLAIN) {
+      handle.registerBackendReads();
+    }
+  }
+
+  @Override
+  public <T> T runAdmitted(Supplier<T> action) {
+    return session.runCounted(action);
   }
 
   @Override
   public QueryRequest createRequest() {
+    QueryRequest unconfirmed = unconfirmedRequest;
+    unconfirmedRequest = null;
+    isValidating = true;
+    Map<String, PinnedSnapshot> snapshots = validation == null ? Map.of() : validation.prepareRun();
+    isValidating = false;
+    if (unconfirmed != null
+        && unconfirmed.template().equals(handle.getQuery().getTemplate())
+        && unconfirmedVersions.equals(handle.getAnalysisVersions())) {
+      session.pinCatalog();
+      return unconfirmed;
+    }
+    EvaluationContext context = bindParameters();
+    if (hasCheckedDefinitions
+        || !hasZeroLimit(getForm().getTemplate().getPlan(), context.parameters())) {
+      return createRequest(context, snapshots);
+    }
+    session.unpinCatalog();
+    session
+        .getServices()
+        .backends()
+        .getRefresher()
+        .refreshChangedTables(DefinitionChecks.listUnscannedTables(getForm().getTemplate()));
+    handle.updateQuery();
+    resetForm();
+    hasCheckedDefinitions = true;
+    return createRequest(bindParameters(), Map.of());
+  }
+
+  private PreparedQuery getForm() {
+    return variant == null ? handle.getQuery() : variant;
+  }
+
+  private EvaluationContext bindParameters() {
     requestNanos = System.nanoTime();
     session.undoSideEffects();
-    SettingValues settings = session.settings.getValues();
-    SessionSettings.requirePolicyPrivilege(settings.getPolicy(), session.getUser());
-    PreparedQuery query = variant == null ? handle.getQuery() : variant;
+    SessionSettings.requirePolicyPrivilege(
+        session.settings.getValues().getPolicy(), session.getUser());
     isBound = false;
     List<Type> types = handle.getParameterTypes();
     for (int index = 0; index < Math.min(types.size(), parameters.size()); index++) {
       EnumTypes.checkLabels(types.get(index), parameters.get(index));
     }
     session.pinCatalog();
-    var context =
-        query.bindParameters(
-            parameters, session.getEvaluationContext(), handle.getLiteralContext());
+    EvaluationContext context =
+        getForm()
+            .bindParameters(parameters, session.getEvaluationContext(), handle.getLiteralContext());
     isBound = true;
-    if (!hasCheckedDefinitions
-        && hasZeroLimit(query.getTemplate().getPlan(), context.parameters())) {
-      hasCheckedDefinitions = true;
-      session.unpinCatalog();
-      pinnedSnapshots = Map.of();
-      session
-          .getServices()
-          .backends()
-          .getRefresher()
-          .refreshChangedTables(DefinitionChecks.listUnscannedTables(query.getTemplate()));
-      restartWithCurrentQuery();
-      return createRequest();
-    }
+    return context;
+  }
+
+  private QueryRequest createRequest(
+      EvaluationContext context, Map<String, PinnedSnapshot> pinnedSnapshots) {
+    PreparedQuery query = getForm();
     boolean isPlanVisible = !handle.readsUngrantedTable();
     if (!isPlanVisible) {
       progress.hidePlan();
@@ -135,8 +219,8 @@ final class QueryRetries implements RequestSource {
         session.user.getAccountUser().name(),
         isPlanVisible,
         session.profile,
-        settings.getPolicy(),
-        deadlineNanos,
+        session.settings.getValues().getPolicy(),
+        session.getRecorder().getDeadlineNanos(),
         cancellation,
         pinnedSnapshots);
   }
@@ -171,12 +255,12 @@ final class QueryRetries implements RequestSource {
   @Override
   public void verifyAccess() {
     session.unpinCatalog();
-    isViewChanged = false;
+    mayRepeatAfterAccessError = false;
+    boolean wasRepeatable = handle.isRepeatable();
     try {
       // The counters of a run with grants on all tables would show a view's hidden rows.
-      isViewChanged =
-          handle.verifyAccess() || (progress.isPlanVisible() && handle.readsUngrantedTable());
-      if (isViewChanged) {
+      if (handle.verifyAccess() || (progress.isPlanVisible() && handle.readsUngrantedTable())) {
+        mayRepeatAfterAccessError = wasRepeatable;
         throw new SqlException(
                 SqlState.SERIALIZATION_FAILURE,
                 "a view or its table was changed during a query that cannot be repeated")
@@ -189,17 +273,37 @@ final class QueryRetries implements RequestSource {
   }
 
   @Override
-  public void prepareRetry(SqlException error) {
+  public @Nullable RetryCause validateResult(QueryResult result) {
+    isValidating = true;
+    RetryCause cause = validation == null ? null : validation.validateResult(result);
+    resetForm();
+    return cause;
+  }
+
+  @Override
+  public RetryCause diagnoseError(SqlException error, List<RetryCause> history) {
     session.unpinCatalog();
-    // The retry may use tables that were discovered after these snapshots.
-    pinnedSnapshots = Map.of();
+    try {
+      return diagnoseRunError(error, history);
+    } catch (SqlException clientError) {
+      if (validation == null) {
+        throw clientError;
+      }
+      resetForm();
+      return validation.diagnoseError(clientError);
+    }
+  }
+
+  private RetryCause diagnoseRunError(SqlException error, List<RetryCause> history) {
     boolean isUndone = session.getSideEffects().tryUndoRuns();
+    if (isValidating) {
+      throw error;
+    }
     if (error.equals(accessError)) {
-      if (!isUndone || !isViewChanged || !isRepeatable || rebindCount++ >= MAXIMUM_REBIND_COUNT) {
+      if (!isUndone || !mayRepeatAfterAccessError) {
         throw error;
       }
-      restartWithCurrentQuery();
-      return;
+      return restartWithCurrentQuery(error);
     }
     if (!isUndone) {
       throw handle.redactError(error);
@@ -211,29 +315,37 @@ final class QueryRetries implements RequestSource {
     if (error instanceof BackendUnavailableException
         && areBackendsAvailable()
         && session.getServices().backends().wasPausedSince(requestNanos)) {
-      return;
+      return new RetryCause.ProcessPause();
     }
     // A parameter may be an enum label that was added since the discovery.
     boolean mayBeNewLabel = !isBound && error.getState() == SqlState.INVALID_TEXT_REPRESENTATION;
+    // An error in the binding of constants and parameters precedes the first row.
+    SqlException clientError = isBound ? handle.redactError(error) : error;
     if ((mayBeNewLabel || SCHEMA_CHANGE_STATES.contains(error.getState()))
-        && rebindCount++ < MAXIMUM_REBIND_COUNT
+        && RetryPolicy.allowsChangedDefinition(history)
         && handle.hasSchemaChanged()) {
-      restartWithCurrentQuery();
-    } else if (findVariant(error) instanceof PreparedQuery found) {
-      variant = found;
-    } else if (error instanceof RejectedFilterException && mismatchError != null) {
-      throw handle.redactError(mismatchError);
-    } else {
-      // An error in the binding of constants and parameters precedes the first row.
-      throw isBound ? handle.redactError(error) : error;
+      return restartWithCurrentQuery(clientError);
     }
+    if (findVariant(error) instanceof PreparedQuery found) {
+      variant = found;
+      return new RetryCause.UntriedForm();
+    }
+    throw error instanceof RejectedFilterException && mismatchError != null
+        ? handle.redactError(mismatchError)
+        : clientError;
   }
 
-  private void restartWithCurrentQuery() {
+  private RetryCause restartWithCurrentQuery(SqlException clientError) {
     handle.updateQuery();
+    resetForm();
+    return new RetryCause.ChangedDefinition(clientError);
+  }
+
+  private void resetForm() {
     variant = null;
     mismatchError = null;
     laziness = Laziness.NONE;
+    hasCheckedDefinitions = false;
   }
 
   /** The health checks exclude pauses of this process, so an outage that they report is real. */

@@ -96,6 +96,7 @@ public final class PlannerNode implements AutoCloseable {
   private final FunctionRegistry functions = SystemFunctions.createRegistry();
   private final Deque<AutoCloseable> resources;
   private final Duration shutdownTimeout;
+  private final NodeServices services;
   private final ConsoleServer console;
   private final PgServer sqlServer;
 
@@ -108,7 +109,7 @@ public final class PlannerNode implements AutoCloseable {
     ServerConfiguration.Tls tls = root.listen().tls();
     SSLContext tlsContext = tls == null ? null : TlsContexts.createServerContext(tls);
 
-    NodeServices services = startServices(live);
+    services = startServices(live);
     NodeMetrics metrics = own(new NodeMetrics(services));
     Consumer<StatementOutcome> outcomeListener = metrics::recordOutcome;
     Supplier<Optional<String>> auditFailure;
@@ -198,6 +199,10 @@ public final class PlannerNode implements AutoCloseable {
       closeAll(resources);
       throw exception;
     }
+  }
+
+  NodeServices getServices() {
+    return services;
   }
 
   public int getSqlPort() {

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import dev.shunter.access.reload.LiveConfiguration;
 import dev.shunter.configuration.ConfigurationLoader;
 import dev.shunter.core.connector.ConnectorFactory;
+import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.pgwire.ScramVerifier;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -90,6 +91,10 @@ public final class TestNode implements AutoCloseable {
         new ConfigurationLoader(
             directory.resolve("shunter.yaml"), Lists.asList(backend, otherBackends));
     node = PlannerNode.start(new LiveConfiguration(loader), Instant.now().plus(warmUpTimeout));
+  }
+
+  public NodeServices getServices() {
+    return node.getServices();
   }
 
   public void writeConfiguration(String text) throws IOException {

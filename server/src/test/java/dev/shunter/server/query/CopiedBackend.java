@@ -18,6 +18,7 @@ import dev.shunter.core.connector.RelationFilter;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableState;
+import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.type.Type;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backend whose name is also its type, and which runs only scans. Its tables {@code a} and {@code
@@ -59,6 +61,9 @@ final class CopiedBackend implements ConnectorFactory<MemoryBackend.Keys>, Conne
 
   /** Receives the name of each table of a barrier, and may block or throw. */
   volatile Consumer<String> barrierListener = _ -> {};
+
+  /** Each runs once, on a query's thread, before it requests a read index for a filtered scan. */
+  final Queue<Runnable> readIndexActions = new ConcurrentLinkedQueue<>();
 
   /** Runs before each scan, and may block. */
   volatile Runnable scanListener = () -> {};
@@ -120,6 +125,14 @@ final class CopiedBackend implements ConnectorFactory<MemoryBackend.Keys>, Conne
   @Override
   public ChangeTracking findTracking(Table table) {
     return ChangeTracking.Coarse.VERSION;
+  }
+
+  @Override
+  public @Nullable Object findPartitions(PlanNode.Filter filter, EvaluationContext context) {
+    if (readIndexActions.poll() instanceof Runnable action) {
+      action.run();
+    }
+    return null;
   }
 
   @Override

@@ -1,0 +1,94 @@
+package dev.shunter.server.query;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static dev.shunter.server.TestNode.catchState;
+import static dev.shunter.server.TestNode.runSql;
+import static dev.shunter.server.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunter.server.MemoryBackend;
+import dev.shunter.server.TestNode;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A change that arrives between a local plan's choice and the majority round precedes its run. */
+class EarlyReadIndexTest {
+  private static final String QUERY = "SELECT id FROM team.items";
+
+  private final CopiedBackend store = new CopiedBackend("store");
+  private TestNode node;
+  private Connection owner;
+  private Connection reader;
+
+  @BeforeEach
+  void copyTable(@TempDir Path directory) throws Exception {
+    // Copies serve only while a version is cheaper to read than a statement, under any load.
+    store.scanListener = () -> sleepUninterruptibly(Duration.ofMillis(500));
+    node =
+        new TestNode(
+            directory,
+            TestNode.BASE_CONFIGURATION + "  store: {type: store}\nexploration: {query_share: 0}\n",
+            new MemoryBackend(),
+            store);
+    owner = node.connect("admin");
+    CopiedBackend.waitForCopies(owner, "SELECT id FROM store.a");
+    waitUntil(() -> runSql(owner, "GRANT SELECT ON store.a TO ana"));
+    runSql(
+        owner,
+        "CREATE VIEW team.items AS SELECT id FROM store.a WHERE id < 3",
+        "GRANT SELECT ON team.items TO ana");
+    reader = node.connect("ana");
+    // A plan requests its read index early only after several hits in a row.
+    waitUntil(
+        () -> {
+          for (int index = 0; index < 5; index++) {
+            assertThat(runSql(reader, QUERY)).containsExactly("1", "2");
+            assertThat(listPlacements().getLast()).startsWith("local(");
+          }
+        });
+  }
+
+  @AfterEach
+  void stopNode() throws SQLException {
+    reader.close();
+    owner.close();
+    node.close();
+  }
+
+  @Test
+  void readsNoRowAfterARevocation() throws SQLException {
+    String hitCount = "SELECT copy_read_count FROM shunter.backends WHERE name = 'store'";
+    List<String> expectedHitCount = runSql(owner, hitCount);
+    runBeforeReadIndex("REVOKE SELECT ON team.items FROM ana");
+
+    assertThat(catchState(reader, QUERY)).isEqualTo("42501");
+    assertThat(runSql(owner, hitCount)).isEqualTo(expectedHitCount);
+  }
+
+  @Test
+  void runsOnlyTheNewDefinitionOfAView() throws SQLException {
+    int runCount = listPlacements().size();
+    runBeforeReadIndex("CREATE OR REPLACE VIEW team.items AS SELECT id FROM store.a WHERE id = 7");
+
+    assertThat(runSql(reader, QUERY)).containsExactly("7");
+    assertThat(listPlacements()).hasSize(runCount + 1);
+  }
+
+  private void runBeforeReadIndex(String command) {
+    store.readIndexActions.add(() -> assertThat(catchState(owner, command)).isNull());
+  }
+
+  private List<String> listPlacements() throws SQLException {
+    return runSql(
+        owner,
+        "SELECT placement FROM shunter.local_queries WHERE text = '%s' ORDER BY finished_at"
+            .formatted(QUERY));
+  }
+}

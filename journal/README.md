@@ -91,6 +91,7 @@ A partly superseded entry says which claims no longer hold.
 - [query-history](query-history.md): One view of all planners' queries.
 - [planner-cpu](planner-cpu.md): CPU per query, and the JVM's options. *Partly superseded.*
 - [local-plans](local-plans.md): Running a covered query without a search, and how it learns.
+- [query-state-machine](query-state-machine.md): One loop, deadline and admission per statement, and the read index beside the majority round.
 - [elapsed-time](elapsed-time.md): Counting a query's time from the first byte of its request.
 - [waits-per-query](waits-per-query.md): What a query waits for, and the cost of thread wake-ups.
 - [resident-memory](resident-memory.md): A heap that follows its live data.

@@ -274,16 +274,23 @@ class StaleCatalogTest {
   void checksAnUnchangedTableWithoutADiscovery() throws SQLException {
     runSql(connection, "TABLE sales.orders");
     assertThat(node.backend.definitionCheckCount).as("the checks for a portal").hasValue(0);
-    int discoveryCount = node.backend.discoveryCount.get();
-    for (int id = 1; id <= 20; id++) {
-      try (PreparedStatement statement =
-          connection.prepareStatement("SELECT * FROM sales.orders WHERE id = " + id)) {
-        assertThat(statement.getMetaData().getColumnCount()).isEqualTo(3);
+    // The backend counts a discovery for each statement, so those of probes must wait.
+    var statementStart = new CompletableFuture<Boolean>();
+    node.backend.statementStart = statementStart;
+    try {
+      int discoveryCount = node.backend.discoveryCount.get();
+      for (int id = 1; id <= 20; id++) {
+        try (PreparedStatement statement =
+            connection.prepareStatement("SELECT * FROM sales.orders WHERE id = " + id)) {
+          assertThat(statement.getMetaData().getColumnCount()).isEqualTo(3);
+        }
       }
+      assertThat(node.backend.definitionCheckCount).hasValue(20);
+      // The node's start can still request one.
+      assertThat(node.backend.discoveryCount).hasValueLessThanOrEqualTo(discoveryCount + 1);
+    } finally {
+      statementStart.complete(true);
     }
-    assertThat(node.backend.definitionCheckCount).hasValue(20);
-    // The node's start can still request one.
-    assertThat(node.backend.discoveryCount).hasValueLessThanOrEqualTo(discoveryCount + 1);
   }
 
   /** USER13. */

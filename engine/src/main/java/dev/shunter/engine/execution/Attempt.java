@@ -367,11 +367,10 @@ public final class Attempt implements AutoCloseable {
     BatchSource rows = null;
     boolean hasExceededCap = false;
     String changedBackend = null;
-    CountDownLatch monitorEnd =
+    try (var _ =
         isStaged()
             ? createStages().monitorRun(new Start(plan, measured), restrictions, current)
-            : null;
-    try {
+            : null) {
       rows = execution.run(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
     } catch (CapExceededException exceeded) {
       hasExceededCap = true;
@@ -380,9 +379,6 @@ public final class Attempt implements AutoCloseable {
       changedBackend = change.getBackend();
       throw change;
     } finally {
-      if (monitorEnd != null) {
-        monitorEnd.countDown();
-      }
       ExecutionStatistics statistics = execution.getStatistics();
       List<RowSample> samples =
           trace.addRun(

@@ -20,7 +20,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import dev.shunter.core.concurrent.WorkMeter;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -132,22 +134,21 @@ final class StagedExecution {
 
   /**
    * Abandons the run that the caller starts next, if its finished statements show that another plan
-   * would end sooner. The caller releases the returned latch when the run has ended.
+   * would end sooner. Returns null for a short plan, or what to close when the run has ended.
    */
-  CountDownLatch monitorRun(Start start, Restrictions restrictions, Attempt.RunningPlan running) {
-    CountDownLatch end = new CountDownLatch(1);
+  @Nullable QueryTasks monitorRun(
+      Start start, Restrictions restrictions, Attempt.RunningPlan running) {
     if (!isLongerThan(start, MEASUREMENT_NANOS / getMeasurementShare(start.measured))) {
-      return end;
+      return null;
     }
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            checkUntilEnd(start, restrictions, running, end);
-          } catch (SqlException _) {
-            // The search exceeded its budget or lost a backend, so the run continues.
-          }
-        });
-    return end;
+    QueryTasks tasks = new QueryTasks(runner.getExecutor(), limits);
+    CountDownLatch end = new CountDownLatch(1);
+    tasks.getCancellation().addListener(_ -> end.countDown());
+    tasks.startTask(
+        () ->
+            WorkMeter.getCurrent()
+                .runBlocking(() -> checkUntilEnd(start, restrictions, running, end)));
+    return tasks;
   }
 
   private void checkUntilEnd(
@@ -167,11 +168,11 @@ final class StagedExecution {
       samples.removeIf(RowSample::isLowerBound);
       if (!hasFasterPlan && samples.size() > checkedCount) {
         checkedCount = samples.size();
+        MeasuredRows measured = start.measured.addSamples(samples);
+        long elapsedNanos = System.nanoTime() - startNanos;
         PhysicalPlan revised =
-            start
-                .measured
-                .addSamples(samples)
-                .revisePlan(start.plan, System.nanoTime() - startNanos, restrictions);
+            WorkMeter.getCurrent()
+                .runComputation(() -> measured.revisePlan(start.plan, elapsedNanos, restrictions));
         hasFasterPlan = revised.getPlanId() != start.plan.getPlanId();
       }
       // The needless statement may not have started at the check that found the faster plan.
@@ -195,26 +196,23 @@ final class StagedExecution {
             limits.admission());
     List<RowSample> samples = new CopyOnWriteArrayList<>();
     List<Attempt> attempts = new ArrayList<>();
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (QueryTasks tasks = new QueryTasks(runner.getExecutor(), countLimits)) {
       for (FilterCount count : counts) {
         Attempt attempt =
             new Attempt(runner, count.subject(), count.plan(), context, COUNT_POLICY, countLimits);
         attempts.add(attempt);
-        threads.execute(() -> runCount(attempt).map(count::createSample).ifPresent(samples::add));
+        // A count also evaluates its filter on rows that the query never selects, so it may fail.
+        tasks.startTask(() -> samples.add(count.createSample(runCount(attempt))));
       }
+      tasks.joinTasks();
     }
     attempts.forEach(attempt -> trace.addUsages(attempt.getTrace()));
     return samples;
   }
 
-  /**
-   * A count also evaluates its filter on rows that the query never selects, so it may fail alone.
-   */
-  private static Optional<Long> runCount(Attempt attempt) {
+  private static long runCount(Attempt attempt) {
     try (BatchSource rows = attempt.run()) {
-      return Optional.ofNullable((Long) rows.readBatches().next().getColumn(0).getValue(0));
-    } catch (SqlException _) {
-      return Optional.empty();
+      return (Long) Objects.requireNonNull(rows.readBatches().next().getColumn(0).getValue(0));
     }
   }
 

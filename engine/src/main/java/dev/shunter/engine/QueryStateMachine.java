@@ -158,7 +158,8 @@ final class QueryStateMachine {
         case Retrying _, Finished _ -> state;
       };
     } catch (LocalPlanException abandonment) {
-      return new Retrying(new RetryCause.AbandonedLocalPlan(abandonment.isCovered()));
+      return new Retrying(
+          new RetryCause.AbandonedLocalPlan(abandonment.isCovered(), abandonment.getReadIndexes()));
     } catch (SqlException error) {
       discardRun();
       return new Retrying(query.diagnoseError(error, history));
@@ -176,7 +177,7 @@ final class QueryStateMachine {
     return action == RetryPolicy.Retry.REPLAN
         ? new Planning(
             Objects.requireNonNull(latestRequest),
-            cause instanceof RetryCause.AbandonedLocalPlan(boolean isCovered) && isCovered
+            cause instanceof RetryCause.AbandonedLocalPlan(boolean isCovered, _) && isCovered
                 ? Coverage.COSTLY
                 : Coverage.NONE)
         : new Analyzing();
@@ -219,6 +220,9 @@ final class QueryStateMachine {
     QueryRun run = services.queries().startRun(request, decision, createLimits(request));
     latestRun = run;
     run.getAttempt().setLocalExecution(execution);
+    if (!history.isEmpty() && history.getLast() instanceof RetryCause.AbandonedLocalPlan local) {
+      run.getAttempt().setReadIndexes(local.readIndexes());
+    }
     progress.startAttempt(run.getAttempt());
     return new Running(run);
   }

@@ -77,23 +77,27 @@ public final class LocalExecution {
    * @throws LocalPlanException if copies lack rows, or the run exceeds its work or its memory
    */
   public BatchSource run() {
+    QueryReads reads = null;
     try {
+      reads = openReads();
       FragmentRead read =
-          openReads()
-              .readFragment(
-                  plan.getScans(),
-                  request.context().withCancellation(request.cancellation()),
-                  List.of(),
-                  FragmentRead.NO_STATEMENT,
-                  WorkMeter.getCurrent()::runBlocking);
+          reads.readFragment(
+              plan.getScans(),
+              request.context().withCancellation(request.cancellation()),
+              List.of(),
+              FragmentRead.NO_STATEMENT,
+              WorkMeter.getCurrent()::runBlocking);
       FragmentRead runnable = requireRunnable(read);
       if (copies.runAndValidate(() -> runOperators(runnable)) instanceof BatchSource result) {
         return result;
       }
-      throw new LocalPlanException(false);
+    } catch (LocalPlanException abandonment) {
+      throw reads == null ? abandonment : abandonment.withReadIndexes(reads.collectReadIndexes());
     } finally {
       copies.finishRun();
     }
+    // The read indexes of an invalid run would fail the next one too.
+    throw new LocalPlanException(false);
   }
 
   private BatchSource runOperators(FragmentRead read) {

@@ -3,7 +3,7 @@ package dev.shunter.engine.execution;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.core.catalog.Table;
-import dev.shunter.core.error.SqlException;
+import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.ExecutionStatistics;
@@ -21,14 +21,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import dev.shunter.core.concurrent.WorkMeter;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the inputs of a long plan, so that an overestimated input does not make it run for long.

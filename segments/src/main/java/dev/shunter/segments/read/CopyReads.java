@@ -70,6 +70,10 @@ public final class CopyReads {
   private final List<ReadTicket> tickets = new ArrayList<>(1);
   private final Set<FragmentScans> pendingFragments = new HashSet<>(0);
   private @Nullable SoftReference<PinnedRound> pinnedRound;
+
+  /** The latest request of this run, or of the abandoned one before it. */
+  private @Nullable ReadTicket latestTicket;
+
   private int roundNumber;
   private boolean hasPlannedScopes;
   private boolean mayRequestRounds = true;
@@ -82,7 +86,9 @@ public final class CopyReads {
       Replica replica,
       List<PlannedFragment> plannedFragments,
       boolean isMultiStatement,
-      ToDoubleFunction<Table> tableSizes) {
+      ToDoubleFunction<Table> tableSizes,
+      @Nullable ReadTicket earlierTicket) {
+    latestTicket = earlierTicket;
     this.backendName = backendName;
     this.backend = backend;
     this.replica = replica;
@@ -205,6 +211,11 @@ public final class CopyReads {
     releaseRounds();
   }
 
+  /** Returns the latest request, unless its answer is still missing or has pending ranges. */
+  synchronized @Nullable ReadTicket findFinalTicket() {
+    return latestTicket != null && latestTicket.getFinalAnswer().isDone() ? latestTicket : null;
+  }
+
   Replica getReplica() {
     return replica;
   }
@@ -246,9 +257,14 @@ public final class CopyReads {
     boolean isRequested =
         tickets.isEmpty()
             ? scopes.getScopes().isEmpty()
-            : tickets.getLast().getScopes().size() == scopes.getScopes().size();
+            : tickets.getLast().getScopes().containsAll(scopes.getScopes());
     if (!isRequested && sessionTables == null && mayRequestRounds) {
-      tickets.add(replica.requestReadIndex(ImmutableSet.copyOf(scopes.getScopes())));
+      if (roundNumber > 0
+          || latestTicket == null
+          || !latestTicket.getScopes().containsAll(scopes.getScopes())) {
+        latestTicket = replica.requestReadIndex(ImmutableSet.copyOf(scopes.getScopes()));
+      }
+      tickets.add(latestTicket);
     }
     return tickets.isEmpty() || sessionTables != null
         ? CompletableFuture.completedFuture(true)

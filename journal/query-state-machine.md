@@ -51,3 +51,18 @@ If all tables of a query have copies, it is bound and planned under the planner'
 
 A query takes the three waits if it is volatile, has `LIMIT 0`, divides an inferred integer column, has a searched plan, or has missed its copies in one of its last three runs.
 A local plan's learned cost no longer includes the part of the barrier that overlaps the round, while that of its experiments and of searched plans does.
+
+The searched plan that follows an abandoned local plan reuses its read indexes, if they have no pending range and contain its scopes. After an invalid run it requests new ones.
+
+## Tasks
+
+`QueryTasks` meters, cancels and joins the counts and the monitor of `StagedExecution`. The search for a fallback stays with `TimeoutMonitor`: all queries of a class share it,
+so the end of one query must not cancel it.
+
+## What is missing
+
+- Nothing here was timed. Tests show that the barrier overlaps the round, but not what that gains.
+- The aim of fewer lines was missed: the path has about 600 more. States, causes and the session's interface are now types, while no mechanism was deleted.
+  Fewer lines need fewer causes: the retries for inferred columns, and staging.
+- `Execution.run` still has its own loop for outdated copies, and `SessionStatement.readTable` one for `COPY`. Both are within the statement's deadline, but each pass of the latter is admitted again.
+- `QueryTimes` has three phases, and does not name the backend of a wait.

@@ -58,6 +58,7 @@ class DivisionBesideNewFieldsTest {
     private final InferredSchema schema = new InferredSchema(this);
     private final AtomicInteger searchCount = new AtomicInteger();
     private final List<String> calls = new CopyOnWriteArrayList<>();
+    private final List<Long> sessionDeadlines = new CopyOnWriteArrayList<>();
     private final AtomicInteger scanCount = new AtomicInteger();
 
     private volatile boolean findsNewFields = true;
@@ -130,6 +131,7 @@ class DivisionBesideNewFieldsTest {
 
     @Override
     public BackendSession openSession(SessionOptions options) {
+      sessionDeadlines.add(options.deadlineNanos());
       return this;
     }
 
@@ -203,6 +205,7 @@ class DivisionBesideNewFieldsTest {
         Connection connection = node.connect("admin")) {
       assertThat(catchState(connection, DIVISION)).isEqualTo("40001");
       assertThat(backend.scanCount).hasValue(4);
+      assertThat(backend.sessionDeadlines).containsOnly(backend.sessionDeadlines.getFirst());
       assertThat(runSql(connection, "SELECT count(div(n, 2)) FROM store.feed"))
           .containsExactly("0");
     }

@@ -52,7 +52,8 @@ If all tables of a query have copies, it is bound and planned under the planner'
 A query takes the three waits if it is volatile, has `LIMIT 0`, divides an inferred integer column, has a searched plan, or has missed its copies in one of its last three runs.
 A local plan's learned cost no longer includes the part of the barrier that overlaps the round, while that of its experiments and of searched plans does.
 
-The searched plan that follows an abandoned local plan reuses its read indexes, if they have no pending range and contain its scopes. After an invalid run it requests new ones.
+The searched plan that follows an abandoned local plan requests new read indexes. Reusing them was built and reverted: `CopyReads` kept its latest ticket,
+whose soft reference retained dropped segments for the whole run, which `RunningReadTest` forbids. Only a local run should keep it.
 
 ## Tasks
 

@@ -158,8 +158,7 @@ final class QueryStateMachine {
         case Retrying _, Finished _ -> state;
       };
     } catch (LocalPlanException abandonment) {
-      return new Retrying(
-          new RetryCause.AbandonedLocalPlan(abandonment.isCovered(), abandonment.getReadIndexes()));
+      return new Retrying(new RetryCause.AbandonedLocalPlan(abandonment.isCovered()));
     } catch (SqlException error) {
       discardRun();
       return new Retrying(query.diagnoseError(error, history));
@@ -177,7 +176,7 @@ final class QueryStateMachine {
     return action == RetryPolicy.Retry.REPLAN
         ? new Planning(
             Objects.requireNonNull(latestRequest),
-            cause instanceof RetryCause.AbandonedLocalPlan(boolean isCovered, _) && isCovered
+            cause instanceof RetryCause.AbandonedLocalPlan(boolean isCovered) && isCovered
                 ? Coverage.COSTLY
                 : Coverage.NONE)
         : new Analyzing();
@@ -220,9 +219,6 @@ final class QueryStateMachine {
     QueryRun run = services.queries().startRun(request, decision, createLimits(request));
     latestRun = run;
     run.getAttempt().setLocalExecution(execution);
-    if (!history.isEmpty() && history.getLast() instanceof RetryCause.AbandonedLocalPlan local) {
-      run.getAttempt().setReadIndexes(local.readIndexes());
-    }
     progress.startAttempt(run.getAttempt());
     return new Running(run);
   }

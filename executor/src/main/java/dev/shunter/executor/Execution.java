@@ -9,7 +9,6 @@ import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
 import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.segments.load.SegmentStore;
-import dev.shunter.segments.read.ReadIndexes;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -61,11 +60,6 @@ public final class Execution implements AutoCloseable {
       }
       resetLeases();
     }
-  }
-
-  /** Lets the first run use the read indexes of the statement's abandoned local run. */
-  public void reuseReadIndexes(ReadIndexes indexes) {
-    copies.reuseReadIndexes(indexes);
   }
 
   /** Prepares a run that is independent of the sessions, results and error of an earlier one. */

@@ -11,7 +11,6 @@ import dev.shunter.segments.load.SegmentStore;
 import dev.shunter.segments.read.CopyReads;
 import dev.shunter.segments.read.PlannedFragment;
 import dev.shunter.segments.read.QueryReads;
-import dev.shunter.segments.read.ReadIndexes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,6 @@ final class ExecutionCopies {
   private final Map<String, Integer> invalidRunCounts = new HashMap<>(0);
   private volatile @Nullable QueryReads reads;
   private boolean acceptsSlowBarriers;
-  private ReadIndexes earlierIndexes = ReadIndexes.NONE;
 
   ExecutionCopies(SegmentStore store, ExecutionRequest request) {
     this.store = store;
@@ -44,11 +42,6 @@ final class ExecutionCopies {
   /** Returns the reads of the current run, once {@link #createReads} has returned any. */
   QueryReads getReads() {
     return Objects.requireNonNull(reads);
-  }
-
-  /** Lets the first run use {@code indexes}. A later one follows a run that they did not serve. */
-  void reuseReadIndexes(ReadIndexes indexes) {
-    earlierIndexes = indexes;
   }
 
   /** Returns for how long the current run has waited for copies. Callable from any thread. */
@@ -98,8 +91,7 @@ final class ExecutionCopies {
       return null;
     }
     if (reads == null) {
-      reads = new QueryReads(request.tableSizes(), acceptsSlowBarriers, earlierIndexes);
-      earlierIndexes = ReadIndexes.NONE;
+      reads = new QueryReads(request.tableSizes(), acceptsSlowBarriers);
     }
     return reads.addBackend(
         backend.getName(),

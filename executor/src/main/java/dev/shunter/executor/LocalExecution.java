@@ -77,27 +77,23 @@ public final class LocalExecution {
    * @throws LocalPlanException if copies lack rows, or the run exceeds its work or its memory
    */
   public BatchSource run() {
-    QueryReads reads = null;
     try {
-      reads = openReads();
       FragmentRead read =
-          reads.readFragment(
-              plan.getScans(),
-              request.context().withCancellation(request.cancellation()),
-              List.of(),
-              FragmentRead.NO_STATEMENT,
-              WorkMeter.getCurrent()::runBlocking);
+          openReads()
+              .readFragment(
+                  plan.getScans(),
+                  request.context().withCancellation(request.cancellation()),
+                  List.of(),
+                  FragmentRead.NO_STATEMENT,
+                  WorkMeter.getCurrent()::runBlocking);
       FragmentRead runnable = requireRunnable(read);
       if (copies.runAndValidate(() -> runOperators(runnable)) instanceof BatchSource result) {
         return result;
       }
-    } catch (LocalPlanException abandonment) {
-      throw reads == null ? abandonment : abandonment.withReadIndexes(reads.collectReadIndexes());
+      throw new LocalPlanException(false);
     } finally {
       copies.finishRun();
     }
-    // The read indexes of an invalid run would fail the next one too.
-    throw new LocalPlanException(false);
   }
 
   private BatchSource runOperators(FragmentRead read) {

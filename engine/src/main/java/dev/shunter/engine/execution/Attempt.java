@@ -31,7 +31,6 @@ import dev.shunter.planner.search.PushdownLevel;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.staging.MeasuredRows;
 import dev.shunter.scheduler.queue.QueryAdmission;
-import dev.shunter.segments.read.ReadIndexes;
 import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.RejectedFilterException;
 import java.util.ArrayList;
@@ -106,7 +105,6 @@ public final class Attempt implements AutoCloseable {
   private Restrictions restrictions = Restrictions.NONE;
   private @Nullable PlanSequence sequence;
   private @Nullable LocalExecution localExecution;
-  private ReadIndexes readIndexes = ReadIndexes.NONE;
 
   /** Holds the snapshots, slots and finished results that the next plan may use. */
   private @Nullable Execution openExecution;
@@ -171,11 +169,6 @@ public final class Attempt implements AutoCloseable {
   /** Makes a local plan use {@code execution}, which may have requested its read indexes. */
   public void setLocalExecution(@Nullable LocalExecution execution) {
     localExecution = execution;
-  }
-
-  /** Lets the first run use the read indexes of the statement's abandoned local run. */
-  public void setReadIndexes(ReadIndexes indexes) {
-    readIndexes = indexes;
   }
 
   /** Runs plans until one completes, for an attempt that answers no client. */
@@ -356,8 +349,6 @@ public final class Attempt implements AutoCloseable {
               policy.kind().readsCopies() && !hasSideEffects()
                   ? subject.estimation()::findRowCount
                   : null);
-      openExecution.reuseReadIndexes(readIndexes);
-      readIndexes = ReadIndexes.NONE;
     }
     return openExecution;
   }

@@ -3,7 +3,6 @@ package dev.shunter.engine.retry;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.planner.search.Restrictions;
-import dev.shunter.segments.read.ReadIndexes;
 
 /** Why a run did not answer its query, although another may. */
 public sealed interface RetryCause {
@@ -27,7 +26,7 @@ public sealed interface RetryCause {
   record NewerModel() implements RetryCause {}
 
   /** Copies lacked rows or, if {@code isCovered}, the local plan exceeded its limits. */
-  record AbandonedLocalPlan(boolean isCovered, ReadIndexes readIndexes) implements RetryCause {}
+  record AbandonedLocalPlan(boolean isCovered) implements RetryCause {}
 
   /** {@code attemptNanos} is the duration of all runs of the attempt so far. */
   record LostSnapshot(SnapshotChangedException error, long attemptNanos) implements RetryCause {}

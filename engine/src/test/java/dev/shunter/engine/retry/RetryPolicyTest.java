@@ -8,7 +8,6 @@ import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.engine.retry.RetryPolicy.Fail;
 import dev.shunter.engine.retry.RetryPolicy.Retry;
 import dev.shunter.planner.search.Restrictions;
-import dev.shunter.segments.read.ReadIndexes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +51,7 @@ class RetryPolicyTest {
             new RetryCause.UntriedForm(), Retry.REANALYZE,
             new RetryCause.ProcessPause(), Retry.REANALYZE,
             new RetryCause.NewerModel(), Retry.REANALYZE,
-            new RetryCause.AbandonedLocalPlan(true, ReadIndexes.NONE), Retry.REPLAN,
+            new RetryCause.AbandonedLocalPlan(true), Retry.REPLAN,
             new RetryCause.LostSnapshot(SnapshotChangedException.createPreemption("sales"), 0),
                 Retry.RERUN,
             new RetryCause.RejectedPushdown("sales"), Retry.RERUN,

@@ -70,10 +70,6 @@ public final class CopyReads {
   private final List<ReadTicket> tickets = new ArrayList<>(1);
   private final Set<FragmentScans> pendingFragments = new HashSet<>(0);
   private @Nullable SoftReference<PinnedRound> pinnedRound;
-
-  /** The latest request of this run, or of the abandoned one before it. */
-  private @Nullable ReadTicket latestTicket;
-
   private int roundNumber;
   private boolean hasPlannedScopes;
   private boolean mayRequestRounds = true;
@@ -86,9 +82,7 @@ public final class CopyReads {
       Replica replica,
       List<PlannedFragment> plannedFragments,
       boolean isMultiStatement,
-      ToDoubleFunction<Table> tableSizes,
-      @Nullable ReadTicket earlierTicket) {
-    latestTicket = earlierTicket;
+      ToDoubleFunction<Table> tableSizes) {
     this.backendName = backendName;
     this.backend = backend;
     this.replica = replica;
@@ -211,11 +205,6 @@ public final class CopyReads {
     releaseRounds();
   }
 
-  /** Returns the latest request, unless its answer is still missing or has pending ranges. */
-  synchronized @Nullable ReadTicket findFinalTicket() {
-    return latestTicket != null && latestTicket.getFinalAnswer().isDone() ? latestTicket : null;
-  }
-
   Replica getReplica() {
     return replica;
   }
@@ -257,14 +246,9 @@ public final class CopyReads {
     boolean isRequested =
         tickets.isEmpty()
             ? scopes.getScopes().isEmpty()
-            : tickets.getLast().getScopes().containsAll(scopes.getScopes());
+            : tickets.getLast().getScopes().size() == scopes.getScopes().size();
     if (!isRequested && sessionTables == null && mayRequestRounds) {
-      if (roundNumber > 0
-          || latestTicket == null
-          || !latestTicket.getScopes().containsAll(scopes.getScopes())) {
-        latestTicket = replica.requestReadIndex(ImmutableSet.copyOf(scopes.getScopes()));
-      }
-      tickets.add(latestTicket);
+      tickets.add(replica.requestReadIndex(ImmutableSet.copyOf(scopes.getScopes())));
     }
     return tickets.isEmpty() || sessionTables != null
         ? CompletableFuture.completedFuture(true)

@@ -6,13 +6,11 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.segments.replication.PinnedRound;
-import dev.shunter.segments.replication.ReadTicket;
 import dev.shunter.segments.replication.Replica;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.TableVersion;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,25 +46,21 @@ public final class QueryReads implements AutoCloseable {
   }
 
   private final ToDoubleFunction<Table> tableSizes;
-  private final ReadIndexes earlierIndexes;
   private final Map<String, CopyReads> readsByBackend = new ConcurrentHashMap<>(4);
   private final boolean acceptsSlowBarriers;
 
   /** {@code tableSizes} returns the model's row count of a table, or NaN. */
   public QueryReads(ToDoubleFunction<Table> tableSizes) {
-    this(tableSizes, false, ReadIndexes.NONE);
+    this(tableSizes, false);
   }
 
   /**
    * @param acceptsSlowBarriers whether copies serve a table whose barrier takes longer than a
    *     statement
-   * @param earlierIndexes replace the requests whose scopes they have
    */
-  public QueryReads(
-      ToDoubleFunction<Table> tableSizes, boolean acceptsSlowBarriers, ReadIndexes earlierIndexes) {
+  public QueryReads(ToDoubleFunction<Table> tableSizes, boolean acceptsSlowBarriers) {
     this.tableSizes = tableSizes;
     this.acceptsSlowBarriers = acceptsSlowBarriers;
-    this.earlierIndexes = earlierIndexes;
   }
 
   /**
@@ -82,14 +76,7 @@ public final class QueryReads implements AutoCloseable {
       List<PlannedFragment> plannedFragments,
       boolean isMultiStatement) {
     CopyReads reads =
-        new CopyReads(
-            name,
-            copies,
-            replica,
-            plannedFragments,
-            isMultiStatement,
-            tableSizes,
-            earlierIndexes.ticketsByReplica().get(replica));
+        new CopyReads(name, copies, replica, plannedFragments, isMultiStatement, tableSizes);
     if (readsByBackend.put(name, reads) instanceof CopyReads replaced) {
       replaced.closeReads();
     }
@@ -146,16 +133,6 @@ public final class QueryReads implements AutoCloseable {
             : null;
     fragment.recordOutcome(read != null && read.isHit());
     return read;
-  }
-
-  public ReadIndexes collectReadIndexes() {
-    Map<Replica, ReadTicket> tickets = new HashMap<>();
-    for (CopyReads reads : readsByBackend.values()) {
-      if (reads.findFinalTicket() instanceof ReadTicket ticket) {
-        tickets.put(reads.getReplica(), ticket);
-      }
-    }
-    return new ReadIndexes(tickets);
   }
 
   /** Sums {@link CopyReads#getWaitNanos}. */

@@ -91,7 +91,11 @@ final class ExecutionCopies {
       return null;
     }
     if (reads == null) {
-      reads = new QueryReads(request.tableSizes(), acceptsSlowBarriers);
+      reads =
+          new QueryReads(
+              request.tableSizes(),
+              acceptsSlowBarriers,
+              () -> request.deadlineNanos() - System.nanoTime());
     }
     return reads.addBackend(
         backend.getName(),

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -48,17 +49,23 @@ public final class QueryReads implements AutoCloseable {
   private final ToDoubleFunction<Table> tableSizes;
   private final Map<String, CopyReads> readsByBackend = new ConcurrentHashMap<>(4);
   private final boolean acceptsSlowBarriers;
+  private final LongSupplier remainingNanos;
 
   /** {@code tableSizes} returns the model's row count of a table, or NaN. */
   public QueryReads(ToDoubleFunction<Table> tableSizes) {
-    this(tableSizes, false);
+    this(tableSizes, false, () -> Long.MAX_VALUE);
   }
 
   /**
    * @param acceptsSlowBarriers whether copies serve a table whose barrier takes longer than a
    *     statement
+   * @param remainingNanos returns the time until the query's deadline, at which a wait is a miss
    */
-  public QueryReads(ToDoubleFunction<Table> tableSizes, boolean acceptsSlowBarriers) {
+  public QueryReads(
+      ToDoubleFunction<Table> tableSizes,
+      boolean acceptsSlowBarriers,
+      LongSupplier remainingNanos) {
+    this.remainingNanos = remainingNanos;
     this.tableSizes = tableSizes;
     this.acceptsSlowBarriers = acceptsSlowBarriers;
   }
@@ -259,7 +266,7 @@ public final class QueryReads implements AutoCloseable {
   }
 
   /** Makes all requests before the first wait. */
-  private static void waitForAll(
+  private void waitForAll(
       List<Part> parts,
       Function<CopyReads, CompletableFuture<?>> requester,
       ToLongFunction<CopyReads> timeoutNanos,
@@ -274,7 +281,9 @@ public final class QueryReads implements AutoCloseable {
         blockingRunner.execute(
             () ->
                 backend.waitForResult(
-                    answer, timeoutNanos.applyAsLong(backend), context.cancellation()));
+                    answer,
+                    Math.min(timeoutNanos.applyAsLong(backend), remainingNanos.getAsLong()),
+                    context.cancellation()));
       }
     }
   }

@@ -70,7 +70,9 @@ final class ModelQuery {
   private final ModelBackend backend;
   private final List<Lookup> lookups;
   private final List<PlannedFragment> fragments;
-  private final QueryReads queryReads = new QueryReads(_ -> ModelHistory.ID_COUNT);
+  long remainingNanos = Long.MAX_VALUE;
+  private final QueryReads queryReads =
+      new QueryReads(_ -> ModelHistory.ID_COUNT, false, () -> remainingNanos);
   private final CopyReads reads;
   private final int firstStateIndex;
   private final List<List<List<Long>>> results = new ArrayList<>();

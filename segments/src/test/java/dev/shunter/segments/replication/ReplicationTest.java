@@ -80,6 +80,22 @@ final class ReplicationTest {
   }
 
   @Test
+  void waitsNoLongerThanTheQueryMay() {
+    runScenario(
+        Tracking.ROWS,
+        () -> {
+          delayUpdates(10 * SECOND);
+          writeRow(1);
+          ModelQuery query = replica.startQuery(List.of(lookUp(TABLE, 1)), true);
+          query.remainingNanos = 100 * MILLISECOND;
+          long startNanos = scheduler.getNanos();
+
+          assertThat(query.runQuery(60 * SECOND, () -> {})).isEqualTo(Outcome.STATEMENTS);
+          assertThat(scheduler.getNanos() - startNanos).isLessThan(SECOND);
+        });
+  }
+
+  @Test
   void servesOtherRangesAndTablesBesideAPendingRange() {
     runScenario(
         Tracking.PARTS,

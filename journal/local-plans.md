@@ -66,3 +66,9 @@ By the code, such a query waits for the read index and the pending range twice, 
 
 - `SELECT 1 FROM t HAVING true` has a table but no scan, and failed in a local plan without backends.
 - A version that is a checksum has a slow barrier, which is weighed against the fragment's statement. A local plan has none, so any such barrier above 1 ms ruled it out. It now uses the table's recent statements.
+
+## Found by independent tests
+
+- Keys crossed a view's barrier: a scan of hidden rows reduced the reader's own scan, whose errors then revealed them. No keys cross a barrier now.
+- Without a timer, a run beside a paused backend noticed its deadline only when the barrier failed, after 2 s. Its waits now end at the deadline.
+- Open: on stand-ins under load, a version's barrier often exceeds twice the table's fastest statement, and 25 to 66% of the queries then had no local plan.

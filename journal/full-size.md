@@ -2,6 +2,12 @@
 
 Where the time goes at 128 million rows on separate machines. Add one table after each big change; [benchmarks](../docs/benchmarks.md#several-machines) has the commands.
 
+## Questions for separate machines
+
+1. At scale 8 with 3 planners, each its own publisher: what do `ec65f4c2` and `9d50477f` reach on the stationary mix, how long do the copies take to load, and where does a query's time and CPU go?
+   One machine cannot answer this: the engines, the reference and the planners saturate its cores, and it has no network delay.
+2. With one publisher per backend: do 12 planners serve more than 3, does the engines' work stay the same, and what is the next bottleneck?
+
 ## Commit `2ad5c6f6`, on one machine at scale 1
 
 **With copies of all the data, p99 falls from about 810 ms to 63 ms. With copies of 2% nothing is gained, and one of two runs collapsed.**

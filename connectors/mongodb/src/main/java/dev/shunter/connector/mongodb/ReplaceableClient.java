@@ -8,6 +8,7 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.connection.ClusterType;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.DropMonitor;
 import dev.shunter.core.connector.SnapshotChangedException;
 import java.time.Duration;
 import java.util.Map;
@@ -50,7 +51,7 @@ final class ReplaceableClient implements AutoCloseable {
   private final MongoClientSettings settings;
   private final String databaseName;
   private final Map<MongoStatement, MongoClient> clientsByStatement = new ConcurrentHashMap<>();
-  private final LostStatements lostStatements;
+  private final DropMonitor<MongoStatement.Call> dropMonitor;
   private final OrphanedTransactions orphanedTransactions;
   private volatile MongoClient client;
   private boolean isClosed;
@@ -59,7 +60,10 @@ final class ReplaceableClient implements AutoCloseable {
     this.backend = backend;
     this.settings = settings;
     this.databaseName = databaseName;
-    lostStatements = new LostStatements(backend, settings);
+    dropMonitor =
+        new DropMonitor<>(
+            backend,
+            new MongoRequests(backend, settings, () -> client, clientsByStatement.keySet()));
     orphanedTransactions = new OrphanedTransactions(backend);
     client = SocketTransport.createClient(settings);
   }
@@ -127,7 +131,7 @@ final class ReplaceableClient implements AutoCloseable {
             && (response.exceptionNow() instanceof MongoTimeoutException
                 || response.exceptionNow() instanceof LoggedOutException))) {
       Futures.getResult(response);
-      lostStatements.startSearch(current, clientsByStatement.keySet());
+      dropMonitor.startInspection();
       return;
     }
     MongoClient candidate = SocketTransport.createClient(settings);

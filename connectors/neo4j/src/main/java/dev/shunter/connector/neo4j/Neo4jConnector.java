@@ -12,6 +12,7 @@ import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.Discovery;
+import dev.shunter.core.connector.DropMonitor;
 import dev.shunter.core.connector.ExposedName;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.RelationFilter;
@@ -35,13 +36,13 @@ final class Neo4jConnector implements Connector {
   private final Map<String, TableDeclaration> declarations;
   private final Neo4jBackend backend;
   private final Neo4jCopySource copySource;
-  private final DroppedConnections droppedConnections;
+  private final DropMonitor<?> dropMonitor;
 
   Neo4jConnector(String backendName, Endpoint endpoint, Neo4jConfiguration configuration) {
     declarations = configuration.tables();
     backend = new Neo4jBackend(backendName, endpoint, configuration);
     copySource = new Neo4jCopySource(backend);
-    droppedConnections = new DroppedConnections(backend);
+    dropMonitor = new DropMonitor<>(backendName, new BoltRequests(backend));
   }
 
   Neo4jBackend getBackend() {
@@ -167,7 +168,7 @@ final class Neo4jConnector implements Connector {
   @Override
   public void checkHealth() {
     backend.getPool().runHealthCheck(this::pingServer);
-    droppedConnections.startSearch();
+    dropMonitor.startInspection();
     backend.getPlugin().startDetectionIfRequested(backend::queryRows);
   }
 

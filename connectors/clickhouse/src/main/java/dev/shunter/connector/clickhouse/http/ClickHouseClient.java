@@ -8,6 +8,7 @@ import dev.shunter.connector.sql.network.ConnectionPool;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.DropMonitor;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
@@ -44,7 +45,8 @@ public final class ClickHouseClient implements AutoCloseable {
   private final ConnectionPool<HttpConnection> pool;
   private final String queryIdPrefix = "shunter-" + UUID.randomUUID() + "-";
   private final QueryKiller killer = new QueryKiller(this);
-  private final DropDetector dropDetector = new DropDetector(this);
+  private final HttpRequests requests = new HttpRequests(this);
+  private final DropMonitor<HttpConnection> dropMonitor;
   private final Map<List<String>, ShardMonitor> monitorsByQueries = new ConcurrentHashMap<>();
   private final DatabaseChoice databaseChoice = new DatabaseChoice();
   private final Set<String> outdatedRelations = ConcurrentHashMap.newKeySet();
@@ -70,8 +72,9 @@ public final class ClickHouseClient implements AutoCloseable {
         "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8));
     pool =
         new ConnectionPool<>(
-            () -> new HttpConnection(endpoint, authorization, dropDetector::recordServerName),
+            () -> new HttpConnection(endpoint, authorization, requests::recordServerName),
             IDLE_TIMEOUT);
+    dropMonitor = new DropMonitor<>(backendName, requests);
   }
 
   public String getBackendName() {
@@ -187,7 +190,7 @@ public final class ClickHouseClient implements AutoCloseable {
   /** Throws {@link BackendUnavailableException} unless the server responds. */
   public void checkHealth() {
     pool.runHealthCheck(this::pingServer);
-    dropDetector.inspectStatements();
+    dropMonitor.startInspection();
   }
 
   public void checkNewConnection() {
@@ -242,8 +245,8 @@ public final class ClickHouseClient implements AutoCloseable {
     return areQueryIdsReplaced;
   }
 
-  DropDetector getDropDetector() {
-    return dropDetector;
+  HttpRequests getRequests() {
+    return requests;
   }
 
   ShardMonitor getShardMonitor(ShardProbe probe) {

@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +59,7 @@ public final class QueryRunner {
   private volatile Supplier<SqlException> cancellationError = QueryRunner::createUserCancellation;
   private volatile boolean isCancelled;
   private volatile boolean isKillPreferred;
-  private final AtomicInteger dropCount = new AtomicInteger();
+  private final Object backoffKey = new Object();
 
   private volatile String serverName = "";
   private boolean selectsDatabase = true;
@@ -256,11 +255,11 @@ public final class QueryRunner {
     boolean hasRows = false;
     try {
       if (timeoutMillis == 0) {
-        client.getDropDetector().addStatement(connection, queryId, query, dropCount.get());
+        client.getRequests().addStatement(connection, queryId, query, backoffKey);
       }
       Query sentQuery =
           client.areQueryIdsReplaced()
-              ? query.prependText(DropDetector.formatIdComment(queryId))
+              ? query.prependText(HttpRequests.formatIdComment(queryId))
               : query;
       InputStream body =
           connection.sendQuery(sentQuery, formatParameters(query, queryId), timeoutMillis);
@@ -279,13 +278,12 @@ public final class QueryRunner {
       return true;
     } catch (IOException exception) {
       connection.close();
-      // A request that was only late can meet the DropDetector's probe with its id.
+      // A request that was only late can meet the drop monitor's probe with its id.
       boolean isDropped =
           connection.isDropped()
               || (exception instanceof ServerErrorException error
-                  && error.hasName(DropDetector.DUPLICATE_ID_ERROR));
+                  && error.hasName(HttpRequests.DUPLICATE_ID_ERROR));
       if (isDropped && timeoutMillis == 0 && !isCancelled) {
-        dropCount.incrementAndGet();
         abortQuery(connection, queryId);
         if (hasRows) {
           throw new SnapshotChangedException(client.getBackendName());
@@ -393,7 +391,7 @@ public final class QueryRunner {
 
   private synchronized void releaseConnection(HttpConnection connection) {
     runningQueryIds.remove(connection);
-    client.getDropDetector().removeStatement(connection);
+    client.getRequests().removeStatement(connection);
     client.getPool().releaseConnection(connection);
     notifyAll();
   }

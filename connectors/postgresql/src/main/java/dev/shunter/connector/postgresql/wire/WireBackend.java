@@ -6,6 +6,7 @@ import dev.shunter.connector.sql.network.ConnectionPool;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.DropMonitor;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -19,8 +20,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,8 +52,7 @@ public final class WireBackend implements AutoCloseable {
   private final WireEngine engine;
   private final ConnectionPool<WireConnection> pool;
   private final PoolerMonitor poolerMonitor = new PoolerMonitor();
-  private final DropDetector dropDetector = new DropDetector();
-  private final Lock dropDetectorLock = new ReentrantLock();
+  private final DropMonitor<WireConnection> dropMonitor;
   private volatile long sharingResumeNanos = System.nanoTime();
 
   public WireBackend(String name, Login login, WireEngine engine) {
@@ -71,6 +69,7 @@ public final class WireBackend implements AutoCloseable {
                     this::releaseServerConnections,
                     () -> getPool().closeExpiredConnections()),
             IDLE_TIMEOUT);
+    dropMonitor = new DropMonitor<>(name, new WireRequests(pool, this::queryRowsBriefly));
   }
 
   public String getName() {
@@ -159,7 +158,7 @@ public final class WireBackend implements AutoCloseable {
     pool.runHealthCheck(
         () -> {
           if (pingServer()) {
-            detectDroppedConnections();
+            dropMonitor.inspectRequests();
             isStarved.set(isPoolerStarved());
           }
         });
@@ -181,19 +180,6 @@ public final class WireBackend implements AutoCloseable {
     } catch (UncheckedIOException exception) {
       LOGGER.debug("Could not list the statements of backend {}", name, exception);
       return true;
-    }
-  }
-
-  private void detectDroppedConnections() {
-    if (!dropDetectorLock.tryLock()) {
-      return;
-    }
-    try {
-      dropDetector.closeDroppedConnections(pool.listConnections(), this::queryRowsBriefly);
-    } catch (UncheckedIOException exception) {
-      LOGGER.debug("Could not list the processes of backend {}", name, exception);
-    } finally {
-      dropDetectorLock.unlock();
     }
   }
 

@@ -5,29 +5,29 @@ import static dev.shunter.connector.clickhouse.format.Quoting.quoteText;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.clickhouse.format.ExternalTable;
 import dev.shunter.connector.sql.RowCollector.Row;
+import dev.shunter.connector.sql.network.PooledRequests;
+import dev.shunter.core.connector.DropMonitor;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Closes a connection that waits for a statement which the server does not run. A slow statement is
- * silent too, but the server knows its query id. Thread-safe.
- */
-final class DropDetector {
+/** Searches the servers for the query id of a silent connection. Thread-safe. */
+final class HttpRequests implements PooledRequests<HttpConnection> {
   static final String DUPLICATE_ID_ERROR = "QUERY_WITH_SAME_ID_IS_ALREADY_RUNNING";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(DropDetector.class);
-  private static final Duration INTERVAL = Duration.ofSeconds(2);
-
-  /** On a slow link, the server waits one more interval for each such part of a request. */
-  private static final int REQUEST_BYTES_PER_INTERVAL = 64 << 10;
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpRequests.class);
 
   /**
    * Behind a load balancer, new connections reach its servers in turn. This count is per server.
@@ -37,31 +37,35 @@ final class DropDetector {
   /** For this time after its last response, a server may still be behind a load balancer. */
   private static final Duration SERVER_NAME_LIFETIME = Duration.ofHours(1);
 
-  private record Statement(String queryId, long timeoutNanos, AtomicBoolean isInspected) {}
+  /**
+   * @param absenceStartNanos the start of the first of consecutive look-ups that found nothing
+   */
+  private record Statement(
+      String queryId,
+      long byteCount,
+      Object backoffKey,
+      AtomicReference<@Nullable Long> absenceStartNanos) {}
 
   private final ClickHouseClient client;
   private final Map<HttpConnection, Statement> statements = new ConcurrentHashMap<>();
   private final Map<String, Long> responseNanosByServer =
       Caffeine.newBuilder().expireAfterWrite(SERVER_NAME_LIFETIME).<String, Long>build().asMap();
 
-  DropDetector(ClickHouseClient client) {
+  HttpRequests(ClickHouseClient client) {
     this.client = client;
   }
 
   /**
-   * @param dropCount of the session's earlier connections. Each doubles the timeout, so that a
-   *     statement also ends if no probe reaches its server
+   * @param backoffKey identifies the session, so that a statement also ends if no probe reaches its
+   *     server
    */
-  void addStatement(HttpConnection connection, String queryId, Query query, int dropCount) {
+  void addStatement(HttpConnection connection, String queryId, Query query, Object backoffKey) {
     long byteCount = query.text().length();
     for (ExternalTable table : query.tables()) {
       byteCount += table.content().size();
     }
-    long intervalCount =
-        byteCount / REQUEST_BYTES_PER_INTERVAL + (1L << Math.min(dropCount, Short.SIZE));
     statements.put(
-        connection,
-        new Statement(queryId, INTERVAL.toNanos() * intervalCount, new AtomicBoolean()));
+        connection, new Statement(queryId, byteCount, backoffKey, new AtomicReference<>()));
   }
 
   void removeStatement(HttpConnection connection) {
@@ -72,34 +76,41 @@ final class DropDetector {
     responseNanosByServer.put(name, System.nanoTime());
   }
 
-  /** Starts to inspect the silent statements, without blocking. */
-  void inspectStatements() {
-    statements.forEach(
-        (connection, statement) -> {
-          if (connection.getBlockedNanos() > statement.timeoutNanos
-              && statement.isInspected.compareAndSet(false, true)) {
-            Thread.startVirtualThread(() -> inspectStatement(connection, statement));
-          }
-        });
+  @Override
+  public Set<HttpConnection> listRequests() {
+    return statements.keySet();
   }
 
-  /** At the first of two probes, a response may have been in transit. */
-  private void inspectStatement(HttpConnection connection, Statement statement) {
-    long startNanos = System.nanoTime();
-    try {
-      boolean wasAbsent = isAbsentOnAllServers(statement, startNanos);
-      Thread.sleep(INTERVAL);
-      if (wasAbsent
-          && statement.equals(statements.get(connection))
-          && isAbsentOnAllServers(statement, startNanos)
-          && connection.getBlockedNanos() > System.nanoTime() - startNanos) {
-        connection.closeAsDropped();
+  @Override
+  public long getByteCount(HttpConnection connection) {
+    return statements.get(connection) instanceof Statement statement ? statement.byteCount : 0;
+  }
+
+  @Override
+  public @Nullable Object findBackoffKey(HttpConnection connection) {
+    return statements.get(connection) instanceof Statement statement ? statement.backoffKey : null;
+  }
+
+  /** Each statement has its own probes, so they run concurrently. */
+  @Override
+  public Map<HttpConnection, Boolean> lookUpRequests(List<HttpConnection> connections) {
+    Map<HttpConnection, Boolean> results = new ConcurrentHashMap<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (HttpConnection connection : connections) {
+        if (statements.get(connection) instanceof Statement statement) {
+          executor.execute(() -> results.put(connection, mayBeRunning(statement)));
+        }
       }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    } finally {
-      statement.isInspected.set(false);
     }
+    return results;
+  }
+
+  private boolean mayBeRunning(Statement statement) {
+    long startNanos =
+        Objects.requireNonNullElse(statement.absenceStartNanos.get(), System.nanoTime());
+    boolean isAbsent = isAbsentOnAllServers(statement, startNanos);
+    statement.absenceStartNanos.set(isAbsent ? startNanos : null);
+    return !isAbsent;
   }
 
   /**
@@ -143,7 +154,7 @@ final class DropDetector {
     QueryRunner runner =
         QueryRunner.createAdministrative(
             client,
-            (int) INTERVAL.toMillis(),
+            (int) DropMonitor.INTERVAL.toMillis(),
             client.getSettings().getParameters() + (canList ? "" : "&replace_running_query=0"));
     runner.setQueryId(probeId);
     String query;

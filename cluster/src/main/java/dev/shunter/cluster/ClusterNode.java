@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 
@@ -105,6 +106,16 @@ public interface ClusterNode<M> extends AutoCloseable {
 
   /** Sets the handler of {@code topic}, which runs on a virtual thread per message. */
   void registerHandler(String topic, Consumer<byte[]> handler);
+
+  /**
+   * Opens a stream in the background. It closes if the member is unknown or unreachable, or lacks
+   * {@code service}. Requires {@link Protocol#SAVED_TABLES}.
+   */
+  MemberStream openStream(String memberName, String service, MemberStream.Receiver receiver);
+
+  /** Sets what accepts the other members' streams of {@code service}. It must not block. */
+  void registerStreamService(
+      String service, Function<MemberStream, MemberStream.Receiver> acceptor);
 
   /** Answers operators' calls of {@code service}, on a virtual thread per call. */
   void registerOperatorService(String service, UnaryOperator<byte[]> handler);

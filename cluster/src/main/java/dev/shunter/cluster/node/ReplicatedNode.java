@@ -8,6 +8,7 @@ import dev.shunter.cluster.DefinitionStore;
 import dev.shunter.cluster.ExplorationBudget;
 import dev.shunter.cluster.MemberStatus;
 import dev.shunter.cluster.MemberStatus.State;
+import dev.shunter.cluster.MemberStream;
 import dev.shunter.cluster.ModelMachine;
 import dev.shunter.cluster.NoQuorumException;
 import dev.shunter.cluster.Permit;
@@ -47,6 +48,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -279,6 +281,20 @@ public final class ReplicatedNode<M> implements ClusterNode<M> {
               handler.accept(payload);
               return new byte[0];
             });
+  }
+
+  @Override
+  public MemberStream openStream(
+      String memberName, String service, MemberStream.Receiver receiver) {
+    return supervisor.getTransport().openStream(memberName, service, receiver);
+  }
+
+  @Override
+  public void registerStreamService(
+      String service, Function<MemberStream, MemberStream.Receiver> acceptor) {
+    supervisor
+        .getTransport()
+        .registerStreamService(service, peer -> listPeers().contains(peer), acceptor);
   }
 
   @Override

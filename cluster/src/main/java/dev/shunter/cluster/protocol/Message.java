@@ -30,6 +30,9 @@ public sealed interface Message {
    */
   record Hello(String name, boolean readsFixedLayouts, long processId) implements Message {}
 
+  /** Replaces the dialer's {@link Hello} on the connection of a stream, from protocol 4 on. */
+  record StreamHello(String name, String service) implements Message {}
+
   /**
    * The heartbeat.
    *

@@ -262,7 +262,7 @@ public final class Replica<M> {
       case PermitRelease release -> permitGrantor.handleRelease(release);
       case PermitResponse response -> permitClient.handleResponse(sender, response);
       case BudgetReport report -> permitClient.setBudgetStatus(report.status());
-      case Hello _, CallRequest _, CallResponse _ ->
+      case Hello _, Message.StreamHello _, CallRequest _, CallResponse _ ->
           throw new IllegalArgumentException("not a protocol message: " + message);
     }
   }

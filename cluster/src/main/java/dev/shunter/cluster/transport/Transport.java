@@ -1,6 +1,7 @@
 package dev.shunter.cluster.transport;
 
 import dev.shunter.cluster.Member;
+import dev.shunter.cluster.MemberStream;
 import dev.shunter.cluster.TlsFiles;
 import dev.shunter.cluster.protocol.Message;
 import dev.shunter.cluster.protocol.Message.CallRequest;
@@ -8,6 +9,7 @@ import dev.shunter.cluster.protocol.Message.CallResponse;
 import dev.shunter.cluster.protocol.Message.Hello;
 import dev.shunter.cluster.protocol.Message.Relayed;
 import dev.shunter.cluster.protocol.Message.Status;
+import dev.shunter.cluster.protocol.Message.StreamHello;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -48,6 +50,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -83,6 +87,8 @@ public final class Transport implements AutoCloseable {
   private final EventLoop loop;
   private final Map<String, List<Connection>> connections = new HashMap<>();
   private final Map<String, Dial> dials = new HashMap<>();
+  private final Map<String, Member> addresses = new HashMap<>();
+  private final StreamServices streamServices = new StreamServices();
 
   /** Receives events on the transport's thread. */
   public interface Listener {
@@ -101,7 +107,10 @@ public final class Transport implements AutoCloseable {
   }
 
   /** An outgoing connection attempt, which completes with the peer's {@link Hello}. */
-  private record Dial(Member member, CompletableFuture<Void> result) {}
+  private record Dial(
+      Member member, CompletableFuture<Void> result, @Nullable StreamRequest streamRequest) {}
+
+  private record StreamRequest(String service, StreamConnection stream) {}
 
   /** See {@link dev.shunter.cluster.ClusterOptions#peerUserIds}. */
   public Transport(
@@ -211,14 +220,40 @@ public final class Transport implements AutoCloseable {
 
   /** Connects unless a connection exists. Returns the outcome of a recent attempt, if any. */
   public CompletableFuture<Void> connect(Member member) {
+    addresses.put(member.name(), member);
     if (isConnected(member.name())) {
       return CompletableFuture.completedFuture(null);
     }
-    return dials.computeIfAbsent(member.name(), _ -> startDial(member)).result();
+    return dials.computeIfAbsent(member.name(), _ -> startDial(member, null)).result();
   }
 
-  private Dial startDial(Member member) {
-    var dial = new Dial(member, new CompletableFuture<>());
+  /** Accepts streams of {@code service} from the peers that pass the filter. Thread-safe. */
+  public void registerStreamService(
+      String service,
+      Predicate<String> peerFilter,
+      Function<MemberStream, MemberStream.Receiver> acceptor) {
+    streamServices.registerService(service, peerFilter, acceptor);
+  }
+
+  /** Dials the address that {@link #connect} has last received for {@code peer}. Thread-safe. */
+  public MemberStream openStream(String peer, String service, MemberStream.Receiver receiver) {
+    StreamConnection stream = streamServices.createStream(peer, service, receiver);
+    Runnable dialTask =
+        () -> {
+          if (addresses.get(peer) instanceof Member member) {
+            startDial(member, new StreamRequest(service, stream));
+          } else {
+            stream.reportClose();
+          }
+        };
+    if (!executeTask(dialTask)) {
+      Thread.startVirtualThread(stream::reportClose);
+    }
+    return stream;
+  }
+
+  private Dial startDial(Member member, @Nullable StreamRequest streamRequest) {
+    var dial = new Dial(member, new CompletableFuture<>(), streamRequest);
     Thread.startVirtualThread(
         () -> {
           try {
@@ -248,6 +283,10 @@ public final class Transport implements AutoCloseable {
   }
 
   private void endDial(Dial dial, String reason, Duration redialDelay) {
+    if (dial.streamRequest() instanceof StreamRequest request) {
+      request.stream().reportClose();
+      return;
+    }
     String name = dial.member().name();
     dial.result().completeExceptionally(new IOException("cannot reach " + name + ": " + reason));
     scheduleTask(redialDelay.toNanos(), () -> dials.remove(name, dial));
@@ -307,6 +346,7 @@ public final class Transport implements AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    streamServices.close();
   }
 
   /** Reports the progress of a frame that takes several reads. */
@@ -379,7 +419,11 @@ public final class Transport implements AutoCloseable {
     }
 
     private void startHandshake() {
-      writeFrame(MessageCodec.encodeMessage(new Hello(localName, true, processId), false));
+      Message hello =
+          dial != null && dial.streamRequest() instanceof StreamRequest request
+              ? new StreamHello(localName, request.service())
+              : new Hello(localName, true, processId);
+      writeFrame(MessageCodec.encodeMessage(hello, false));
       channel.config().setAutoRead(true);
     }
 
@@ -398,14 +442,24 @@ public final class Transport implements AutoCloseable {
         if (message instanceof Status || listener.isCurrentProcess(peer, peerProcessId)) {
           listener.handleMessage(peer, message);
         }
+      } else if (message instanceof StreamHello(String name, String service) && dial == null) {
+        requireCertificateName(name);
+        if (streamServices.acceptStream(name, service) instanceof StreamConnection stream) {
+          switchToStream(stream);
+        } else {
+          context.close();
+        }
       } else if (message
               instanceof Hello(String name, boolean peerReadsFixedLayouts, long helloProcessId)
           && !name.equals(localName)
           && (dial == null || dial.member().name().equals(name))) {
         isOperator = dial == null && Client.NAME_PATTERN.matcher(name).matches();
-        if (!isOperator && channel.pipeline().get(SslHandler.class) instanceof SslHandler handler) {
-          MemberCertificates.requireName(
-              (X509Certificate) handler.engine().getSession().getPeerCertificates()[0], name);
+        if (!isOperator) {
+          requireCertificateName(name);
+        }
+        if (dial != null && dial.streamRequest() instanceof StreamRequest request) {
+          switchToStream(request.stream());
+          return;
         }
         readsFixedLayouts = peerReadsFixedLayouts;
         peerProcessId = helloProcessId;
@@ -413,6 +467,18 @@ public final class Transport implements AutoCloseable {
       } else {
         throw new IOException("another node has this address, or this node's name: " + message);
       }
+    }
+
+    private void requireCertificateName(String name) throws IOException {
+      if (channel.pipeline().get(SslHandler.class) instanceof SslHandler handler) {
+        MemberCertificates.requireName(
+            (X509Certificate) handler.engine().getSession().getPeerCertificates()[0], name);
+      }
+    }
+
+    private void switchToStream(StreamConnection stream) {
+      channel.pipeline().replace(this, null, stream);
+      stream.attachChannel(channel);
     }
 
     /**

@@ -53,6 +53,13 @@ final class Inventory {
     return backendByteCounts.getLong(backend);
   }
 
+  long getHeapByteCount(BackendCopies backend) {
+    return items.stream()
+        .filter(item -> item.table.getBackend().equals(backend))
+        .mapToLong(Item::heapByteCount)
+        .sum();
+  }
+
   List<Item> findItems(Predicate<Item> filter) {
     return items.stream().filter(filter).toList();
   }

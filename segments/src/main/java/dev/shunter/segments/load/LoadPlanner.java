@@ -2,6 +2,7 @@ package dev.shunter.segments.load;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -20,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,29 +93,64 @@ final class LoadPlanner {
   private final Map<LoadKind, PlannedLoad> runningLoads = new HashMap<>();
 
   private final UnusedSegments unusedSegments = new UnusedSegments();
+  private final SharedBudget budget = new SharedBudget();
+
+  /** The limit of all backends together, wherever they are published. */
+  private long totalByteLimit;
+
+  /** The limit of this planner's backends: their share, or what the others leave free. */
   private long byteLimit;
+
   private long nextSelectionNanos = System.nanoTime();
 
   LoadPlanner(FileStorage storage) {
     this.storage = storage;
-    byteLimit = (long) (FILL_RATIO * storage.getByteLimit());
+    updateByteLimits();
   }
 
   boolean isIdle() {
-    return tables.isEmpty();
+    return tables.isEmpty() && runningLoads.isEmpty() && !budget.hasReceivedClaims();
+  }
+
+  SharedBudget getBudget() {
+    return budget;
   }
 
   void recordMiss(BackendCopies backend, Miss miss) {
+    getTable(backend, miss.copy()).recordMiss(miss);
+  }
+
+  /** Takes over segments that this planner has not loaded, and so knows no demand for. */
+  void adoptCopy(BackendCopies backend, TableCopy copy) {
+    Table table = copy.getTable();
+    getTable(backend, copy)
+        .adoptSegments(
+            budget.findHeldNanosPerByte(table.backend(), table.getQualifiedName())
+                / EVICTION_RATIO);
+  }
+
+  /** Forgets the backend's tables, and cancels their loads. */
+  void releaseBackend(BackendCopies backend) {
+    tables.values().removeIf(table -> table.getBackend().equals(backend));
+    runningLoads.values().stream()
+        .filter(this::isReleased)
+        .forEach(planned -> planned.cancelLoad("the planner no longer publishes the backend"));
+  }
+
+  private boolean isReleased(PlannedLoad planned) {
+    return !planned.table().equals(tables.get(planned.table().getCopy()));
+  }
+
+  private TableDemand getTable(BackendCopies backend, TableCopy copy) {
     int targetRowCount =
         Math.clamp(
-            byteLimit / BUDGET_BYTES_PER_SEGMENT_ROW,
+            totalByteLimit / BUDGET_BYTES_PER_SEGMENT_ROW,
             storage.getDiskByteLimit() > storage.getMemoryByteLimit()
                 ? MINIMUM_DISK_SEGMENT_ROW_COUNT
                 : MINIMUM_SEGMENT_ROW_COUNT,
             Chunk.MAXIMUM_ROW_COUNT);
-    tables
-        .computeIfAbsent(miss.copy(), copy -> new TableDemand(backend, copy, targetRowCount))
-        .recordMiss(miss);
+    budget.addOwnBackend(copy.getTable().backend());
+    return tables.computeIfAbsent(copy, _ -> new TableDemand(backend, copy, targetRowCount));
   }
 
   List<TableDemand> listTables() {
@@ -137,7 +174,7 @@ final class LoadPlanner {
 
   /** Evicts what saves nothing or exceeds a limit, and returns what remains. */
   Inventory enforceLimits() {
-    byteLimit = (long) (FILL_RATIO * storage.getByteLimit());
+    updateByteLimits();
     tables.values().forEach(TableDemand::dropDamagedSegments);
     Inventory inventory = new Inventory(tables.values());
     inventory.evictItems(unusedSegments.findVictims(inventory));
@@ -154,10 +191,60 @@ final class LoadPlanner {
           requireNonNull(findVictims(inventory, table.getBackend(), 0, 0, Set.of())));
     }
     // The selection assumes that the disk takes what the heap cannot, but small files stay there.
-    List<Inventory.Item> heapVictims = inventory.findHeapVictims(storage.getMemoryByteLimit());
+    List<Inventory.Item> heapVictims =
+        inventory.findHeapVictims(budget.computeHeapLimit(storage.getMemoryByteLimit()));
     heapVictims.forEach(victim -> victim.table().recordLostSegment(victim.segment()));
     inventory.evictItems(heapVictims);
     return inventory;
+  }
+
+  private void updateByteLimits() {
+    totalByteLimit = (long) (FILL_RATIO * storage.getByteLimit());
+    byteLimit = budget.computeByteLimit(totalByteLimit);
+  }
+
+  /** Returns the claim of each backend that has segments or demand, and divides the budget anew. */
+  Map<BackendCopies, BudgetClaim> renewClaims(
+      Inventory inventory, boolean isDiscounted, long nowNanos) {
+    Map<Object, List<Selection.Item>> itemsByBackend =
+        listItems(inventory, listCandidates(inventory)).stream()
+            .collect(Collectors.groupingBy(item -> item.group().quota().backend()));
+    Map<BackendCopies, BudgetClaim> claims = new HashMap<>();
+    for (TableDemand table : tables.values()) {
+      claims.computeIfAbsent(
+          table.getBackend(),
+          backend ->
+              new BudgetClaim(
+                  table.getCopy().getTable().backend(),
+                  backend.getByteLimit(),
+                  inventory.getByteCount(backend) + getMissingByteCount(backend::equals),
+                  inventory.getHeapByteCount(backend),
+                  isDiscounted,
+                  Bids.mergeItems(
+                      itemsByBackend.getOrDefault(backend, List.of()),
+                      getSelectionByteLimit(),
+                      each -> ((TableDemand) each).getCopy().getTable().getQualifiedName())));
+    }
+    budget.divideBudget(claims.values(), getSelectionByteLimit(), nowNanos);
+    return claims;
+  }
+
+  private long getSelectionByteLimit() {
+    return (long) ((1 - HEADROOM_RATIO) * totalByteLimit);
+  }
+
+  private List<Candidate> listCandidates(Inventory inventory) {
+    for (TableDemand table : tables.values()) {
+      table.setFreeByteCount(
+          table.getCopy().getByteCount()
+              + Math.min(
+                  totalByteLimit - budget.getOtherByteCount() - inventory.getByteCount(),
+                  table.getBackend().getByteLimit() - inventory.getByteCount(table.getBackend())));
+    }
+    return tables.values().stream()
+        .flatMap(table -> table.listCandidates().stream())
+        .filter(LoadPlanner::isShortEnough)
+        .toList();
   }
 
   /** Returns the loads to start. */
@@ -165,18 +252,7 @@ final class LoadPlanner {
     if (System.nanoTime() - nextSelectionNanos < 0) {
       return List.of();
     }
-    for (TableDemand table : tables.values()) {
-      table.setFreeByteCount(
-          table.getCopy().getByteCount()
-              + Math.min(
-                  byteLimit - inventory.getByteCount(),
-                  table.getBackend().getByteLimit() - inventory.getByteCount(table.getBackend())));
-    }
-    List<Candidate> candidates =
-        tables.values().stream()
-            .flatMap(table -> table.listCandidates().stream())
-            .filter(LoadPlanner::isShortEnough)
-            .toList();
+    List<Candidate> candidates = listCandidates(inventory);
     if (candidates.stream().noneMatch(this::canStart)) {
       return List.of();
     }
@@ -222,11 +298,7 @@ final class LoadPlanner {
         && ranged.getColumnIndex() == candidate.region().columnIndex();
   }
 
-  /**
-   * Returns the segments and candidates to hold. Candidates that cannot start yet take part, so
-   * that nothing is loaded which they would soon evict.
-   */
-  private Set<Object> selectItems(Inventory inventory, List<Candidate> candidates) {
+  private List<Selection.Item> listItems(Inventory inventory, List<Candidate> candidates) {
     Map<TableDemand, Selection.Group> groups = new HashMap<>();
     for (TableDemand table : tables.values()) {
       var quota = new Selection.Quota(table.getBackend(), table.getBackend().getByteLimit());
@@ -246,7 +318,17 @@ final class LoadPlanner {
     for (Candidate candidate : candidates) {
       items.add(createItem(candidate, requireNonNull(groups.get(candidate.table()))));
     }
-    Set<Object> selected = Selection.selectItems(items, (long) ((1 - HEADROOM_RATIO) * byteLimit));
+    return items;
+  }
+
+  /**
+   * Returns the segments and candidates to hold. Candidates that cannot start yet take part, and
+   * the bids of other publishers, so that nothing is loaded which they would soon evict.
+   */
+  private Set<Object> selectItems(Inventory inventory, List<Candidate> candidates) {
+    List<Selection.Item> items = listItems(inventory, candidates);
+    items.addAll(budget.listOtherItems());
+    Set<Object> selected = Selection.selectItems(items, getSelectionByteLimit());
     // A replaced segment serves until its successor is complete.
     Set<TableDemand> bridgedTables = new HashSet<>();
     for (Candidate candidate : candidates) {
@@ -356,7 +438,9 @@ final class LoadPlanner {
   void finishLoad(PlannedLoad planned, long nanos, @Nullable Throwable failure) {
     nextSelectionNanos = System.nanoTime();
     runningLoads.remove(new LoadKind(planned.candidates().getFirst()));
-    if (failure == null) {
+    if (isReleased(planned)) {
+      planned.dropSegments();
+    } else if (failure == null) {
       // A load that has waited for a lock must not rule out the next, which alone could correct it.
       long nanosLimit =
           Math.max(LONGEST_LOAD_NANOS * 2 / 3, 2 * sumLoadNanos(planned.candidates()));
@@ -448,7 +532,7 @@ final class LoadPlanner {
                 MINIMUM_LOAD_BYTE_LIMIT
                     + SIZE_TOLERANCE * byteCount
                     + (batch.getFirst().scanNanos() > LONG_LOAD_NANOS
-                        ? (long) (HEADROOM_RATIO * byteLimit)
+                        ? (long) (HEADROOM_RATIO * totalByteLimit)
                         : 0)),
             System.nanoTime()
                 + Math.max(SHORTEST_TIMEOUT_NANOS, TIMEOUT_RATIO * sumLoadNanos(batch))),
@@ -458,11 +542,17 @@ final class LoadPlanner {
   }
 
   private long getReservedByteCount() {
-    return runningLoads.values().stream().mapToLong(PlannedLoad::getMissingByteCount).sum()
-        + (long) (HEADROOM_RATIO * byteLimit);
+    return getMissingByteCount(_ -> true) + (long) (HEADROOM_RATIO * byteLimit);
+  }
+
+  private long getMissingByteCount(Predicate<BackendCopies> filter) {
+    return runningLoads.values().stream()
+        .filter(planned -> filter.test(planned.table().getBackend()))
+        .mapToLong(PlannedLoad::getMissingByteCount)
+        .sum();
   }
 
   private long getByteLimit(BackendCopies backend) {
-    return Math.min(byteLimit, backend.getByteLimit());
+    return Math.min(totalByteLimit, backend.getByteLimit());
   }
 }

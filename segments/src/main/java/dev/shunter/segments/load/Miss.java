@@ -17,4 +17,8 @@ public record Miss(
     List<Constraint> constraints,
     BitSet columns,
     long nanos,
-    double tableRowCount) {}
+    double tableRowCount) {
+  Miss multiplyNanos(double factor) {
+    return new Miss(copy, constraints, columns, (long) (factor * nanos), tableRowCount);
+  }
+}

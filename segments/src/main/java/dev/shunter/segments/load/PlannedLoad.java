@@ -2,6 +2,7 @@ package dev.shunter.segments.load;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.segments.table.DropCause;
 import dev.shunter.segments.table.RangedLoad;
 import dev.shunter.segments.table.Segment;
 import dev.shunter.segments.table.SegmentLoad;
@@ -33,6 +34,14 @@ record PlannedLoad(
       }
     } finally {
       table.getCopy().discardUnlessHeld(load.segments());
+    }
+  }
+
+  /** Drops what the ended load has added. */
+  void dropSegments() {
+    table.getCopy().dropSegments(load.segments(), DropCause.EVICTION);
+    if (rangedLoad != null) {
+      table.getCopy().dropSegments(rangedLoad.listRanges(), DropCause.EVICTION);
     }
   }
 

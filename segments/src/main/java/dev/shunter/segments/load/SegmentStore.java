@@ -6,12 +6,19 @@ import dev.shunter.segments.file.CopyLimits;
 import dev.shunter.segments.file.FileStorage;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.CopyRefresh;
+import dev.shunter.segments.table.TableCopy;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,19 +26,20 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * A planner's one budget for the copies of all backends. Queries only report misses; one background
- * thread, which ends when nothing is held or in demand, loads and evicts. Thread-safe.
+ * Selects the copies of the backends that a planner publishes, within the one budget that they
+ * share with those of other publishers. Queries only report misses; one background thread, which
+ * ends when nothing is held or in demand, loads and evicts. Thread-safe.
  */
 public final class SegmentStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStore.class);
   private static final long PLANNING_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final long DECAY_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long MAINTENANCE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long CLAIM_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long LOGGED_LOAD_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long REFRESH_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
   private static final double HALF_LIFE_NANOS = Duration.ofMinutes(1).toNanos();
   private static final double DISCOUNT_FACTOR = 0.005;
-  private static final int MAXIMUM_QUEUED_MISS_COUNT = 4096;
 
   private final FileStorage storage;
   private final Compactor compactor = new Compactor();
@@ -41,8 +49,13 @@ public final class SegmentStore {
   /** Calls of {@link #planner}, which only the background thread may make. */
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
 
+  private final MissQueue misses = new MissQueue();
   private final AtomicBoolean isRunning = new AtomicBoolean();
+  private final Map<BackendCopies, Consumer<BudgetClaim>> claimSinks = new HashMap<>();
+  private final Set<BackendCopies> stoppedBackends = Collections.newSetFromMap(new WeakHashMap<>());
+  private boolean isDiscounted;
   private long maintenanceNanos = System.nanoTime();
+  private long claimNanos = System.nanoTime();
   private long refreshNanos = System.nanoTime();
   private Thread refresher = Thread.ofVirtual().unstarted(() -> {});
 
@@ -62,19 +75,77 @@ public final class SegmentStore {
     return storage.getByteLimit();
   }
 
+  /**
+   * Shares the budget with other publishers, to which {@code claimSink} must send the backend's
+   * claims without blocking. Without this call, a backend is selected for this planner alone.
+   */
+  public void startPublishing(BackendCopies backend, Consumer<BudgetClaim> claimSink) {
+    submitEvent(
+        () -> {
+          stoppedBackends.remove(backend);
+          claimSinks.put(backend, claimSink);
+        });
+  }
+
+  /** Cancels the backend's loads, and ignores its misses from now on. Its segments stay. */
+  public void stopPublishing(BackendCopies backend) {
+    submitEvent(
+        () -> {
+          stoppedBackends.add(backend);
+          claimSinks.remove(backend);
+          planner.releaseBackend(backend);
+        });
+  }
+
+  /** Takes over the segments of {@code copy}, which another publisher or process has loaded. */
+  public void adoptCopy(BackendCopies backend, TableCopy copy) {
+    submitEvent(
+        () -> {
+          if (!stoppedBackends.contains(backend)) {
+            planner.adoptCopy(backend, copy);
+          }
+        });
+  }
+
+  /** Takes the claim of another planner's publisher. */
+  public void receiveClaim(BudgetClaim claim) {
+    submitEvent(
+        () -> {
+          planner.getBudget().receiveClaim(claim, System.nanoTime());
+          // Bids are comparable only if all publishers have discounted their demand.
+          if (claim.isDiscounted()) {
+            discountOnce();
+          }
+        });
+  }
+
   public void recordMiss(BackendCopies backend, Miss miss) {
-    if (events.size() < MAXIMUM_QUEUED_MISS_COUNT) {
-      events.add(() -> planner.recordMiss(backend, miss));
-    }
+    misses.addMiss(backend, miss);
+    startThread();
+  }
+
+  private void submitEvent(Runnable event) {
+    events.add(event);
+    startThread();
+  }
+
+  private void startThread() {
     if (!isRunning.get() && isRunning.compareAndSet(false, true)) {
       Thread.ofPlatform().daemon().name("segment-store").start(this::runUntilIdle);
     }
   }
 
-  /** Lets the demand from now on displace whatever earlier queries have caused to be held. */
+  /** Lets the demand of clients displace what the cluster's warm-up has caused to be held. */
   public void discountDemand() {
-    events.add(() -> planner.decayDemand(DISCOUNT_FACTOR));
-    events.add(planner::restartObservation);
+    submitEvent(this::discountOnce);
+  }
+
+  private void discountOnce() {
+    if (!isDiscounted) {
+      isDiscounted = true;
+      planner.decayDemand(DISCOUNT_FACTOR);
+      planner.restartObservation();
+    }
   }
 
   private void runUntilIdle() {
@@ -85,6 +156,12 @@ public final class SegmentStore {
         for (int count = events.size(); count > 0; count--) {
           events.remove().run();
         }
+        misses.drainTo(
+            (backend, miss) -> {
+              if (!stoppedBackends.contains(backend)) {
+                planner.recordMiss(backend, miss);
+              }
+            });
         long elapsedNanos = System.nanoTime() - decayNanos;
         if (elapsedNanos > DECAY_INTERVAL_NANOS) {
           decayNanos += elapsedNanos;
@@ -95,22 +172,41 @@ public final class SegmentStore {
     } finally {
       isRunning.set(false);
     }
+    if (!events.isEmpty()) {
+      startThread();
+    }
   }
 
   private void startLoads() {
     Inventory inventory = planner.enforceLimits();
-    for (PlannedLoad load : planner.planLoads(inventory)) {
+    List<PlannedLoad> loads = planner.planLoads(inventory);
+    for (PlannedLoad load : loads) {
       // On a virtual thread, each batch of rows would queue behind all runnable queries.
       Thread.ofPlatform().daemon().name("segment-load").start(() -> runLoad(load));
     }
-    storage.setIndexByteBudget(storage.getByteLimit() - inventory.getByteCount());
+    sendClaims(inventory, !loads.isEmpty());
+    SharedBudget budget = planner.getBudget();
+    storage.setIndexByteBudget(
+        storage.getByteLimit() - inventory.getByteCount() - budget.getOtherByteCount());
     memoryAccount.accept(
         inventory.getHeapByteCount()
+            + budget.getOtherHeapByteCount()
             + Math.clamp(
                 planner.getLoadingByteCount() - storage.getFreeDiskByteCount(),
                 0,
                 storage.getMemoryByteLimit()));
     maintainFiles(inventory);
+  }
+
+  /** Other publishers may have to make room for a new load, so that is announced at once. */
+  private void sendClaims(Inventory inventory, boolean hasNewLoad) {
+    if ((!claimSinks.isEmpty() || planner.getBudget().hasReceivedClaims())
+        && (hasNewLoad || System.nanoTime() - claimNanos > CLAIM_INTERVAL_NANOS)) {
+      claimNanos = System.nanoTime();
+      planner
+          .renewClaims(inventory, isDiscounted, claimNanos)
+          .forEach((backend, claim) -> claimSinks.getOrDefault(backend, _ -> {}).accept(claim));
+    }
   }
 
   private void maintainFiles(Inventory inventory) {

@@ -64,6 +64,9 @@ final class TableDemand {
   /** The largest load from a table that the model has not measured. */
   private static final long MAXIMUM_UNMEASURED_BYTE_COUNT = 1 << 19;
 
+  /** Even a segment without rows took a statement. */
+  private static final long MINIMUM_ADOPTED_BENEFIT_NANOS = Duration.ofMillis(1).toNanos();
+
   private static final class Demand {
     double nanos;
     double missCount;
@@ -161,6 +164,17 @@ final class TableDemand {
               miss.columns(),
               getEstimator(columnIndex).getShift());
       regions.forEach(region -> addDemand(region, (double) miss.nanos() / regions.size()));
+    }
+  }
+
+  /** Credits each held segment with {@code nanosPerByte}, or at least with the time of its load. */
+  void adoptSegments(double nanosPerByte) {
+    for (Segment segment : copy.getSegmentMap().getSegments()) {
+      long nanos =
+          Math.max((long) (nanosPerByte * segment.getByteCount()), estimateReloadNanos(segment));
+      segment.addBenefit(
+          Math.max(0, Math.max(nanos, MINIMUM_ADOPTED_BENEFIT_NANOS) - segment.getBenefitNanos()));
+      recordRowCount(segment.getRegion(), segment.getRowCount());
     }
   }
 

@@ -1,21 +1,28 @@
 package dev.shunter.segments.replication;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.segments.chunk.Constraint;
+import dev.shunter.segments.chunk.KeyRanges;
+import dev.shunter.segments.load.Reservoir;
 import dev.shunter.segments.table.SegmentHeader;
 import dev.shunter.segments.table.TaskScheduler;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** Collects a replica's hits and misses, and sends them periodically. Thread-safe. */
+/**
+ * Sums a replica's hits, samples its misses, and sends both periodically. So the publisher's work
+ * follows the number of replicas and tables, and not the rate of queries. Thread-safe.
+ */
 public final class DemandBuffer {
-  private static final int MAXIMUM_MISS_COUNT = 2048;
+  static final int MAXIMUM_MISS_COUNT = 64;
+  static final int MAXIMUM_RANGE_COUNT = 512;
 
   private static final class TableUse {
-    final List<ReplicaMessage.MissedScan> misses = new ArrayList<>();
+    final Reservoir<ReplicaMessage.MissedScan> misses = new Reservoir<>(MAXIMUM_MISS_COUNT);
     final Long2LongOpenHashMap savedNanosBySegmentId = new Long2LongOpenHashMap();
     boolean isBarrierAvoided;
   }
@@ -40,10 +47,7 @@ public final class DemandBuffer {
   }
 
   public synchronized void recordMiss(Table table, ReplicaMessage.MissedScan miss) {
-    TableUse use = getUse(table);
-    if (use.misses.size() < MAXIMUM_MISS_COUNT) {
-      use.misses.add(miss);
-    }
+    getUse(table).misses.addElement(miss);
   }
 
   public synchronized void recordAvoidedBarrier(Table table) {
@@ -63,7 +67,48 @@ public final class DemandBuffer {
             (table, use) ->
                 channel.accept(
                     new ReplicaMessage.Demand(
-                        table, use.misses, use.savedNanosBySegmentId, use.isBarrierAvoided)));
+                        table,
+                        use.misses.mapSample(DemandBuffer::condenseMiss),
+                        use.savedNanosBySegmentId,
+                        use.isBarrierAvoided)));
+  }
+
+  private static ReplicaMessage.MissedScan condenseMiss(
+      ReplicaMessage.MissedScan miss, double weight) {
+    return new ReplicaMessage.MissedScan(
+        miss.constraints().stream().map(DemandBuffer::condenseConstraint).toList(),
+        miss.columns(),
+        (long) (weight * miss.savedNanos()),
+        miss.statementNanos(),
+        miss.tableRowCount());
+  }
+
+  /** Returns a constraint of bounded size that selects at least the same rows. */
+  private static Constraint condenseConstraint(Constraint constraint) {
+    KeyRanges keys = constraint.keys();
+    if (keys.getRangeCount() > MAXIMUM_RANGE_COUNT) {
+      return new Constraint(constraint.columnIndex(), closeSmallestGaps(keys));
+    }
+    return constraint.values() == null
+        ? constraint
+        : new Constraint(constraint.columnIndex(), keys, constraint.listValues());
+  }
+
+  private static KeyRanges closeSmallestGaps(KeyRanges keys) {
+    double[] gaps = new double[keys.getRangeCount() - 1];
+    Arrays.setAll(gaps, index -> (double) keys.getLow(index + 1) - keys.getHigh(index));
+    double[] sortedGaps = gaps.clone();
+    Arrays.sort(sortedGaps);
+    double closedGap = sortedGaps[gaps.length - MAXIMUM_RANGE_COUNT];
+    int[] ends =
+        IntStream.rangeClosed(0, gaps.length)
+            .filter(index -> index == gaps.length || gaps[index] > closedGap)
+            .toArray();
+    return KeyRanges.createFromRanges(
+        IntStream.range(0, ends.length)
+            .mapToLong(index -> keys.getLow(index == 0 ? 0 : ends[index - 1] + 1))
+            .toArray(),
+        Arrays.stream(ends).mapToLong(keys::getHigh).toArray());
   }
 
   private synchronized Map<Table, TableUse> takeUses() {

@@ -14,13 +14,10 @@ final class CopySettings {
         root.limits().copyMemory() instanceof ByteSize size
             ? Math.min(size.byteCount(), defaults.nodeMemoryLimit() / 2)
             : defaults.copyStorage().getMemoryByteLimit();
-    // Each planner of a cluster loads its own copies, which multiplies the backends' work.
-    Long defaultDiskByteCount = root.cluster().members().size() > 1 ? Long.valueOf(0) : null;
     return new CopyLimits(
         memoryByteCount,
         root.node().dataDirectory().resolve("copies"),
-        root.limits().copyDisk() instanceof ByteSize size
-            ? Long.valueOf(size.byteCount())
-            : defaultDiskByteCount);
+        root.limits().copyDisk() instanceof ByteSize size ? Long.valueOf(size.byteCount()) : null,
+        root.cluster().members().size() > 1);
   }
 }

@@ -102,11 +102,16 @@ public final class Chunk {
   /** Any use of the result requires {@link dev.shunter.segments.file.StoredFile#readBytes}. */
   PackedColumn getColumn(int columnIndex) {
     PackedColumn column = columns[columnIndex];
-    if (column == null) {
+    if (column == null || !column.isViewOf(file.getBytes())) {
       column = file.openColumn(ordinal, columnIndex);
       columns[columnIndex] = column;
     }
     return column;
+  }
+
+  /** Drops the references to bytes that the file has replaced. */
+  void releaseColumns() {
+    Arrays.fill(columns, null);
   }
 
   ColumnSearch createSearch(Constraint constraint) {

@@ -88,8 +88,9 @@ public final class ChunkList extends AbstractList<VisibleRows> implements Random
     return byteCount;
   }
 
+  /** Tests whether a file cannot be read, and no other planner can replace it. */
   public boolean hasDamagedFile() {
-    return files.stream().anyMatch(listed -> listed.getFile().getBytes().isDamaged());
+    return files.stream().anyMatch(listed -> listed.getFile().isLost());
   }
 
   /** Keeps the files on disk until a matching call of {@link #releaseFiles}. */
@@ -102,14 +103,20 @@ public final class ChunkList extends AbstractList<VisibleRows> implements Random
     files.forEach(listed -> listed.getFile().removeHolder());
   }
 
-  /** Plans the search of each file whose bounds permit a match. */
+  /**
+   * Plans the search of each file whose bounds permit a match.
+   *
+   * @throws dev.shunter.segments.file.DamagedFileException if one of those is absent or damaged
+   */
   public List<FileSearch> planSearches(List<Constraint> constraints) {
     List<FileSearch> searches = new ArrayList<>();
     for (ListedFile listed : files) {
-      if (FileSearch.planSearch(this, listed, constraints) instanceof FileSearch search) {
+      if (FileSearch.findCandidates(this, listed, constraints) instanceof FileSearch search) {
+        listed.getFile().markSearched();
         searches.add(search);
       }
     }
+    searches.forEach(FileSearch::planSearch);
     return searches;
   }
 

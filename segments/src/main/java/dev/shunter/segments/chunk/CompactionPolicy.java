@@ -24,7 +24,10 @@ public final class CompactionPolicy {
     for (ListedFile listed : chunks.getFiles()) {
       DataFile file = listed.getFile();
       boolean isMapped = file.getBytes().isMapped();
-      if (hasDeletedRowsToPurge(listed, nowNanos) || (!isMapped && fitsOnDisk(file, storage))) {
+      if (!file.getBytes().isReadable()) {
+        continue;
+      } else if (hasDeletedRowsToPurge(listed, nowNanos)
+          || (!isMapped && fitsOnDisk(file, storage))) {
         return List.of(listed);
       } else if (listed.getRowCount() < Chunk.MAXIMUM_ROW_COUNT / 2
           && file.getBytes().getByteCount() < storage.getFileByteLimit(isMapped) / 2) {

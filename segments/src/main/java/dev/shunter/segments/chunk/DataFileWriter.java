@@ -1,6 +1,7 @@
 package dev.shunter.segments.chunk;
 
 import dev.shunter.segments.chunk.ColumnEncoder.EncodedColumn;
+import dev.shunter.segments.file.FileDistributor.Offer;
 import dev.shunter.segments.file.FileOutput;
 import dev.shunter.segments.file.FileStorage;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class DataFileWriter implements AutoCloseable {
   private int chunkCount;
   private long finishedHeapByteCount;
   private long chargedByteCount;
+  private Runnable distributionWait = () -> {};
 
   /** {@code description} names the content for whoever inspects a file, such as the table. */
   public DataFileWriter(FileStorage storage, String description, BitSet columns) {
@@ -75,7 +77,14 @@ public final class DataFileWriter implements AutoCloseable {
 
   /** Returns the new chunk of each appended one, in order. */
   public List<Chunk> finishChunks() {
+    return finishChunks(new BitSet());
+  }
+
+  /** {@code indexedColumns} are those that replicas should index before they use the files. */
+  List<Chunk> finishChunks(BitSet indexedColumns) {
     endFile();
+    distributionWait =
+        storage.getDistributor().offerFiles(description, () -> createOffers(indexedColumns));
     List<Chunk> chunks = new ArrayList<>();
     for (DataFile file : files) {
       for (int ordinal = 0; ordinal < file.getChunkCount(); ordinal++) {
@@ -86,13 +95,25 @@ public final class DataFileWriter implements AutoCloseable {
     return chunks;
   }
 
-  /** Deletes the files that {@link #finishChunks} has not returned. */
+  /**
+   * Deletes the files that {@link #finishChunks} has not returned. Waits, for some seconds at most,
+   * until the replicas have the others, so that their first use causes no misses.
+   */
   @Override
   public void close() {
     output.close();
     files.forEach(DataFile::deleteFiles);
     files.clear();
     setChargedByteCount(0);
+    distributionWait.run();
+  }
+
+  /** A smaller file travels within its version's delta. */
+  private List<Offer> createOffers(BitSet indexedColumns) {
+    return files.stream()
+        .filter(file -> file.getBytes().getByteCount() >= FileOutput.MINIMUM_DISK_BYTE_COUNT)
+        .map(file -> new Offer(file.createHeader(indexedColumns), file.getBytes()))
+        .toList();
   }
 
   private boolean reserveBytes(long addedByteCount) {
@@ -103,6 +124,7 @@ public final class DataFileWriter implements AutoCloseable {
   private void endFile() {
     if (chunkCount > 0) {
       files.add(finishFile(output, footer, storage));
+      files.getLast().markBulk();
       finishedHeapByteCount += files.getLast().getHeapByteCount();
       output.close();
       output = storage.createOutput();

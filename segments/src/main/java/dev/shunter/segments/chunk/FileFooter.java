@@ -25,6 +25,7 @@ final class FileFooter {
   private static final int TRAILER_BYTE_COUNT = 3 * Integer.BYTES;
   private static final int COLUMN_BYTE_COUNT = 2 * Integer.BYTES + 2 * Long.BYTES;
 
+  private final byte[] encodedBytes;
   private final String description;
   private final BitSet columns;
 
@@ -43,7 +44,8 @@ final class FileFooter {
 
   /** Throws {@link dev.shunter.segments.file.DamagedFileException} unless the footer is intact. */
   FileFooter(StoredFile file) {
-    ByteBuffer buffer = readVerifiedBytes(file);
+    encodedBytes = readVerifiedBytes(file);
+    ByteBuffer buffer = ByteBuffer.wrap(encodedBytes, 0, encodedBytes.length - TRAILER_BYTE_COUNT);
     ValueDecoder decoder = new ValueDecoder(buffer);
     description = (String) Objects.requireNonNull(decoder.readValue());
     columns = BitSet.valueOf((byte[]) Objects.requireNonNull(decoder.readValue()));
@@ -105,6 +107,11 @@ final class FileFooter {
     }
   }
 
+  /** Returns the end of the file, which yields an equal footer. It must not be modified. */
+  byte[] getEncodedBytes() {
+    return encodedBytes;
+  }
+
   String getDescription() {
     return description;
   }
@@ -156,7 +163,7 @@ final class FileFooter {
     return Integer.BYTES + columnCount * COLUMN_BYTE_COUNT;
   }
 
-  private static ByteBuffer readVerifiedBytes(StoredFile file) {
+  private static byte[] readVerifiedBytes(StoredFile file) {
     int end = file.getByteCount() - TRAILER_BYTE_COUNT;
     if (end >= 0) {
       ByteBuffer trailer =
@@ -165,7 +172,7 @@ final class FileFooter {
       int checksum = trailer.getInt();
       if (trailer.getInt() == FORMAT && length >= 0 && length <= end) {
         file.verifyChecksum(end - length, length, checksum);
-        return ByteBuffer.wrap(file.copyBytes(end - length, length));
+        return file.copyBytes(end - length, length + TRAILER_BYTE_COUNT);
       }
     }
     throw file.reportDamage("it does not end with the footer of a known format", null);

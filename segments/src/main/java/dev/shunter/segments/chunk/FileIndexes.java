@@ -4,6 +4,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.segments.file.FileStorage;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,17 +45,21 @@ final class FileIndexes {
   @Nullable FileIndex findIndex(int columnIndex) {
     @Nullable FileIndex[] current = indexes;
     FileIndex index = columnIndex < current.length ? current[columnIndex] : null;
-    return index == null || index.file().getBytes().isDamaged() ? null : index;
+    return index != null && index.file().getBytes().isReadable() ? index : null;
   }
 
   /** Records that an index would have shortened a search by {@code nanos}. */
   void recordAvoidableTime(int columnIndex, long nanos) {
-    if (file.getRowCount() >= MINIMUM_INDEXED_ROW_COUNT
-        && addAvoidableTime(columnIndex, nanos)
-        && !storage.submitIndex(
-            (long) ESTIMATED_BYTES_PER_ROW * file.getRowCount(), () -> buildIndex(columnIndex))) {
-      resetAvoidableTime(columnIndex);
+    if (file.getRowCount() >= MINIMUM_INDEXED_ROW_COUNT && addAvoidableTime(columnIndex, nanos)) {
+      var _ = submitIndex(columnIndex);
     }
+  }
+
+  /** The result is complete once the index is built, if this call has started that. */
+  CompletableFuture<?> requestIndex(int columnIndex) {
+    return addAvoidableTime(columnIndex, (long) AVOIDABLE_NANOS_PER_ROW * file.getRowCount())
+        ? submitIndex(columnIndex)
+        : CompletableFuture.completedFuture(true);
   }
 
   /** Builds the index of a column on the calling thread. If that fails, searches scan the file. */
@@ -90,6 +95,19 @@ final class FileIndexes {
 
   synchronized void deleteFiles() {
     isDeleted = true;
+    deleteIndexFiles();
+  }
+
+  synchronized void removeIndexes() {
+    deleteIndexFiles();
+    indexes = NO_INDEXES;
+  }
+
+  synchronized boolean isDeleted() {
+    return isDeleted;
+  }
+
+  private void deleteIndexFiles() {
     for (FileIndex index : indexes) {
       if (index != null) {
         index.file().deleteFiles();
@@ -97,8 +115,21 @@ final class FileIndexes {
     }
   }
 
-  private synchronized boolean isDeleted() {
-    return isDeleted;
+  private CompletableFuture<?> submitIndex(int columnIndex) {
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    if (!storage.submitIndex(
+        (long) ESTIMATED_BYTES_PER_ROW * file.getRowCount(),
+        () -> {
+          try {
+            buildIndex(columnIndex);
+          } finally {
+            end.complete(true);
+          }
+        })) {
+      resetAvoidableTime(columnIndex);
+      end.complete(false);
+    }
+    return end;
   }
 
   /** Returns true if the caller must have the index built. */

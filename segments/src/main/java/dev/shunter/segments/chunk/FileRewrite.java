@@ -46,6 +46,9 @@ public final class FileRewrite {
       FileStorage storage) {
     oldFiles = files.stream().map(ListedFile::getFile).collect(Collectors.toSet());
     List<List<VisibleRows>> groups = groupChunks(chunks);
+    BitSet indexedColumns = new BitSet();
+    oldFiles.forEach(file -> file.getIndexes().collectColumns(indexedColumns));
+    indexedColumns.and(columns);
     try (DataFileWriter writer = new DataFileWriter(storage, table.toString(), columns)) {
       ChunkBuilder builder =
           new ChunkBuilder(table, keyColumnIndexes, columns, writer::appendChunk);
@@ -60,15 +63,12 @@ public final class FileRewrite {
         }
         builder.flushRows();
       }
-      for (Chunk chunk : writer.finishChunks()) {
+      for (Chunk chunk : writer.finishChunks(indexedColumns)) {
         replacements.add(new Replacement(chunk, groups.get(replacements.size())));
       }
-    }
-    BitSet indexedColumns = new BitSet();
-    oldFiles.forEach(file -> file.getIndexes().collectColumns(indexedColumns));
-    indexedColumns.and(columns);
-    for (DataFile file : listNewFiles()) {
-      indexedColumns.stream().forEach(file.getIndexes()::buildIndex);
+      for (DataFile file : listNewFiles()) {
+        indexedColumns.stream().forEach(file.getIndexes()::buildIndex);
+      }
     }
   }
 

@@ -47,19 +47,21 @@ public final class FileSearch {
     this.ordinals = ordinals;
   }
 
-  /** Returns null if no row can match. */
-  static @Nullable FileSearch planSearch(
+  /** Reads only the footer, and returns null if no row can match. */
+  static @Nullable FileSearch findCandidates(
       ChunkList chunks, ListedFile listed, List<Constraint> constraints) {
-    IntArrayList ordinals = findCandidates(listed, constraints);
-    if (ordinals.isEmpty()) {
-      return null;
-    }
-    FileSearch search = new FileSearch(chunks, listed, constraints, ordinals);
+    IntArrayList ordinals = findOrdinals(listed, constraints);
+    return ordinals.isEmpty() ? null : new FileSearch(chunks, listed, constraints, ordinals);
+  }
+
+  /** Must precede the other methods. */
+  void planSearch() {
     if (constraints.isEmpty()) {
-      search.estimatedRowCount = listed.getRowCount();
-      return search;
+      listed.getFile().getBytes().requireIntact();
+      estimatedRowCount = listed.getRowCount();
+    } else {
+      var _ = listed.getFile().getBytes().readBytes(this::choosePath);
     }
-    return listed.getFile().getBytes().readBytes(search::choosePath);
   }
 
   public double getEstimatedRowCount() {
@@ -89,7 +91,7 @@ public final class FileSearch {
     }
   }
 
-  private static IntArrayList findCandidates(ListedFile listed, List<Constraint> constraints) {
+  private static IntArrayList findOrdinals(ListedFile listed, List<Constraint> constraints) {
     FileFooter footer = listed.getFile().getFooter();
     int[] ordinals = new int[footer.getChunkCount()];
     int count = 0;

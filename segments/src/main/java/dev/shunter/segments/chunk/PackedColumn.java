@@ -29,17 +29,24 @@ final class PackedColumn {
 
   private static final Encoding[] ENCODINGS = Encoding.values();
 
+  private final StoredFile file;
   private final Encoding encoding;
   private final int parameter;
   private final CodedKeys keys;
   private final @Nullable ValueDictionary dictionary;
 
   PackedColumn(StoredFile file, int offset) {
+    this.file = file;
     encoding = ENCODINGS[file.getBuffer().get(offset)];
     parameter = file.getBuffer().getInt(offset + 1);
     keys = new CodedKeys(file.getBuffer(), offset + KEYS_OFFSET);
     dictionary =
         encoding == Encoding.BOXED_VALUES ? new ValueDictionary(file, keys.getEndOffset()) : null;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean isViewOf(StoredFile bytes) {
+    return file == bytes;
   }
 
   CodedKeys getKeys() {

@@ -10,9 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param memoryByteCount the limit on the heap; 0 forbids copies on disk too
  * @param directory belongs to the copies alone; null if they have none
  * @param diskByteCount the limit in {@code directory}; null for one that follows the free space
+ * @param hasPeers whether the planner starts in a cluster, whose publishers can prove that the
+ *     files of an earlier process are current
  */
 public record CopyLimits(
-    long memoryByteCount, @Nullable Path directory, @Nullable Long diskByteCount) {
+    long memoryByteCount,
+    @Nullable Path directory,
+    @Nullable Long diskByteCount,
+    boolean hasPeers) {
   public static final CopyLimits NONE = createInMemory(0);
 
   /** The logs share the disk, and a node that cannot write them leaves the cluster. */
@@ -23,8 +28,17 @@ public record CopyLimits(
   /** The heap holds a few objects for each column of each chunk on disk. */
   private static final int DISK_BYTES_PER_HEAP_BYTE = 128;
 
+  /** Creates the limits of a lone planner. */
+  public CopyLimits(long memoryByteCount, @Nullable Path directory, @Nullable Long diskByteCount) {
+    this(memoryByteCount, directory, diskByteCount, false);
+  }
+
   public static CopyLimits createInMemory(long memoryByteCount) {
     return new CopyLimits(memoryByteCount, null, 0L);
+  }
+
+  boolean keepsFiles() {
+    return hasPeers && allowsDisk();
   }
 
   boolean allowsDisk() {

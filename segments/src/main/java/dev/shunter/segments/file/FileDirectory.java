@@ -11,7 +11,10 @@ import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.ClosedWatchServiceException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardWatchEventKinds;
@@ -19,9 +22,13 @@ import java.nio.file.WatchEvent;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +44,9 @@ final class FileDirectory {
   /** Makes backup programs skip the directory; see https://bford.info/cachedir/. */
   private static final String CACHE_TAG = "Signature: 8a477f597d28d172789f06886806bc55\n";
 
+  private static final String CACHE_TAG_NAME = "CACHEDIR.TAG";
+  private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{64}");
+
   /** Linux allows a process 65,530 mappings by default, and the JVM fails without some of them. */
   private static final int MAXIMUM_MAPPING_COUNT = 30_000;
 
@@ -44,7 +54,7 @@ final class FileDirectory {
   private final Path partialPath;
   private final Executor deleter;
 
-  /** The bytes of all files that are mapped or being written. */
+  /** The bytes of all files that are mapped, inherited or being written. */
   private final AtomicLong occupiedByteCount = new AtomicLong();
 
   /** The bytes of the deleted files among them, which the file system has not yet freed. */
@@ -55,6 +65,10 @@ final class FileDirectory {
   /** Equal files share a name, which is deleted with the last of them. */
   private final SetMultimap<String, DiskEntry> entriesByName = HashMultimap.create();
 
+  /** The files of an earlier process, whose content is unverified. */
+  private final SequencedMap<String, Long> inheritedByteCountsByName = new LinkedHashMap<>();
+
+  private volatile long inheritedByteCount;
   private @Nullable WatchService watcher;
   private boolean isClosed;
 
@@ -76,12 +90,24 @@ final class FileDirectory {
     return deletedByteCount.get();
   }
 
+  long getInheritedByteCount() {
+    return inheritedByteCount;
+  }
+
   boolean canMapFile() {
     return mappingCount.get() < MAXIMUM_MAPPING_COUNT;
   }
 
-  /** Reserves {@code byteCount} unless the files would then exceed {@code byteLimit}. */
+  /**
+   * Reserves {@code byteCount} unless the files would then exceed {@code byteLimit}. Inherited
+   * files are deleted for that.
+   */
   boolean reserveBytes(long byteCount, long byteLimit) {
+    while (inheritedByteCount > 0
+        && byteLimit > 0
+        && occupiedByteCount.get() + byteCount > byteLimit) {
+      deleteInheritedFile();
+    }
     if (occupiedByteCount.addAndGet(byteCount) > byteLimit || !canMapFile()) {
       releaseBytes(byteCount);
       return false;
@@ -95,12 +121,7 @@ final class FileDirectory {
 
   /** Creates an empty file that only its owner can read. */
   synchronized Path createPartialFile() throws IOException {
-    if (isClosed) {
-      throw new IOException(path + " is closed");
-    }
-    if (watcher == null || !Files.isDirectory(partialPath)) {
-      createDirectory();
-    }
+    prepareDirectory();
     return Files.createTempFile(partialPath, null, null);
   }
 
@@ -121,6 +142,64 @@ final class FileDirectory {
     return new StoredFile(bytes, entry);
   }
 
+  /** Registers the complete files of an earlier process, and deletes all else. */
+  synchronized void inheritFiles() {
+    if (!Files.isDirectory(path)) {
+      return;
+    }
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
+      for (Path child : children) {
+        String name = child.getFileName().toString();
+        if (FILE_NAME.matcher(name).matches()
+            && Files.isRegularFile(child, LinkOption.NOFOLLOW_LINKS)
+            && Files.size(child) > 0) {
+          inheritedByteCountsByName.put(name, Files.size(child));
+          inheritedByteCount += Files.size(child);
+        } else if (!name.equals(CACHE_TAG_NAME)) {
+          MoreFiles.deleteRecursively(child, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+      }
+    } catch (IOException | DirectoryIteratorException failure) {
+      LOGGER.warn("Could not list the copies in {}: {}", path, failure.toString());
+    }
+    occupiedByteCount.addAndGet(inheritedByteCount);
+  }
+
+  /** Maps an inherited file, or deletes it and returns null if its SHA-256 is not {@code id}. */
+  @Nullable StoredFile claimFile(HashCode id) {
+    StoredFile file;
+    synchronized (this) {
+      String name = id.toString();
+      long byteCount = inheritedByteCountsByName.getOrDefault(name, 0L);
+      // A new file may have taken the name.
+      if (byteCount == 0 || byteCount > Integer.MAX_VALUE || entriesByName.containsKey(name)) {
+        return null;
+      }
+      try {
+        prepareDirectory();
+        file = addFile(path.resolve(name), id, byteCount);
+      } catch (IOException failure) {
+        LOGGER.warn("Could not open {} in {}: {}", name, path, failure.toString());
+        return null;
+      }
+      inheritedByteCountsByName.remove(name);
+      inheritedByteCount -= byteCount;
+    }
+    try {
+      file.verifyId();
+      return file;
+    } catch (DamagedFileException _) {
+      file.deleteFile();
+      return null;
+    }
+  }
+
+  synchronized void deleteInheritedFiles() {
+    while (inheritedByteCount > 0) {
+      deleteInheritedFile();
+    }
+  }
+
   /** Does no I/O on the calling thread, which may hold a table's lock. */
   void deleteFile(DiskEntry entry) {
     deleter.execute(() -> unlinkFile(entry));
@@ -137,14 +216,33 @@ final class FileDirectory {
     }
   }
 
-  synchronized void close() {
+  synchronized void close(boolean keepsFiles) {
     isClosed = true;
     try {
       stopWatcher();
     } catch (IOException failure) {
       LOGGER.warn("Could not stop watching {}: {}", path, failure.toString());
     }
-    deleteContent();
+    if (!keepsFiles) {
+      deleteContent();
+    }
+  }
+
+  private void prepareDirectory() throws IOException {
+    if (isClosed) {
+      throw new IOException(path + " is closed");
+    }
+    if (watcher == null || !Files.isDirectory(partialPath)) {
+      createDirectory();
+    }
+  }
+
+  private synchronized void deleteInheritedFile() {
+    if (inheritedByteCountsByName.pollFirstEntry() instanceof Map.Entry<String, Long> file) {
+      inheritedByteCount -= file.getValue();
+      releaseBytes(file.getValue());
+      deleteUnusedName(file.getKey());
+    }
   }
 
   private void createDirectory() throws IOException {
@@ -153,7 +251,7 @@ final class FileDirectory {
     Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
     Files.move(
         Files.writeString(Files.createTempFile(partialPath, null, null), CACHE_TAG),
-        path.resolve("CACHEDIR.TAG"),
+        path.resolve(CACHE_TAG_NAME),
         StandardCopyOption.ATOMIC_MOVE);
     WatchService service = path.getFileSystem().newWatchService();
     try {
@@ -199,8 +297,13 @@ final class FileDirectory {
       return;
     }
     deletedByteCount.addAndGet(entry.getByteCount());
+    deleteUnusedName(name);
+  }
+
+  /** After {@link #close}, the name may belong to the next process. */
+  private void deleteUnusedName(String name) {
     try {
-      if (!entriesByName.containsKey(name)) {
+      if (!isClosed && !entriesByName.containsKey(name)) {
         Files.deleteIfExists(path.resolve(name));
       }
     } catch (IOException failure) {

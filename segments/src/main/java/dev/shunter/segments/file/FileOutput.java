@@ -3,6 +3,8 @@ package dev.shunter.segments.file;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,6 +64,15 @@ public final class FileOutput implements AutoCloseable {
       moveToDisk();
     }
     return true;
+  }
+
+  /** Prepares an empty file for {@code totalByteCount} on disk, or raises 53100. */
+  public void reserveDiskBytes(int totalByteCount) {
+    reserveBytes(totalByteCount);
+    if (partialFile == null) {
+      throw new SqlException(
+          SqlState.DISK_FULL, "no room for a copy's file of %d bytes".formatted(totalByteCount));
+    }
   }
 
   /** Appends {@code bytes}, which must be reserved and must not be modified afterwards. */

@@ -1,5 +1,6 @@
 package dev.shunter.segments.file;
 
+import com.google.common.hash.HashCode;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -15,8 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Places a planner's files on disk while that has room, and otherwise on the heap. The files of an
- * earlier process are deleted. Thread-safe.
+ * Places a planner's files on disk while that has room, and otherwise on the heap. In a cluster,
+ * the files of an earlier process stay until they are claimed, or their space is needed.
+ * Thread-safe.
  */
 public final class FileStorage implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileStorage.class);
@@ -38,6 +40,8 @@ public final class FileStorage implements AutoCloseable {
   private static final long SHORTEST_COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long LONGEST_COLLECTION_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
 
+  private record ReplicatedBytes(long heapByteCount, long diskByteCount) {}
+
   private final CopyLimits limits;
   private final @Nullable FileDirectory directory;
   private final Executor indexExecutor;
@@ -46,8 +50,13 @@ public final class FileStorage implements AutoCloseable {
   private final AtomicLong writtenHeapByteCount = new AtomicLong();
 
   private final AtomicLong indexByteBudget = new AtomicLong(Long.MAX_VALUE);
+  private final AtomicLong sharedIndexByteBudget = new AtomicLong(Long.MAX_VALUE);
+  private volatile ReplicatedBytes replicatedBytes = new ReplicatedBytes(0, 0);
+  private volatile FileDistributor distributor = FileDistributor.NONE;
+  private volatile boolean hasRefusedFile;
   private volatile long diskByteLimit;
   private volatile long resumptionNanos = System.nanoTime();
+  private boolean isShared;
   private long collectionNanos = System.nanoTime();
 
   public FileStorage(CopyLimits limits) {
@@ -62,10 +71,33 @@ public final class FileStorage implements AutoCloseable {
         limits.directory() instanceof Path path
             ? new FileDirectory(path, MoreExecutors.newSequentialExecutor(executor))
             : null;
-    if (directory != null) {
+    if (directory != null && limits.keepsFiles()) {
+      directory.inheritFiles();
+    } else if (directory != null) {
       directory.deleteContent();
     }
+    setShared(!limits.hasPeers());
+  }
+
+  /**
+   * Sets whether each backend has one publisher, as with a lone planner. Otherwise the default
+   * limit on disk is 0, since the backends' work would grow with the planners.
+   */
+  public synchronized void setShared(boolean newIsShared) {
+    isShared = newIsShared;
     updateDiskLimit();
+  }
+
+  /** Returns an earlier process's file if it has the SHA-256 {@code id}. Reads all its bytes. */
+  public @Nullable StoredFile claimInheritedFile(HashCode id) {
+    return directory == null ? null : directory.claimFile(id);
+  }
+
+  /** Deletes the files of an earlier process that have not been claimed. */
+  public void deleteInheritedFiles() {
+    if (directory != null) {
+      directory.deleteInheritedFiles();
+    }
   }
 
   public long getMemoryByteLimit() {
@@ -84,7 +116,34 @@ public final class FileStorage implements AutoCloseable {
   public long getFreeDiskByteCount() {
     return directory == null || isPaused() || !directory.canMapFile()
         ? 0
-        : Math.max(0, diskByteLimit - directory.getOccupiedByteCount());
+        : Math.max(
+            0,
+            diskByteLimit - directory.getOccupiedByteCount() + directory.getInheritedByteCount());
+  }
+
+  /** Returns the heap of the files that other planners publish. */
+  public long getReplicatedHeapByteCount() {
+    return replicatedBytes.heapByteCount;
+  }
+
+  /** Returns the size, on the heap and on disk, of the files that other planners publish. */
+  public long getReplicatedByteCount() {
+    ReplicatedBytes current = replicatedBytes;
+    return current.heapByteCount + current.diskByteCount;
+  }
+
+  /** {@code freeByteCount} is what the files of all publishers leave for new indexes. */
+  public void setReplicatedBytes(long heapByteCount, long diskByteCount, long freeByteCount) {
+    replicatedBytes = new ReplicatedBytes(heapByteCount, diskByteCount);
+    sharedIndexByteBudget.set(freeByteCount);
+  }
+
+  public FileDistributor getDistributor() {
+    return distributor;
+  }
+
+  public void setDistributor(FileDistributor newDistributor) {
+    distributor = newDistributor;
   }
 
   /** Tests whether deleted files still occupy the disk. */
@@ -127,8 +186,10 @@ public final class FileStorage implements AutoCloseable {
 
   /** Runs {@code builder} in the background, unless the budget lacks {@code byteCount}. */
   public boolean submitIndex(long byteCount, Runnable builder) {
-    if (indexByteBudget.addAndGet(-byteCount) < 0) {
+    if (Math.min(indexByteBudget.addAndGet(-byteCount), sharedIndexByteBudget.addAndGet(-byteCount))
+        < 0) {
       indexByteBudget.addAndGet(byteCount);
+      sharedIndexByteBudget.addAndGet(byteCount);
       return false;
     }
     indexExecutor.execute(builder);
@@ -146,12 +207,16 @@ public final class FileStorage implements AutoCloseable {
     }
     long occupiedByteCount = directory.getOccupiedByteCount();
     long byteLimit =
-        limits.computeDiskLimit(disk.getUsableSpace() + occupiedByteCount, disk.getTotalSpace());
+        isShared || limits.diskByteCount() != null
+            ? limits.computeDiskLimit(
+                disk.getUsableSpace() + occupiedByteCount, disk.getTotalSpace())
+            : 0;
     diskByteLimit = isPaused() ? Math.min(byteLimit, occupiedByteCount) : byteLimit;
     // Only a collection ends the mapping of a deleted file, which keeps its blocks.
     long deletedByteCount = directory.getDeletedByteCount();
-    boolean isUrgent = deletedByteCount > getFreeDiskByteCount();
+    boolean isUrgent = hasRefusedFile || deletedByteCount > getFreeDiskByteCount();
     if (deletedByteCount == 0) {
+      hasRefusedFile = false;
       collectionNanos = System.nanoTime();
     } else if (System.nanoTime() - collectionNanos
         > (isUrgent ? SHORTEST_COLLECTION_INTERVAL_NANOS : LONGEST_COLLECTION_INTERVAL_NANOS)) {
@@ -160,11 +225,11 @@ public final class FileStorage implements AutoCloseable {
     }
   }
 
-  /** Deletes all files from disk. */
+  /** Deletes all files from disk, unless the next process may inherit them. */
   @Override
   public void close() {
     if (directory != null) {
-      directory.close();
+      directory.close(limits.keepsFiles());
     }
   }
 
@@ -173,7 +238,11 @@ public final class FileStorage implements AutoCloseable {
   }
 
   boolean reserveDiskBytes(long byteCount) {
-    return directory != null && !isPaused() && directory.reserveBytes(byteCount, diskByteLimit);
+    if (directory != null && !isPaused() && directory.reserveBytes(byteCount, diskByteLimit)) {
+      return true;
+    }
+    hasRefusedFile = true;
+    return false;
   }
 
   /** Keeps new files on the heap for a while, and returns the error to throw. */

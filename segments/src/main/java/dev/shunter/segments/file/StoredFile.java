@@ -1,6 +1,7 @@
 package dev.shunter.segments.file;
 
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -9,20 +10,37 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Immutable bytes, on the heap or mapped from disk. A mapping lasts while it is reachable, also
- * after its file is deleted, so any reference pins it. Thread-safe.
+ * Immutable bytes: on the heap, mapped from disk, or absent. A mapping lasts while it is reachable,
+ * also after its file is deleted, so any reference pins it. Thread-safe.
  */
 public final class StoredFile {
   private static final int COPIED_BYTE_COUNT = 8192;
 
   private final ByteBuffer bytes;
   private final @Nullable DiskEntry entry;
+  private final int byteCount;
+  private final boolean isAbsent;
   private volatile @Nullable HashCode id;
 
   StoredFile(ByteBuffer bytes, @Nullable DiskEntry entry) {
     this.bytes = bytes.order(ByteOrder.LITTLE_ENDIAN);
     this.entry = entry;
+    byteCount = bytes.capacity();
+    isAbsent = false;
     id = entry == null ? null : entry.getId();
+  }
+
+  private StoredFile(HashCode id, int byteCount) {
+    bytes = ByteBuffer.allocate(0);
+    entry = null;
+    this.byteCount = byteCount;
+    isAbsent = true;
+    this.id = id;
+  }
+
+  /** Stands for bytes that only other planners have. Each read fails as that of a damaged file. */
+  public static StoredFile createAbsent(HashCode id, int byteCount) {
+    return new StoredFile(id, byteCount);
   }
 
   /** {@code bytes} must not be modified afterwards. */
@@ -41,15 +59,20 @@ public final class StoredFile {
   }
 
   public int getByteCount() {
-    return bytes.capacity();
+    return byteCount;
   }
 
   public boolean isMapped() {
     return entry != null;
   }
 
-  public boolean isDamaged() {
-    return entry != null && entry.isDamaged();
+  public boolean isOnHeap() {
+    return entry == null && !isAbsent;
+  }
+
+  /** Returns false if the bytes are absent, or known to be damaged. */
+  public boolean isReadable() {
+    return entry == null ? !isAbsent : !entry.isDamaged();
   }
 
   /** Returns the shared buffer, for absolute reads within {@link #readBytes} only. */
@@ -63,7 +86,7 @@ public final class StoredFile {
    * @throws DamagedFileException if the result could be wrong
    */
   public <T> T readBytes(Supplier<T> reader) {
-    if (entry == null) {
+    if (isOnHeap()) {
       return reader.get();
     }
     requireIntact();
@@ -96,6 +119,17 @@ public final class StoredFile {
     }
   }
 
+  /** Reads all bytes, and throws {@link DamagedFileException} unless they have their SHA-256. */
+  public void verifyId() {
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (int offset = 0; offset < byteCount; offset += COPIED_BYTE_COUNT) {
+      hasher.putBytes(copyBytes(offset, Math.min(COPIED_BYTE_COUNT, byteCount - offset)));
+    }
+    if (!hasher.hash().equals(getId())) {
+      throw reportDamage("its content has another SHA-256", null);
+    }
+  }
+
   /** Returns the CRC32C of the remaining bytes, and consumes them. */
   public static int computeChecksum(ByteBuffer range) {
     CRC32C checksum = new CRC32C();
@@ -124,9 +158,10 @@ public final class StoredFile {
     }
   }
 
-  private void requireIntact() {
-    if (isDamaged()) {
-      throw new DamagedFileException(getId() + " is damaged", null);
+  /** Throws {@link DamagedFileException} unless {@link #isReadable}. */
+  public void requireIntact() {
+    if (!isReadable()) {
+      throw new DamagedFileException(getId() + (isAbsent ? " is absent" : " is damaged"), null);
     }
   }
 

@@ -17,14 +17,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Writes and reads files of a table whose values are a function of the row's id. */
-final class TestFiles {
-  static final int ID = 0;
-  static final int CUSTOMER = 1;
-  static final int WIDE_KEY = 2;
-  static final int NAME = 3;
-  static final int CUSTOMER_COUNT = 5000;
-  static final BitSet COLUMNS = BitSet.valueOf(new long[] {0b1111});
-  static final Table TABLE =
+public final class TestFiles {
+  public static final int ID = 0;
+  public static final int CUSTOMER = 1;
+  public static final int WIDE_KEY = 2;
+  public static final int NAME = 3;
+  public static final int CUSTOMER_COUNT = 5000;
+  public static final BitSet COLUMNS = BitSet.valueOf(new long[] {0b1111});
+  public static final Table TABLE =
       new Table(
           "b",
           "s",
@@ -39,11 +39,11 @@ final class TestFiles {
   private TestFiles() {}
 
   /** Indexes and deletes on the calling thread. */
-  static FileStorage createStorage(Path directory, long diskByteCount) {
+  public static FileStorage createStorage(Path directory, long diskByteCount) {
     return new FileStorage(new CopyLimits(256 << 20, directory, diskByteCount), Runnable::run);
   }
 
-  static Object[] createRow(long id) {
+  public static Object[] createRow(long id) {
     long hash = id * 0x9E3779B97F4A7C15L;
     return new Object[] {
       id,
@@ -53,7 +53,7 @@ final class TestFiles {
     };
   }
 
-  static ChunkList writeRows(FileStorage storage, int firstId, int rowCount, Object part) {
+  public static ChunkList writeRows(FileStorage storage, int firstId, int rowCount, Object part) {
     try (DataFileWriter writer = new DataFileWriter(storage, TABLE.toString(), COLUMNS)) {
       ChunkBuilder builder = new ChunkBuilder(TABLE, List.of(), COLUMNS, writer::appendChunk);
       IntStream.range(firstId, firstId + rowCount).forEach(id -> builder.appendRow(createRow(id)));
@@ -64,7 +64,7 @@ final class TestFiles {
   }
 
   /** Returns the ascending ids of the matching rows. */
-  static long[] findIds(ChunkList chunks, Constraint... constraints) {
+  public static long[] findIds(ChunkList chunks, Constraint... constraints) {
     List<Long> ids = new ArrayList<>();
     for (RowSelection selection : chunks.selectRows(List.of(constraints))) {
       IntArrayList rows = selection.findRows();
@@ -75,19 +75,19 @@ final class TestFiles {
   }
 
   /** Searches often enough for each file to get an index of {@code columnIndex}. */
-  static void requestIndex(ChunkList chunks, int columnIndex) {
+  public static void requestIndex(ChunkList chunks, int columnIndex) {
     for (int id = 2; id < 11; id++) {
       findIds(chunks, selectValue(columnIndex, createRow(id)[columnIndex]));
     }
   }
 
-  static Constraint selectValue(int columnIndex, Object value) {
+  public static Constraint selectValue(int columnIndex, Object value) {
     long key = SearchKeys.computeKey(value);
     return new Constraint(columnIndex, KeyRanges.createRange(key, key));
   }
 
   /** Lists the data and index files. */
-  static List<Path> listFiles(Path directory) throws IOException {
+  public static List<Path> listFiles(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       return paths
           .filter(path -> Files.isRegularFile(path) && !path.endsWith("CACHEDIR.TAG"))

@@ -15,12 +15,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 
 /** Runs one task or action at a time, in simulated time and in an order that a seed decides. */
-final class SimulatedScheduler implements TaskScheduler {
-  static final long MILLISECOND = Duration.ofMillis(1).toNanos();
+public final class SimulatedScheduler implements TaskScheduler {
+  public static final long MILLISECOND = Duration.ofMillis(1).toNanos();
 
   private record Event(long nanos, long sequence, Runnable action) {}
 
-  final SplittableRandom random;
+  public final SplittableRandom random;
 
   private final Queue<Event> events =
       new PriorityQueue<>(
@@ -32,12 +32,12 @@ final class SimulatedScheduler implements TaskScheduler {
   private long sequence;
   private int taskCount;
 
-  SimulatedScheduler(long seed) {
+  public SimulatedScheduler(long seed) {
     random = new SplittableRandom(seed);
   }
 
   /** Runs {@code main} as a task, and then all that remains. Throws the first failure of any. */
-  void runUntilIdle(Runnable main) {
+  public void runUntilIdle(Runnable main) {
     startTask(main);
     CompletableFuture.runAsync(this::runEvents, Thread::startVirtualThread).join();
     if (failure != null) {
@@ -47,7 +47,7 @@ final class SimulatedScheduler implements TaskScheduler {
   }
 
   /** Returns a duration of up to {@code nanos}, and rarely of 30 times that. */
-  long drawNanos(long nanos) {
+  public long drawNanos(long nanos) {
     return random.nextLong(1 + (random.nextInt(40) == 0 ? 30 * nanos : nanos));
   }
 

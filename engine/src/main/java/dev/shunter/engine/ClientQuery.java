@@ -18,7 +18,7 @@ public interface ClientQuery {
 
   /**
    * Returns the request under this planner's catalog and rights, which may be outdated, or null if
-   * it would not read only copies. It reads no backend, and has no side effect.
+   * it would read no copy. It reads no backend, and has no side effect.
    */
   @Nullable QueryRequest findUnconfirmedRequest();
 

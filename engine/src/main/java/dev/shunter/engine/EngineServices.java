@@ -35,8 +35,10 @@ record EngineServices(
   }
 
   Coverage findCoverage(QueryRequest request) {
+    int copiedCount = runner.getLocalRunner().countCopiedTables(request.template());
     return request.pinnedSnapshots().isEmpty()
-            && runner.getLocalRunner().hasCopies(request.template())
+            && copiedCount > 0
+            && copiedCount == request.template().getTables().size()
         ? Coverage.POSSIBLE
         : Coverage.NONE;
   }

@@ -92,9 +92,9 @@ public final class QueryEngine implements AutoCloseable {
     return runQuery(query, true).result();
   }
 
-  /** Tells, without looking at the parameters, whether copies may have all rows of a query. */
-  public boolean mayReadOnlyCopies(QueryTemplate template) {
-    return services.runner().getLocalRunner().hasCopies(template);
+  /** Tells, without looking at the parameters, whether copies may have rows of a query. */
+  public boolean mayReadCopies(QueryTemplate template) {
+    return services.runner().getLocalRunner().countCopiedTables(template) > 0;
   }
 
   /**

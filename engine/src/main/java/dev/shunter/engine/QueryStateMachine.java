@@ -3,6 +3,8 @@ package dev.shunter.engine;
 import dev.shunter.cluster.CommitResult;
 import dev.shunter.cluster.StatementTicket;
 import dev.shunter.cluster.VersionedModel;
+import dev.shunter.core.concurrent.QueryTimes;
+import dev.shunter.core.concurrent.QueryTimes.Activity;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.engine.execution.Attempt;
@@ -11,17 +13,16 @@ import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.engine.probe.ResultSizeCheck;
 import dev.shunter.engine.report.QueryProgress;
-import dev.shunter.engine.report.QueryTimes;
 import dev.shunter.engine.report.TextRows;
 import dev.shunter.engine.retry.RetryCause;
 import dev.shunter.engine.retry.RetryPolicy;
 import dev.shunter.engine.run.QueryRun;
-import dev.shunter.executor.LocalExecution;
 import dev.shunter.executor.local.LocalPlanException;
 import dev.shunter.model.Model;
 import dev.shunter.planner.Coverage;
 import dev.shunter.planner.Decision;
 import dev.shunter.scheduler.queue.QueryAdmission;
+import dev.shunter.segments.read.ReadIndexes;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -55,9 +56,8 @@ final class QueryStateMachine {
   /** A result with the decision and the measurements behind it. */
   record Finished(QueryResult result, Decision decision, RunTrace trace) implements State {}
 
-  /** A plan that was chosen before the rights were confirmed. A local one has its execution. */
-  private record UnconfirmedPlan(
-      QueryRequest request, Decision decision, @Nullable LocalExecution execution) {}
+  /** A plan that was chosen before the rights were confirmed. */
+  private record UnconfirmedPlan(QueryRequest request, Decision decision) {}
 
   /** These errors have a time limit and quote no value, so they wait for no majority. */
   private static final Set<SqlState> IMMEDIATE_STATES =
@@ -75,6 +75,7 @@ final class QueryStateMachine {
   private final QueryProgress progress;
   private final QueryTimes times;
   private final QueryAdmission admission;
+  private final ReadIndexes readIndexes = new ReadIndexes();
   private final List<RetryCause> history = new ArrayList<>(0);
   private VersionedModel<Model> model;
   private @Nullable UnconfirmedPlan unconfirmedPlan;
@@ -98,43 +99,38 @@ final class QueryStateMachine {
   }
 
   Finished runQuery() {
-    try {
-      requestReadIndexes();
-      // A run under revoked grants would reveal rows through its time, counters and errors.
-      query.confirmRights();
+    times.startPhase(Activity.ADMISSION);
+    try (readIndexes) {
       return query.runAdmitted(this::runStates);
     } catch (RuntimeException | Error failure) {
       discardRun();
       throw failure;
-    } finally {
-      discardUnconfirmedPlan();
     }
   }
 
-  /** Lets the barriers of a local plan run beside the majority round. It reads no row. */
+  /** Lets the plan's barriers run beside the majority round. It reads no row. */
   private void requestReadIndexes() {
     try {
       if (query.findUnconfirmedRequest() instanceof QueryRequest request) {
-        Decision decision = services.choosePlan(request, model.model(), Coverage.POSSIBLE);
-        LocalExecution execution =
-            decision.plan().isLocal()
-                ? services
-                    .runner()
-                    .getLocalRunner()
-                    .createExecution(request, decision, createLimits(request))
-                : null;
-        unconfirmedPlan = new UnconfirmedPlan(request, decision, execution);
-        if (execution != null) {
-          execution.requestReadIndexes();
-        }
+        Decision decision =
+            services.choosePlan(request, model.model(), services.findCoverage(request));
+        services
+            .runner()
+            .requestReadIndexes(
+                decision.subject(), decision.plan(), request, createLimits(request));
+        unconfirmedPlan = new UnconfirmedPlan(request, decision);
       }
     } catch (SqlException _) {
       // The user may have no right to this error. If it persists, a later state raises it again.
-      discardUnconfirmedPlan();
     }
   }
 
   private Finished runStates() {
+    times.startPhase(Activity.PLANNING);
+    model = services.cluster().getCurrentModel();
+    requestReadIndexes();
+    // A run under revoked grants would reveal rows through its time, counters and errors.
+    query.confirmRights();
     State state = new Analyzing();
     while (!(state instanceof Finished finished)) {
       // The error of a retry is final.
@@ -167,7 +163,8 @@ final class QueryStateMachine {
 
   private State startRetry(RetryCause cause) {
     discardRun();
-    discardUnconfirmedPlan();
+    unconfirmedPlan = null;
+    times.startPhase(Activity.PLANNING);
     RetryPolicy.Action action = RetryPolicy.decideRetry(cause, history);
     if (action instanceof RetryPolicy.Fail(var error)) {
       throw error;
@@ -188,9 +185,9 @@ final class QueryStateMachine {
     latestRequest = request;
     progress.startPlanning(request.template().getTables());
     if (unconfirmedPlan instanceof UnconfirmedPlan plan && plan.request == request) {
-      return startRun(request, plan.decision, plan.execution);
+      return startRun(request, plan.decision);
     }
-    discardUnconfirmedPlan();
+    readIndexes.close();
     return new Planning(request, services.findCoverage(request));
   }
 
@@ -198,34 +195,36 @@ final class QueryStateMachine {
     model = runsPlan ? services.cluster().getCurrentModel() : ticket.finish();
     Decision decision = services.choosePlan(request, model.model(), coverage);
     if (runsPlan) {
-      return startRun(request, decision, null);
+      return startRun(request, decision);
     }
     return new Finished(
         new QueryResult(new TextRows(List.of()), model.version(), null),
         decision,
         decision.plan().isLocal()
-            ? services.runner().getLocalRunner().predictRun(request, decision)
+            ? services
+                .runner()
+                .getLocalRunner()
+                .predictRun(request, decision, createLimits(request))
             : new RunTrace(decision.plan()));
   }
 
-  private State startRun(
-      QueryRequest request, Decision decision, @Nullable LocalExecution execution) {
+  private State startRun(QueryRequest request, Decision decision) {
     if (QueryRun.readsBackend(decision)) {
       services.probes().markUsed(decision.subject().query().tables());
       ResultSizeCheck.refuseIfKnownTooLarge(
           decision.subject(), services.runner().getResultByteLimit());
     }
-    times.finishPlanning();
+    times.startPhase(Activity.EXECUTION);
     QueryRun run = services.queries().startRun(request, decision, createLimits(request));
     latestRun = run;
-    run.getAttempt().setLocalExecution(execution);
+
     progress.startAttempt(run.getAttempt());
     return new Running(run);
   }
 
   /** Waits for a round that activates every revocation that preceded the run's last read. */
   private State commitRun(QueryRun run) {
-    times.finishExecution(run.getTrace().getConnectionWaitNanos());
+
     SqlException error = run.findError();
     if (error instanceof LocalPlanException) {
       throw error;
@@ -233,7 +232,7 @@ final class QueryStateMachine {
     if (error != null && IMMEDIATE_STATES.contains(error.getState())) {
       return new Authorizing(run, null);
     }
-    progress.setPhase(QueryProgress.Phase.REPLICATING);
+    times.startPhase(Activity.COMMIT);
     if (error != null || !QueryRun.readsBackend(run.getDecision())) {
       model = ticket.finish();
       return new Authorizing(run, null);
@@ -242,7 +241,7 @@ final class QueryStateMachine {
     CommitResult<Model> commit = ticket.commit(run.encodeObservation());
     model = commit.model();
     if (wasValid && !run.isValidPlan(model.model())) {
-      times.finishMajorityWait();
+
       query.verifyAccess();
       return new Retrying(new RetryCause.NewerModel());
     }
@@ -251,7 +250,7 @@ final class QueryStateMachine {
 
   /** Nothing of a run may be sent or logged before this check. */
   private State authorizeRun(QueryRun run, @Nullable String observationId) {
-    times.finishMajorityWait();
+
     query.verifyAccess();
     if (QueryRun.readsBackend(run.getDecision())) {
       progress.setLogEntry(run.logQuery(model.version(), observationId, times, discardedRuns));
@@ -266,7 +265,7 @@ final class QueryStateMachine {
   }
 
   private Attempt.Limits createLimits(QueryRequest request) {
-    return Attempt.Limits.createForQuery(request, admission);
+    return Attempt.Limits.createForQuery(request, admission, readIndexes, times);
   }
 
   private void discardRun() {
@@ -276,12 +275,5 @@ final class QueryStateMachine {
       discardedRuns = discardedRuns.addRuns(trace.getDiscardedRuns()).addRun(trace.getLastRun());
       run.close();
     }
-  }
-
-  private void discardUnconfirmedPlan() {
-    if (unconfirmedPlan != null && unconfirmedPlan.execution != null) {
-      unconfirmedPlan.execution.releaseReads();
-    }
-    unconfirmedPlan = null;
   }
 }

@@ -1,6 +1,8 @@
 package dev.shunter.executor;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.QueryTimes;
+import dev.shunter.core.concurrent.QueryTimes.Activity;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.RetainedSnapshot;
@@ -81,6 +83,10 @@ final class BackendLease {
 
   Backend getBackend() {
     return backend;
+  }
+
+  QueryTimes.Wait startWait(Activity activity) {
+    return request.times().startWait(activity, backend.getName());
   }
 
   /** Returns the current run's reads of this backend's copies, if it may have any. */
@@ -218,6 +224,9 @@ final class BackendLease {
   void recordStatementStart(FragmentRun fragment) {
     request.admission().recordStart();
     fragment.getCounters().setStatementRunning(true);
+    if (fragment.getRunningStatement() instanceof Statement statement) {
+      statement.recordStart();
+    }
   }
 
   /** Identifies the state that the rows came from, once the session is finished. */
@@ -334,7 +343,9 @@ final class BackendLease {
       currentSession = session;
     }
     if (currentSession != null && !isCancelled) {
-      verifySession(currentSession);
+      try (var _ = startWait(Activity.STATEMENT)) {
+        verifySession(currentSession);
+      }
     } else if (isRunDiscarded) {
       return;
     }
@@ -388,8 +399,10 @@ final class BackendLease {
     SiteQueue queue = backend.getQueue();
     Slot requested = queue.enqueue(slotRequest, grant);
     limitWait(grant);
-    if (grant.join()) {
-      return requested;
+    try (var _ = startWait(Activity.BACKEND_QUEUE)) {
+      if (grant.join()) {
+        return requested;
+      }
     }
     queue.release(requested);
     return null;

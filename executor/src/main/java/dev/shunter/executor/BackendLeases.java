@@ -179,6 +179,7 @@ final class BackendLeases {
         demands.add(new Demand(lease, executed, backendWork.concurrency()));
       }
     }
+    request.readIndexes().close();
     failure.throwIfCancelled();
     return demands;
   }

@@ -6,9 +6,12 @@ import dev.shunter.executor.compiler.CompiledFragment;
 import dev.shunter.executor.compiler.PlanCompiler;
 import dev.shunter.executor.compiler.PlanCompiler.Compilation;
 import dev.shunter.executor.merge.StatementShape;
+import dev.shunter.segments.read.PlannedFragment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +92,17 @@ public final class ExecutablePlan {
 
   LocalFragment getLocalFragment(int fragmentIndex) {
     return localFragments.get(fragmentIndex);
+  }
+
+  Map<String, List<PlannedFragment>> listFragmentsByBackend() {
+    Map<String, List<PlannedFragment>> fragmentsByBackend = new HashMap<>();
+    for (int index = 0; index < localFragments.size(); index++) {
+      CompiledFragment fragment = compilation.fragments().get(index);
+      fragmentsByBackend
+          .computeIfAbsent(fragment.remote().backend(), _ -> new ArrayList<>())
+          .add(localFragments.get(index).toPlannedFragment(fragment));
+    }
+    return fragmentsByBackend;
   }
 
   /** Returns a hash that stays the same when a search finds this plan again. */

@@ -35,7 +35,7 @@ public final class Execution implements AutoCloseable {
     this.request = request;
     this.resources = resources;
     this.cpu = cpu;
-    copies = new ExecutionCopies(store, request);
+    copies = new ExecutionCopies(store, request, 0);
     resetLeases();
   }
 

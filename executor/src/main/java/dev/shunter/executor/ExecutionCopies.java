@@ -11,6 +11,7 @@ import dev.shunter.segments.load.SegmentStore;
 import dev.shunter.segments.read.CopyReads;
 import dev.shunter.segments.read.PlannedFragment;
 import dev.shunter.segments.read.QueryReads;
+import dev.shunter.segments.read.ReadOptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,18 +26,39 @@ final class ExecutionCopies {
 
   private final SegmentStore store;
   private final ExecutionRequest request;
+  private final long localWorkLimitNanos;
   private final Map<String, Integer> invalidRunCounts = new HashMap<>(0);
   private volatile @Nullable QueryReads reads;
-  private boolean acceptsSlowBarriers;
 
-  ExecutionCopies(SegmentStore store, ExecutionRequest request) {
+  /** {@code localWorkLimitNanos} is 0 unless the plan is local. */
+  ExecutionCopies(SegmentStore store, ExecutionRequest request, long localWorkLimitNanos) {
     this.store = store;
     this.request = request;
+    this.localWorkLimitNanos = localWorkLimitNanos;
   }
 
-  /** Applies to the runs that start later. */
-  void acceptSlowBarriers() {
-    acceptsSlowBarriers = true;
+  /** Adds the read indexes that a plan will probably need to those of the request. */
+  void requestReadIndexes(Map<String, List<PlannedFragment>> fragmentsByBackend) {
+    try {
+      fragmentsByBackend.forEach(
+          (name, fragments) -> {
+            if (addBackend(request.backends().apply(name), fragments, false)
+                    instanceof CopyReads backendReads
+                && backendReads.expectsHit(request.context())) {
+              var _ = backendReads.requestReadIndex(request.context());
+            }
+          });
+      transferReadIndexes();
+    } finally {
+      finishRun();
+    }
+  }
+
+  /** See {@link QueryReads#transferReadIndexes}. */
+  void transferReadIndexes() {
+    if (reads != null) {
+      reads.transferReadIndexes();
+    }
   }
 
   /** Returns the reads of the current run, once {@link #createReads} has returned any. */
@@ -93,9 +115,12 @@ final class ExecutionCopies {
     if (reads == null) {
       reads =
           new QueryReads(
-              request.tableSizes(),
-              acceptsSlowBarriers,
-              () -> request.deadlineNanos() - System.nanoTime());
+              new ReadOptions(
+                  request.tableSizes(),
+                  () -> request.deadlineNanos() - System.nanoTime(),
+                  localWorkLimitNanos,
+                  request.readIndexes(),
+                  request.times()));
     }
     return reads.addBackend(
         backend.getName(),

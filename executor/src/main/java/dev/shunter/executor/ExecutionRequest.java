@@ -2,9 +2,11 @@ package dev.shunter.executor;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.QueryTimes;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.scheduler.queue.QueryAdmission;
+import dev.shunter.segments.read.ReadIndexes;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -32,7 +34,9 @@ public record ExecutionRequest(
     Map<String, RetainedSnapshot> retainedSnapshots,
     String user,
     @Nullable ToDoubleFunction<Table> tableSizes,
-    QueryAdmission admission) {
+    QueryAdmission admission,
+    ReadIndexes readIndexes,
+    QueryTimes times) {
 
   /** Creates the request of a first attempt, on behalf of no user, that reads no copy. */
   public ExecutionRequest(
@@ -52,7 +56,9 @@ public record ExecutionRequest(
         Map.of(),
         "",
         null,
-        new QueryAdmission(0));
+        new QueryAdmission(0),
+        new ReadIndexes(),
+        new QueryTimes());
   }
 
   /** Returns a request that may read copies. */
@@ -67,6 +73,8 @@ public record ExecutionRequest(
         retainedSnapshots,
         user,
         newTableSizes,
-        admission);
+        admission,
+        readIndexes,
+        times);
   }
 }

@@ -1,7 +1,5 @@
 package dev.shunter.executor;
 
-import dev.shunter.core.vector.Batch;
-import dev.shunter.core.vector.BatchSink;
 import dev.shunter.segments.read.CopyReads;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +24,6 @@ final class FragmentCounters {
   private @Nullable CopyReads copyReads;
   private boolean isStatementRunning;
   private long statementStartNanos;
-  private volatile boolean isForwarding;
 
   FragmentCounters(int fragmentId, int keySetCount) {
     this.fragmentId = fragmentId;
@@ -72,16 +69,6 @@ final class FragmentCounters {
     return rowCount;
   }
 
-  /** Passes {@code batch} to the downstream operators. */
-  void forwardBatch(Batch batch, BatchSink sink) {
-    isForwarding = true;
-    try {
-      sink.accept(batch);
-    } finally {
-      isForwarding = false;
-    }
-  }
-
   synchronized void setStatementRunning(boolean isRunning) {
     isStatementRunning = isRunning;
     statementStartNanos = System.nanoTime();
@@ -116,7 +103,6 @@ final class FragmentCounters {
         completionCount < executionCount,
         isStatementRunning ? System.nanoTime() - statementStartNanos : 0,
         hitCount,
-        copyReads == null ? 0 : copyReads.getWaitNanos(),
-        isForwarding);
+        copyReads == null ? 0 : copyReads.getWaitNanos());
   }
 }

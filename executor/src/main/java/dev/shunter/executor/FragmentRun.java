@@ -100,8 +100,7 @@ final class FragmentRun {
   }
 
   PlannedFragment toPlannedFragment() {
-    return new PlannedFragment(
-        localFragment.getScans(), !fragment.isRepeated() && fragment.remote().keySets().isEmpty());
+    return localFragment.toPlannedFragment(fragment);
   }
 
   LocalFragment getLocalFragment() {
@@ -170,13 +169,13 @@ final class FragmentRun {
       counters.recordCompletion();
     } else {
       enforceCap(inputCount, control.inputCap(), scope);
-      Statement statement =
-          new Statement(this, currentLease, scope, batch -> counters.forwardBatch(batch, sink));
+      List<FragmentArguments> arguments = createArguments(inputs, scope);
+      Statement statement = new Statement(this, currentLease, scope, sink);
       runningStatement = statement;
-      try {
+      try (statement) {
         long earlierNanos = counters.getBackendNanos();
         long earlierWaitNanos = counters.getSlotWaitNanos();
-        statement.executeAll(createArguments(inputs, scope));
+        statement.executeAll(arguments);
         if (currentLease.findCopyReads() instanceof CopyReads copyReads) {
           copyReads.recordStatement(
               localFragment.getScans(),

@@ -21,7 +21,6 @@ import java.util.List;
  *     include yet; 0 if none executes
  * @param hitCount the executions that segments served instead of a statement
  * @param barrierNanos for how long the run waited for the barriers of the backend of those hits
- * @param isForwarding whether downstream operators are processing its rows
  */
 public record FragmentStatistics(
     int fragmentId,
@@ -39,10 +38,4 @@ public record FragmentStatistics(
     boolean isPending,
     long runningNanos,
     int hitCount,
-    long barrierNanos,
-    boolean isForwarding) {
-  /** Tests whether a statement is queued, or its backend is producing its next rows. */
-  public boolean isWaitingForBackend() {
-    return isPending && !isReused && !isForwarding;
-  }
-}
+    long barrierNanos) {}

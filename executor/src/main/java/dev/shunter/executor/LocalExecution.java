@@ -20,7 +20,6 @@ import dev.shunter.executor.runtime.WorkAccount;
 import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.segments.load.SegmentStore;
 import dev.shunter.segments.read.FragmentRead;
-import dev.shunter.segments.read.PlannedFragment;
 import dev.shunter.segments.read.QueryReads;
 import java.util.Arrays;
 import java.util.List;
@@ -39,7 +38,6 @@ public final class LocalExecution {
   private final CpuSite cpu;
   private final ExecutionCopies copies;
   private @Nullable LocalStatistics statistics;
-  private boolean hasOpenReads;
 
   LocalExecution(
       ExecutionRequest request,
@@ -53,22 +51,7 @@ public final class LocalExecution {
     this.workLimitNanos = workLimitNanos;
     this.resources = resources;
     this.cpu = cpu;
-    copies = new ExecutionCopies(store, request);
-  }
-
-  /**
-   * Starts the barriers that {@link #run} will probably need, without waiting for them. The caller
-   * must call {@link #releaseReads} unless it calls {@code run}.
-   */
-  public void requestReadIndexes() {
-    if (plan.getScans().expectsHit()) {
-      var _ = openReads().requestReadIndexes(request.context());
-    }
-  }
-
-  /** Ends the open requests, and releases the pinned versions. */
-  public void releaseReads() {
-    copies.finishRun();
+    copies = new ExecutionCopies(store, request, workLimitNanos);
   }
 
   /**
@@ -90,10 +73,13 @@ public final class LocalExecution {
       if (copies.runAndValidate(() -> runOperators(runnable)) instanceof BatchSource result) {
         return result;
       }
-      throw new LocalPlanException(false);
+    } catch (LocalPlanException abandonment) {
+      copies.transferReadIndexes();
+      throw abandonment;
     } finally {
       copies.finishRun();
     }
+    throw new LocalPlanException(false);
   }
 
   private BatchSource runOperators(FragmentRead read) {
@@ -116,6 +102,7 @@ public final class LocalExecution {
       throw error.getState() == SqlState.OUT_OF_MEMORY ? new LocalPlanException(true) : error;
     } finally {
       request.cancellation().removeListener(cancellationListener);
+      request.times().addCpuDelay(account.getDelayNanos());
     }
   }
 
@@ -143,21 +130,15 @@ public final class LocalExecution {
     return statistics;
   }
 
-  /** Makes the run read copies even if their barriers take longer than statements. */
-  public void acceptSlowBarriers() {
-    copies.acceptSlowBarriers();
-  }
-
   private QueryReads openReads() {
-    List<PlannedFragment> fragments = List.of(new PlannedFragment(plan.getScans(), true));
-    for (String backendName : plan.getBackendNames()) {
-      Backend backend = request.backends().apply(backendName);
+    for (var entry : plan.getFragmentsByBackend().entrySet()) {
+      Backend backend = request.backends().apply(entry.getKey());
       backend.requireAvailable();
-      if (!hasOpenReads && copies.addBackend(backend, fragments, false) == null) {
+      if (copies.addBackend(backend, entry.getValue(), false) == null) {
         throw new LocalPlanException(false);
       }
     }
-    hasOpenReads = true;
+
     return copies.getReads();
   }
 
@@ -204,6 +185,13 @@ public final class LocalExecution {
     Arrays.setAll(rowCounts, leafIndex -> read.getScanRead(leafIndex).getEstimatedRowCount());
     long waitNanos = copies.getWaitNanos();
     return new LocalStatistics(
-        ordered, counters, rowCounts, read.getLocalNanos(), waitNanos, workNanos, busyNanos);
+        ordered,
+        counters,
+        rowCounts,
+        read.getLocalNanos(),
+        waitNanos,
+        copies.getReads().findSlowestBarrierNanos(plan.getScans()),
+        workNanos,
+        busyNanos);
   }
 }

@@ -4,10 +4,12 @@ import com.google.common.base.Suppliers;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
+import dev.shunter.executor.compiler.CompiledFragment;
 import dev.shunter.executor.local.LeafPlan;
 import dev.shunter.executor.runtime.Scope;
 import dev.shunter.segments.read.FragmentRead;
 import dev.shunter.segments.read.FragmentScans;
+import dev.shunter.segments.read.PlannedFragment;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -25,6 +27,11 @@ final class LocalFragment {
 
   FragmentScans getScans() {
     return scans.get();
+  }
+
+  PlannedFragment toPlannedFragment(CompiledFragment fragment) {
+    return new PlannedFragment(
+        getScans(), !fragment.isRepeated() && fragment.remote().keySets().isEmpty());
   }
 
   void produceRows(FragmentRead read, List<List<Batch>> sentTables, Scope scope, BatchSink sink) {

@@ -1,6 +1,7 @@
 package dev.shunter.executor;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.QueryTimes;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -35,6 +36,7 @@ final class PlanRun implements FragmentRunner {
 
   private final ExecutablePlan plan;
   private final BackendLeases leases;
+  private final QueryTimes times;
   private final QueryResources resources;
   private final CancellationToken failure;
   private final List<FragmentRun> fragments = new ArrayList<>();
@@ -54,6 +56,7 @@ final class PlanRun implements FragmentRunner {
       WorkAccount account) {
     this.plan = plan;
     this.leases = leases;
+    times = request.times();
     resources = account.getResources();
     failure = account.getCancellation();
     for (CompiledFragment fragment : plan.getCompilation().fragments()) {
@@ -116,6 +119,7 @@ final class PlanRun implements FragmentRunner {
       if (capException == null || failure.isCancelled()) {
         leases.closeAll();
       }
+      times.addCpuDelay(context.getAccount().getDelayNanos());
       copyWaitNanos = leases.getCopies().getWaitNanos();
       endNanos = System.nanoTime();
     }

@@ -64,6 +64,20 @@ public final class QueryExecutor {
         request, plan, workLimitNanos, createResources(request.user()), cpu, store);
   }
 
+  /**
+   * Starts the barriers that a run of {@code plan} will probably need, and leaves them in the
+   * request's read indexes. It waits for nothing, and reads no row.
+   */
+  public void requestReadIndexes(ExecutionRequest request, ExecutablePlan plan) {
+    new ExecutionCopies(store, request, 0).requestReadIndexes(plan.listFragmentsByBackend());
+  }
+
+  /** As for a plan with statements. */
+  public void requestReadIndexes(ExecutionRequest request, LocalPlan plan, long workLimitNanos) {
+    new ExecutionCopies(store, request, workLimitNanos)
+        .requestReadIndexes(plan.getFragmentsByBackend());
+  }
+
   /** Tests whether this planner holds any rows of {@code table}. */
   public boolean hasCopy(Backend backend, Table table) {
     return ExecutionCopies.allowsCopies(store, backend)

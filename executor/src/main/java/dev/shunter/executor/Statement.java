@@ -1,5 +1,7 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.concurrent.QueryTimes;
+import dev.shunter.core.concurrent.QueryTimes.Activity;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.error.SqlException;
@@ -20,13 +22,14 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a fragment in its backend, from the wait for a connection to the last row. */
-final class Statement implements BatchSink {
+final class Statement implements BatchSink, AutoCloseable {
   private static final String DATA_EXCEPTION_CLASS = "22";
 
   private final FragmentRun fragment;
   private final BackendLease lease;
   private final Scope scope;
   private final BatchSink sink;
+  private final QueryTimes.Wait backendWait;
   private final CompletableFuture<Boolean> slotGrant = new CompletableFuture<>();
   private final CompletableFuture<@Nullable SharedResult> sharedResult = new CompletableFuture<>();
   private @Nullable List<Batch> retainedBatches;
@@ -41,6 +44,7 @@ final class Statement implements BatchSink {
     this.lease = lease;
     this.scope = scope;
     this.sink = sink;
+    backendWait = lease.startWait(Activity.BACKEND_QUEUE);
     if (lease.retainsResults() && fragment.getFragment().isReusable()) {
       retainedBatches = new ArrayList<>(1);
     }
@@ -86,7 +90,19 @@ final class Statement implements BatchSink {
   @Override
   public void accept(Batch batch) {
     lease.getBackend().recordResponse(System.nanoTime());
+    backendWait.setActivity(null);
     consumeBatch(batch);
+    recordStart();
+  }
+
+  /** Records that the backend works on the statement, or on one that it shares. */
+  void recordStart() {
+    backendWait.setActivity(Activity.STATEMENT);
+  }
+
+  @Override
+  public void close() {
+    backendWait.close();
   }
 
   private void consumeBatch(Batch batch) {
@@ -136,6 +152,7 @@ final class Statement implements BatchSink {
   }
 
   private void executeAlone(List<FragmentArguments> argumentLists) {
+    backendWait.setActivity(Activity.BACKEND_QUEUE);
     int connectionCount = acquireConnections(argumentLists.size() > 1);
     boolean isComplete = false;
     try {
@@ -168,6 +185,7 @@ final class Statement implements BatchSink {
     if (result == null) {
       return false;
     }
+    backendWait.close();
     lease.adoptSnapshot(result);
     fragment.getCounters().addStatement(result.getBackendNanos(), result.getMemberCount(), 1);
     result
@@ -193,6 +211,7 @@ final class Statement implements BatchSink {
   }
 
   private void executeOne(FragmentArguments arguments) {
+    backendWait.setActivity(Activity.CONNECTION);
     BackendSession session = lease.openSession();
     synchronized (this) {
       scope.checkRunning();
@@ -203,6 +222,7 @@ final class Statement implements BatchSink {
     Slot slot = lease.getSlot();
     queue.startStatement(slot);
     lease.recordStatementStart(fragment);
+    recordStart();
     boolean isComplete = false;
     long startNanos = System.nanoTime();
     try {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.QueryTimes;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
@@ -11,6 +12,7 @@ import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.scheduler.queue.SiteQueue;
 import dev.shunter.scheduler.queue.Slot;
 import dev.shunter.scheduler.queue.SlotRequest;
+import dev.shunter.segments.read.ReadIndexes;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -115,7 +117,9 @@ class AdmissionTest {
         Map.of(),
         "",
         null,
-        new QueryAdmission(queueTimeout.toNanos()));
+        new QueryAdmission(queueTimeout.toNanos()),
+        new ReadIndexes(),
+        new QueryTimes());
   }
 
   private static Slot occupyOnlyConnection(TestNode node) {

@@ -1,6 +1,7 @@
 package dev.shunter.engine.distribution;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.QueryTimes;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.Discovery;
@@ -22,6 +23,7 @@ import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.scheduler.queue.SlotRequest;
+import dev.shunter.segments.read.ReadIndexes;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -64,7 +66,9 @@ record NestedExecution(
             Map.of(),
             user,
             null,
-            new QueryAdmission(0));
+            new QueryAdmission(0),
+            new ReadIndexes(),
+            new QueryTimes());
     try (Execution execution = executor.createExecution(request)) {
       // A heavy fragment is never restarted in another lane.
       return execution.run(

@@ -1,6 +1,7 @@
 package dev.shunter.engine.execution;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.QueryTimes;
 import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RetainedSnapshot;
@@ -18,7 +19,6 @@ import dev.shunter.executor.Execution;
 import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.FragmentStatistics;
-import dev.shunter.executor.LocalExecution;
 import dev.shunter.executor.memory.QueryMemoryException;
 import dev.shunter.model.RowSample;
 import dev.shunter.planner.PlanningSubject;
@@ -31,6 +31,7 @@ import dev.shunter.planner.search.PushdownLevel;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.staging.MeasuredRows;
 import dev.shunter.scheduler.queue.QueryAdmission;
+import dev.shunter.segments.read.ReadIndexes;
 import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.RejectedFilterException;
 import java.util.ArrayList;
@@ -70,15 +71,25 @@ public final class Attempt implements AutoCloseable {
       long rowCap,
       Kind kind,
       String user,
-      QueryAdmission admission) {
-    public static Limits createForQuery(QueryRequest request, QueryAdmission admission) {
+      QueryAdmission admission,
+      ReadIndexes readIndexes,
+      QueryTimes times) {
+    public static Limits createForQuery(
+        QueryRequest request, QueryAdmission admission, ReadIndexes readIndexes, QueryTimes times) {
       return new Limits(
           request.deadlineNanos(),
           request.cancellation(),
           0,
           Kind.QUERY,
           request.user(),
-          admission);
+          admission,
+          readIndexes,
+          times);
+    }
+
+    public Limits withReadIndexes(ReadIndexes newReadIndexes) {
+      return new Limits(
+          deadlineNanos, cancellation, rowCap, kind, user, admission, newReadIndexes, times);
     }
   }
 
@@ -104,7 +115,6 @@ public final class Attempt implements AutoCloseable {
   private volatile @Nullable RunningPlan running;
   private Restrictions restrictions = Restrictions.NONE;
   private @Nullable PlanSequence sequence;
-  private @Nullable LocalExecution localExecution;
 
   /** Holds the snapshots, slots and finished results that the next plan may use. */
   private @Nullable Execution openExecution;
@@ -166,11 +176,6 @@ public final class Attempt implements AutoCloseable {
         (backend, snapshot) -> pinnedSnapshots.put(backend, snapshot.sessionFactory()));
   }
 
-  /** Makes a local plan use {@code execution}, which may have requested its read indexes. */
-  public void setLocalExecution(@Nullable LocalExecution execution) {
-    localExecution = execution;
-  }
-
   /** Runs plans until one completes, for an attempt that answers no client. */
   public BatchSource run() {
     try (var _ = this) {
@@ -189,9 +194,7 @@ public final class Attempt implements AutoCloseable {
   public @Nullable BatchSource tryRunPlan() {
     if (plan.isLocal()) {
       return LocalRunner.runPlan(
-          localExecution != null
-              ? localExecution
-              : runner.getLocalRunner().createExecution(subject, plan, context, policy, limits),
+          runner.getLocalRunner().createExecution(subject, plan, context, policy, limits),
           subject,
           trace);
     }
@@ -343,12 +346,7 @@ public final class Attempt implements AutoCloseable {
       snapshots.putAll(retainedSnapshots);
       openExecution =
           runner.createExecution(
-              context,
-              limits,
-              Map.copyOf(snapshots),
-              policy.kind().readsCopies() && !hasSideEffects()
-                  ? subject.estimation()::findRowCount
-                  : null);
+              context, limits, Map.copyOf(snapshots), runner.findTableSizes(subject, plan, policy));
     }
     return openExecution;
   }

@@ -2,12 +2,12 @@ package dev.shunter.engine.execution;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CacheLimit;
 import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.vector.BatchSource;
+import dev.shunter.executor.ExecutionRequest;
 import dev.shunter.executor.LocalExecution;
 import dev.shunter.executor.local.LocalPlan;
 import dev.shunter.executor.local.LocalStatistics;
@@ -17,7 +17,6 @@ import dev.shunter.planner.PlanningSubject;
 import dev.shunter.planner.graph.JoinOrder;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.planner.search.Policy;
-import dev.shunter.scheduler.queue.QueryAdmission;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.algebra.PlanSizes;
 import java.time.Duration;
@@ -45,15 +44,16 @@ public final class LocalRunner {
     this.runner = runner;
   }
 
-  /** Tests whether {@code template} has tables, and each has a copy of some of its rows. */
-  public boolean hasCopies(QueryTemplate template) {
-    BackendDirectory backends = runner.getBackends();
+  /** Counts the tables of {@code template} that have a copy of some of their rows. */
+  public int countCopiedTables(QueryTemplate template) {
+    int count = 0;
     for (Table table : template.getTables()) {
-      if (!runner.getExecutor().hasCopy(backends.getBackend(table.backend()), table)) {
-        return false;
-      }
+      count +=
+          runner.getExecutor().hasCopy(runner.getBackends().getBackend(table.backend()), table)
+              ? 1
+              : 0;
     }
-    return !template.getTables().isEmpty();
+    return count;
   }
 
   /**
@@ -61,17 +61,23 @@ public final class LocalRunner {
    *
    * @throws dev.shunter.executor.local.LocalPlanException if that run would be abandoned
    */
-  public RunTrace predictRun(QueryRequest request, Decision decision) {
-    var limits = Attempt.Limits.createForQuery(request, new QueryAdmission(0));
+  public RunTrace predictRun(QueryRequest request, Decision decision, Attempt.Limits limits) {
     RunTrace trace = new RunTrace(decision.plan());
-    trace.setLocalPrediction(createExecution(request, decision, limits).predictRun());
+    trace.setLocalPrediction(
+        createExecution(
+                decision.subject(), decision.plan(), request.context(), request.policy(), limits)
+            .predictRun());
     return trace;
   }
 
-  public LocalExecution createExecution(
-      QueryRequest request, Decision decision, Attempt.Limits limits) {
-    return createExecution(
-        decision.subject(), decision.plan(), request.context(), request.policy(), limits);
+  void requestReadIndexes(
+      PlanningSubject subject, PhysicalPlan plan, QueryRequest query, Attempt.Limits limits) {
+    runner
+        .getExecutor()
+        .requestReadIndexes(
+            createRequest(subject, query.context(), limits),
+            compilePlan(plan),
+            computeWorkLimit(subject, query.policy(), limits));
   }
 
   /** Runs {@code execution}, and adds the run to {@code trace} if copies cover it. */
@@ -92,29 +98,35 @@ public final class LocalRunner {
       EvaluationContext context,
       Policy policy,
       Attempt.Limits limits) {
-    PlanNode root = plan.getRoot();
+    return runner
+        .getExecutor()
+        .createLocalExecution(
+            createRequest(subject, context, limits),
+            compilePlan(plan),
+            computeWorkLimit(subject, policy, limits));
+  }
+
+  private ExecutionRequest createRequest(
+      PlanningSubject subject, EvaluationContext context, Attempt.Limits limits) {
+    return runner.createRequest(context, limits, Map.of(), subject.estimation()::findRowCount);
+  }
+
+  private LocalPlan compilePlan(PhysicalPlan plan) {
     LocalPlan compiled = compiledPlans.getIfPresent(plan);
     if (compiled == null) {
+      PlanNode root = plan.getRoot();
       compiled = new LocalPlan(sizes -> JoinOrder.orderJoins(root, sizes));
       compiledPlans.put(plan, compiled);
     }
-    boolean isUnlimited =
-        policy.kind() == Policy.Kind.LOCAL || limits.kind() == Attempt.Kind.EXPERIMENT;
-    LocalExecution execution =
-        runner
-            .getExecutor()
-            .createLocalExecution(
-                runner.createRequest(context, limits, Map.of(), subject.estimation()::findRowCount),
-                compiled,
-                isUnlimited ? Long.MAX_VALUE : computeWorkLimit(subject));
-    if (policy.kind() == Policy.Kind.LOCAL) {
-      execution.acceptSlowBarriers();
-    }
-    return execution;
+    return compiled;
   }
 
   /** The cost is the mean of latency and work, so the usual work is at most twice the cost. */
-  private static long computeWorkLimit(PlanningSubject subject) {
+  private static long computeWorkLimit(
+      PlanningSubject subject, Policy policy, Attempt.Limits limits) {
+    if (policy.kind() == Policy.Kind.LOCAL || limits.kind() == Attempt.Kind.EXPERIMENT) {
+      return Long.MAX_VALUE;
+    }
     double usualNanos =
         subject.findHistory() instanceof PlanHistory history
             ? 2 * Math.exp(history.getUsualLogCost())

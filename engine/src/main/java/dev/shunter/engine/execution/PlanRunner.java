@@ -16,7 +16,9 @@ import dev.shunter.executor.ExecutionRequest;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.executor.compiler.PlanProperties;
+import dev.shunter.planner.PlanningSubject;
 import dev.shunter.planner.search.PhysicalPlan;
+import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.staging.TableSamples;
 import dev.shunter.sql.algebra.PlanSizes;
 import java.util.Map;
@@ -86,6 +88,27 @@ public final class PlanRunner {
                 callsCommand(plan.getRoot())));
   }
 
+  /** Starts the barriers of a later attempt with {@code limits}, and reads no row. */
+  public void requestReadIndexes(
+      PlanningSubject subject, PhysicalPlan plan, QueryRequest query, Attempt.Limits limits) {
+    if (plan.isLocal()) {
+      localRunner.requestReadIndexes(subject, plan, query, limits);
+    } else {
+      executor.requestReadIndexes(
+          createRequest(
+              query.context(), limits, Map.of(), findTableSizes(subject, plan, query.policy())),
+          compilePlan(plan).executable());
+    }
+  }
+
+  /** Returns null if {@code plan} may read no copy. A run on copies may have to be repeated. */
+  @Nullable ToDoubleFunction<Table> findTableSizes(
+      PlanningSubject subject, PhysicalPlan plan, Policy policy) {
+    return policy.kind().readsCopies() && !compilePlan(plan).hasSideEffects()
+        ? subject.estimation()::findRowCount
+        : null;
+  }
+
   Execution createExecution(
       EvaluationContext context,
       Attempt.Limits limits,
@@ -109,7 +132,9 @@ public final class PlanRunner {
         retainedSnapshots,
         limits.user(),
         tableSizes,
-        limits.admission());
+        limits.admission(),
+        limits.readIndexes(),
+        limits.times());
   }
 
   /** Tests whether a backend of a plan is unavailable, or has statements that wait for a slot. */

@@ -63,7 +63,7 @@ public final class RunTrace {
   private DiscardedRuns discardedRuns = DiscardedRuns.NONE;
   private int runCount;
   private long elapsedNanos;
-  private long connectionWaitNanos;
+
   private double pricedWorkNanos;
 
   public RunTrace(PhysicalPlan plan) {
@@ -125,7 +125,7 @@ public final class RunTrace {
             null);
     runCount++;
     elapsedNanos += activeNanos;
-    connectionWaitNanos += runNanos - activeNanos;
+
     return newRowSamples;
   }
 
@@ -196,11 +196,6 @@ public final class RunTrace {
 
   public long getElapsedNanos() {
     return elapsedNanos;
-  }
-
-  /** Returns the time in which the runs did nothing but wait for connections. */
-  public long getConnectionWaitNanos() {
-    return connectionWaitNanos;
   }
 
   /** Adds time that the attempt spent between runs. */

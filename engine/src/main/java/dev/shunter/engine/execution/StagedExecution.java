@@ -16,6 +16,7 @@ import dev.shunter.planner.search.Policy;
 import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.staging.FilterCount;
 import dev.shunter.planner.staging.MeasuredRows;
+import dev.shunter.segments.read.ReadIndexes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -190,7 +191,9 @@ final class StagedExecution {
             0,
             Attempt.Kind.QUERY,
             limits.user(),
-            limits.admission());
+            limits.admission(),
+            new ReadIndexes(),
+            limits.times());
     List<RowSample> samples = new CopyOnWriteArrayList<>();
     List<Attempt> attempts = new ArrayList<>();
     try (QueryTasks tasks = new QueryTasks(runner.getExecutor(), countLimits)) {

@@ -1,6 +1,8 @@
 package dev.shunter.engine.report;
 
 import com.google.common.collect.Lists;
+import dev.shunter.core.concurrent.QueryTimes;
+import dev.shunter.core.concurrent.QueryTimes.Activity;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Texts;
 import dev.shunter.engine.execution.DiscardedRuns;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryLog {
   private static final int CAPACITY = 1 << 14;
   private static final long BYTE_LIMIT = Runtime.getRuntime().maxMemory() / 20;
-  private static final int ENTRY_BYTE_COUNT = 400;
+  private static final int ENTRY_BYTE_COUNT = 700;
   private static final int FRAGMENT_BYTE_COUNT = 150;
   private static final int MAXIMUM_TEXT_LENGTH = 2048;
   private static final double NANOS_PER_MILLI = 1e6;
@@ -35,10 +37,7 @@ public final class QueryLog {
       String reason,
       long modelVersion,
       @Nullable String observationId,
-      long elapsedNanos,
-      long planningNanos,
-      long executionNanos,
-      long durabilityNanos,
+      TimeBreakdown times,
       long rowCount,
       @Nullable SqlState error,
       DiscardedRuns discardedRuns,
@@ -173,10 +172,8 @@ public final class QueryLog {
             "experiment",
             version,
             null,
-            trace.getElapsedNanos(),
-            0,
-            trace.getElapsedNanos(),
-            0,
+            new TimeBreakdown(
+                List.of(new QueryTimes.Part(Activity.EXECUTION, null, trace.getElapsedNanos()))),
             0,
             error,
             trace.getDiscardedRuns(),
@@ -256,10 +253,10 @@ public final class QueryLog {
         completion.reason(),
         completion.modelVersion(),
         completion.reason().equals("experiment"),
-        completion.elapsedNanos() / NANOS_PER_MILLI,
-        completion.planningNanos() / NANOS_PER_MILLI,
-        completion.executionNanos() / NANOS_PER_MILLI,
-        completion.durabilityNanos() / NANOS_PER_MILLI,
+        completion.times().getElapsedMillis(),
+        completion.times().getPlanningMillis(),
+        completion.times().getExecutionMillis(),
+        completion.times().getDurabilityMillis(),
         entry.run().getPredictedNanos() / NANOS_PER_MILLI,
         Double.isNaN(entry.bestKnownNanos()) ? null : entry.bestKnownNanos() / NANOS_PER_MILLI,
         completion.rowCount(),

@@ -1,6 +1,8 @@
 package dev.shunter.engine.report;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.QueryTimes;
+import dev.shunter.core.concurrent.QueryTimes.Activity;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.engine.execution.Attempt;
 import dev.shunter.executor.ExecutionStatistics;
@@ -23,7 +25,7 @@ public final class QueryProgress {
   /**
    * The state of the plan that runs for the client.
    *
-   * @param awaitedBackends those at which a statement is queued, or is producing rows
+   * @param awaitedBackends those for whose queue, statement or read index the query waits
    * @param queuedBackends those of them at which a statement waits for a connection
    */
   public record Snapshot(
@@ -36,7 +38,7 @@ public final class QueryProgress {
 
   private final long arrivalNanos;
   private final QueryTimes times;
-  private volatile Phase phase = Phase.PLANNING;
+
   private volatile boolean isPlanVisible = true;
   private volatile List<Table> tables = List.of();
   private volatile @Nullable Attempt attempt;
@@ -44,7 +46,7 @@ public final class QueryProgress {
 
   public QueryProgress(long arrivalNanos) {
     this.arrivalNanos = arrivalNanos;
-    times = new QueryTimes(arrivalNanos);
+    times = new QueryTimes(System::nanoTime, arrivalNanos);
   }
 
   public QueryTimes getTimes() {
@@ -64,19 +66,22 @@ public final class QueryProgress {
     return System.nanoTime() - arrivalNanos;
   }
 
-  public void setPhase(Phase newPhase) {
-    phase = newPhase;
+  private Phase getPhase() {
+    return switch (times.getPhase()) {
+      case EXECUTION -> Phase.EXECUTING;
+      case COMMIT -> Phase.REPLICATING;
+      default -> Phase.PLANNING;
+    };
   }
 
   /** Records the start of the planning of a query that will read {@code queryTables}. */
   public void startPlanning(List<Table> queryTables) {
     tables = queryTables;
-    phase = Phase.PLANNING;
   }
 
   /** Lists the backends from which the query has yet to read. */
   public List<String> listNeededBackends() {
-    Phase currentPhase = phase;
+    Phase currentPhase = getPhase();
     if (currentPhase == Phase.REPLICATING) {
       return List.of();
     }
@@ -99,7 +104,6 @@ public final class QueryProgress {
 
   public void startAttempt(Attempt newAttempt) {
     attempt = newAttempt;
-    phase = Phase.EXECUTING;
   }
 
   public void setLogEntry(QueryLog.Entry entry) {
@@ -114,26 +118,19 @@ public final class QueryProgress {
   public Snapshot takeSnapshot() {
     Attempt.RunningPlan running =
         attempt instanceof Attempt current ? current.getRunningPlan() : null;
-    if (running == null) {
-      return new Snapshot(phase, List.of(), List.of(), 0, 0, 0);
-    }
-    List<FragmentStatistics> fragments = running.getStatistics().fragments();
-    List<FragmentStatistics> awaited =
-        fragments.stream().filter(FragmentStatistics::isWaitingForBackend).toList();
+    List<FragmentStatistics> fragments =
+        running == null ? List.of() : running.getStatistics().fragments();
+    List<QueryTimes.Part> waits = times.listOpenWaits();
     return new Snapshot(
-        phase,
-        listBackends(running, awaited.stream()),
-        listBackends(running, awaited.stream().filter(fragment -> fragment.runningNanos() == 0)),
+        getPhase(),
+        listBackends(waits.stream()),
+        listBackends(waits.stream().filter(part -> part.activity() == Activity.BACKEND_QUEUE)),
         (int) fragments.stream().filter(FragmentStatistics::isComplete).count(),
-        running.plan().getStatements().size(),
+        running == null ? 0 : running.plan().getStatements().size(),
         fragments.stream().mapToLong(FragmentStatistics::rowCount).sum());
   }
 
-  private static List<String> listBackends(
-      Attempt.RunningPlan running, Stream<FragmentStatistics> fragments) {
-    return fragments
-        .map(fragment -> running.plan().getStatement(fragment.fragmentId()).remote().backend())
-        .distinct()
-        .toList();
+  private static List<String> listBackends(Stream<QueryTimes.Part> waits) {
+    return waits.map(QueryTimes.Part::backend).distinct().toList();
   }
 }

@@ -13,6 +13,7 @@ import dev.shunter.planner.Decision;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.experiment.Experiment;
 import dev.shunter.planner.experiment.ExperimentSampler;
+import dev.shunter.segments.read.ReadIndexes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -67,7 +68,11 @@ final class ExperimentRunner implements AutoCloseable {
       // A backend was removed since the query ran.
       return;
     }
-    if (experiment != null) {
+    if (experiment == null) {
+      return;
+    }
+    try (var readIndexes = new ReadIndexes()) {
+      requestReadIndexes(request, decision, experiment, readIndexes);
       Optional<Permit> permit =
           recorder
               .cluster()
@@ -76,19 +81,45 @@ final class ExperimentRunner implements AutoCloseable {
                   Duration.ofNanos(experiment.getReservationNanos()))
               .join();
       sampler.recordResponse(experiment, permit.isPresent(), System.nanoTime());
-      permit.ifPresent(granted -> runExperiment(request, decision, experiment, granted));
+      permit.ifPresent(
+          granted -> runExperiment(request, decision, experiment, granted, readIndexes));
+    }
+  }
+
+  /**
+   * The barriers run beside the request for a permit, as the rival's ran beside its first round.
+   */
+  private void requestReadIndexes(
+      QueryRequest request, Decision decision, Experiment experiment, ReadIndexes readIndexes) {
+    var limits =
+        ExperimentLimits.createLimits(request.deadlineNanos(), request.cancellation(), rowCap);
+    try {
+      recorder
+          .runner()
+          .requestReadIndexes(
+              decision.subject(),
+              experiment.getPlan(),
+              request,
+              limits.withReadIndexes(readIndexes));
+    } catch (SqlException _) {
+      // The experiment's run has the same error, and records it.
     }
   }
 
   private void runExperiment(
-      QueryRequest request, Decision decision, Experiment experiment, Permit permit) {
+      QueryRequest request,
+      Decision decision,
+      Experiment experiment,
+      Permit permit,
+      ReadIndexes readIndexes) {
     var cancellation = new CancellationToken();
     long startNanos = System.nanoTime();
     var limits =
         ExperimentLimits.createLimits(
-            startNanos + experiment.computeTimeout(permit.getDeadlineNanos() - startNanos),
-            cancellation,
-            rowCap);
+                startNanos + experiment.computeTimeout(permit.getDeadlineNanos() - startNanos),
+                cancellation,
+                rowCap)
+            .withReadIndexes(readIndexes);
     var attempt =
         new Attempt(
             recorder.runner(),

@@ -1,6 +1,7 @@
 package dev.shunter.engine.run;
 
 import dev.shunter.catalog.backend.BackendDirectory;
+import dev.shunter.core.concurrent.QueryTimes;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.engine.execution.Attempt;
@@ -8,7 +9,7 @@ import dev.shunter.engine.execution.DiscardedRuns;
 import dev.shunter.engine.execution.QueryRequest;
 import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.engine.report.QueryLog;
-import dev.shunter.engine.report.QueryTimes;
+import dev.shunter.engine.report.TimeBreakdown;
 import dev.shunter.executor.local.LocalPlanException;
 import dev.shunter.executor.local.LocalStatistics;
 import dev.shunter.model.Model;
@@ -140,10 +141,7 @@ public final class QueryRun implements AutoCloseable {
                 : decision.reason().name().toLowerCase(Locale.ROOT),
             modelVersion,
             observationId,
-            times.getElapsedNanos(),
-            times.getPlanningNanos(),
-            times.getExecutionNanos(),
-            times.getMajorityNanos(),
+            new TimeBreakdown(times.listParts()),
             rows == null ? 0 : rows.getRowCount(),
             error == null ? null : error.getState(),
             earlierRuns.addRuns(getTrace().getDiscardedRuns()),
@@ -177,7 +175,7 @@ public final class QueryRun implements AutoCloseable {
     if (getTrace().getLastRun().local() instanceof LocalStatistics statistics
         && decision.queryClass() instanceof QueryClass queryClass
         && status == Status.COMPLETED) {
-      queryClass.recordLocalWork(statistics.workNanos());
+      queryClass.recordLocalWork(statistics.workNanos() + statistics.barrierNanos());
     }
     if (status != Status.COMPLETED && !(failure instanceof LocalPlanException)) {
       recorder.appendObservation(request, getTrace(), status, samples);

@@ -38,8 +38,7 @@ class TimeoutMonitorTest {
             !isComplete,
             runningNanos,
             0,
-            0,
-            false);
+            0);
     var statistics = new ExecutionStatistics(List.of(fragment), _ -> null, 0, 800, 0, 0);
     assertThat(TimeoutMonitor.computeExecutionNanos(statistics, 1000, isFallback))
         .isEqualTo(expectedNanos);

@@ -4,13 +4,14 @@ import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Scan;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.segments.read.FragmentScans;
+import dev.shunter.segments.read.PlannedFragment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
@@ -26,7 +27,7 @@ public final class LocalPlan {
 
   private final Function<ToIntFunction<Scan>, PlanNode> joinOrders;
   private final Map<Scan, Integer> leafIndexes = new IdentityHashMap<>();
-  private final Set<String> backendNames = new TreeSet<>();
+  private final Map<String, List<PlannedFragment>> fragmentsByBackend = new TreeMap<>();
   private final FragmentScans scans;
   private final Map<IntList, LeafPlan> plansByRanks = new ConcurrentHashMap<>(2);
 
@@ -39,15 +40,16 @@ public final class LocalPlan {
   public LocalPlan(Function<ToIntFunction<Scan>, PlanNode> joinOrders) {
     this.joinOrders = joinOrders;
     PlanNode plan = joinOrders.apply(_ -> 0);
+    scans = new FragmentScans(plan);
+    List<PlannedFragment> fragments = List.of(new PlannedFragment(scans, true));
     Plans.visitAll(
         plan,
         node -> {
           if (node instanceof Scan scan) {
             leafIndexes.put(scan, leafIndexes.size());
-            backendNames.add(scan.table().backend());
+            fragmentsByBackend.put(scan.table().backend(), fragments);
           }
         });
-    scans = new FragmentScans(plan);
     plansByRanks.put(computeRanks(_ -> 0), LeafPlan.compile(plan, this::getLeafIndex));
   }
 
@@ -55,8 +57,9 @@ public final class LocalPlan {
     return scans;
   }
 
-  public Set<String> getBackendNames() {
-    return backendNames;
+  /** Returns the plan as the one fragment of each of its backends. */
+  public Map<String, List<PlannedFragment>> getFragmentsByBackend() {
+    return fragmentsByBackend;
   }
 
   public int getLeafCount() {

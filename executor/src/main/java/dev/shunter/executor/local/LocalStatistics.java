@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedRowCounts by leaf index, after the reduction by other leaves' keys
  * @param estimatedNanos the work that those rows were expected to cause
  * @param waitNanos the wait for the backends' read indexes
+ * @param barrierNanos the duration of the slowest barrier that grows with its table
  * @param workNanos the work that the run has counted, which does not depend on the load
  * @param busyNanos the time in operators, summed over threads
  */
@@ -19,6 +20,7 @@ public record LocalStatistics(
     double[] estimatedRowCounts,
     long estimatedNanos,
     long waitNanos,
+    long barrierNanos,
     long workNanos,
     long busyNanos) {
   /** Returns the rows that a node of the plan has produced, or null if it has not run. */

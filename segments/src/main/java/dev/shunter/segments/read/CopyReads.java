@@ -3,6 +3,7 @@ package dev.shunter.segments.read;
 import com.google.common.collect.ImmutableSet;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.QueryTimes.Activity;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.PartRights;
 import dev.shunter.core.connector.SessionOptions;
@@ -31,7 +32,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,7 @@ public final class CopyReads {
   private final TaskScheduler scheduler;
   private final List<PlannedFragment> plannedFragments;
   private final boolean isMultiStatement;
-  private final ToDoubleFunction<Table> tableSizes;
+  private final ReadOptions readOptions;
   private final AtomicLong waitNanos = new AtomicLong();
   private final ReadScopes scopes;
   private final RightsChecks rightsChecks;
@@ -82,16 +82,33 @@ public final class CopyReads {
       Replica replica,
       List<PlannedFragment> plannedFragments,
       boolean isMultiStatement,
-      ToDoubleFunction<Table> tableSizes) {
+      ReadOptions readOptions) {
     this.backendName = backendName;
     this.backend = backend;
     this.replica = replica;
     this.plannedFragments = plannedFragments;
     this.isMultiStatement = isMultiStatement;
-    this.tableSizes = tableSizes;
+    this.readOptions = readOptions;
     scheduler = backend.getAccess().getScheduler();
-    scopes = new ReadScopes(backend);
     rightsChecks = new RightsChecks(replica);
+    if (readOptions.readIndexes().takeRequest(replica) instanceof ReadIndexes.Request request) {
+      scopes = request.scopes();
+      tickets.add(request.ticket());
+    } else {
+      scopes = new ReadScopes(backend);
+    }
+  }
+
+  /** Tests, without reading a row, whether copies will probably serve a planned fragment. */
+  public boolean expectsHit(EvaluationContext context) {
+    for (PlannedFragment fragment : plannedFragments) {
+      if (fragment.scans().expectsHit()
+          || listOwnScans(fragment).stream()
+              .allMatch(scan -> isCovered(scan, fragment.hasAllParameters(), context))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -117,7 +134,8 @@ public final class CopyReads {
    */
   public void waitForReadIndex(
       EvaluationContext context, boolean isLastRound, CancellationToken cancellation) {
-    waitForResult(requestReadIndex(context), ROUND_TIMEOUT_NANOS, cancellation);
+    waitForResult(
+        Activity.READ_INDEX, requestReadIndex(context), ROUND_TIMEOUT_NANOS, cancellation);
     synchronized (this) {
       mayRequestRounds = !isLastRound;
     }
@@ -142,7 +160,7 @@ public final class CopyReads {
     fragment.recordStatement(nanos);
     if (missedRead != null) {
       backend.recordMiss();
-      missedRead.recordMisses(replica.getDemand(), nanos, tableSizes);
+      missedRead.recordMisses(replica.getDemand(), nanos, readOptions.tableSizes());
     }
   }
 
@@ -205,6 +223,14 @@ public final class CopyReads {
     releaseRounds();
   }
 
+  synchronized void transferReadIndex() {
+    if (!tickets.isEmpty() && tickets.getLast().getScopes().size() == scopes.getScopes().size()) {
+      readOptions
+          .readIndexes()
+          .addRequest(replica, new ReadIndexes.Request(scopes, tickets.removeLast()));
+    }
+  }
+
   Replica getReplica() {
     return replica;
   }
@@ -215,7 +241,8 @@ public final class CopyReads {
       return false;
     }
     if (replica.findLatestVersion(scan.getTable()) instanceof TableVersion version
-        && version.durations().barrierNanos() > NEGLIGIBLE_BARRIER_NANOS
+        && version.durations().barrierNanos()
+            > Math.max(NEGLIGIBLE_BARRIER_NANOS, readOptions.localWorkLimitNanos())
         && version.durations().barrierNanos() / 2
             > (statementNanos == FragmentRead.NO_STATEMENT
                 ? version.durations().statementNanos()
@@ -306,12 +333,15 @@ public final class CopyReads {
   }
 
   boolean waitForResult(
-      CompletableFuture<?> result, long timeoutNanos, CancellationToken cancellation) {
+      Activity activity,
+      CompletableFuture<?> result,
+      long timeoutNanos,
+      CancellationToken cancellation) {
     if (result.isDone()) {
       return true;
     }
     long startNanos = scheduler.getNanos();
-    try {
+    try (var _ = readOptions.times().startWait(activity, backendName)) {
       return scheduler.waitForResult(result, timeoutNanos, cancellation);
     } finally {
       waitNanos.addAndGet(scheduler.getNanos() - startNanos);
@@ -355,7 +385,10 @@ public final class CopyReads {
   private void pinRound(PinnedRound round) {
     if (!isMultiStatement) {
       roundNumber++;
-      releaseRounds();
+      // A local run is short, and may still be abandoned for a plan that needs its round.
+      if (readOptions.localWorkLimitNanos() == 0) {
+        releaseRounds();
+      }
     } else if (round != findPinnedRound()) {
       roundNumber++;
       pinnedRound = new SoftReference<>(round);
@@ -388,12 +421,7 @@ public final class CopyReads {
   private void visitPlannedScans(BiConsumer<FilteredScan, PlannedFragment> visitor) {
     for (PlannedFragment fragment : plannedFragments) {
       long statementNanos = fragment.scans().expectsHit() ? Long.MAX_VALUE : 0;
-      List<FilteredScan> scans = new ArrayList<>(fragment.scans().getScans().size());
-      for (FilteredScan scan : fragment.scans().getScans()) {
-        if (scan != null && scan.getTable().backend().equals(backendName)) {
-          scans.add(scan);
-        }
-      }
+      List<FilteredScan> scans = listOwnScans(fragment);
       if (scans.stream()
           .allMatch(
               scan ->
@@ -404,9 +432,29 @@ public final class CopyReads {
     }
   }
 
+  private List<FilteredScan> listOwnScans(PlannedFragment fragment) {
+    List<FilteredScan> scans = new ArrayList<>(fragment.scans().getScans().size());
+    for (FilteredScan scan : fragment.scans().getScans()) {
+      if (scan != null && scan.getTable().backend().equals(backendName)) {
+        scans.add(scan);
+      }
+    }
+    return scans;
+  }
+
+  private boolean isCovered(
+      FilteredScan scan, boolean hasAllParameters, EvaluationContext context) {
+    return replica.findLatestVersion(scan.getTable()) instanceof TableVersion version
+        && (version.hasAllRows(scan.getColumns())
+            || (hasAllParameters
+                && version.readRows(scan.createConstraints(context), scan.getColumns()) != null));
+  }
+
   private boolean hasRights(CancellationToken cancellation, long deadlineNanos) {
     for (CompletableFuture<Boolean> check : rightsChecks.completeChecks()) {
-      if (!waitForResult(check, deadlineNanos - System.nanoTime(), cancellation) || !check.join()) {
+      if (!waitForResult(
+              Activity.READ_INDEX, check, deadlineNanos - System.nanoTime(), cancellation)
+          || !check.join()) {
         return false;
       }
     }
@@ -450,8 +498,12 @@ public final class CopyReads {
     for (ReadTicket ticket : ticketsByTable.values()) {
       long remainingNanos = deadlineNanos - System.nanoTime();
       waitForResult(
-          ticket.getFirstAnswer(), Math.min(remainingNanos, ROUND_TIMEOUT_NANOS), cancellation);
+          Activity.READ_INDEX,
+          ticket.getFirstAnswer(),
+          Math.min(remainingNanos, ROUND_TIMEOUT_NANOS),
+          cancellation);
       waitForResult(
+          Activity.PENDING_RANGE,
           ticket.getFinalAnswer(),
           Math.min(remainingNanos, getPendingTimeoutNanos(statementNanos)),
           cancellation);

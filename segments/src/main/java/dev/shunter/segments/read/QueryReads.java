@@ -1,6 +1,7 @@
 package dev.shunter.segments.read;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.concurrent.QueryTimes.Activity;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.function.EvaluationContext;
@@ -19,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -46,28 +46,16 @@ public final class QueryReads implements AutoCloseable {
     }
   }
 
-  private final ToDoubleFunction<Table> tableSizes;
+  private final ReadOptions options;
   private final Map<String, CopyReads> readsByBackend = new ConcurrentHashMap<>(4);
-  private final boolean acceptsSlowBarriers;
-  private final LongSupplier remainingNanos;
 
   /** {@code tableSizes} returns the model's row count of a table, or NaN. */
   public QueryReads(ToDoubleFunction<Table> tableSizes) {
-    this(tableSizes, false, () -> Long.MAX_VALUE);
+    this(new ReadOptions(tableSizes, () -> Long.MAX_VALUE));
   }
 
-  /**
-   * @param acceptsSlowBarriers whether copies serve a table whose barrier takes longer than a
-   *     statement
-   * @param remainingNanos returns the time until the query's deadline, at which a wait is a miss
-   */
-  public QueryReads(
-      ToDoubleFunction<Table> tableSizes,
-      boolean acceptsSlowBarriers,
-      LongSupplier remainingNanos) {
-    this.remainingNanos = remainingNanos;
-    this.tableSizes = tableSizes;
-    this.acceptsSlowBarriers = acceptsSlowBarriers;
+  public QueryReads(ReadOptions options) {
+    this.options = options;
   }
 
   /**
@@ -83,7 +71,7 @@ public final class QueryReads implements AutoCloseable {
       List<PlannedFragment> plannedFragments,
       boolean isMultiStatement) {
     CopyReads reads =
-        new CopyReads(name, copies, replica, plannedFragments, isMultiStatement, tableSizes);
+        new CopyReads(name, copies, replica, plannedFragments, isMultiStatement, options);
     if (readsByBackend.put(name, reads) instanceof CopyReads replaced) {
       replaced.closeReads();
     }
@@ -100,6 +88,20 @@ public final class QueryReads implements AutoCloseable {
         readsByBackend.values().stream()
             .map(reads -> reads.requestReadIndex(context))
             .toArray(CompletableFuture[]::new));
+  }
+
+  /** Leaves the run's read indexes to the statement's next run. No read may follow. */
+  public void transferReadIndexes() {
+    readsByBackend.values().forEach(CopyReads::transferReadIndex);
+  }
+
+  /** Returns the duration of the slowest barrier that grows with a table of {@code fragment}. */
+  public long findSlowestBarrierNanos(FragmentScans fragment) {
+    long nanos = 0;
+    for (TableVersion version : listLatestVersions(fragment)) {
+      nanos = Math.max(nanos, version == null ? 0 : version.durations().barrierNanos());
+    }
+    return nanos;
   }
 
   /**
@@ -172,6 +174,7 @@ public final class QueryReads implements AutoCloseable {
     List<Part> parts = divideFragment(fragment, context);
     waitForAll(
         parts,
+        Activity.READ_INDEX,
         CopyReads::requestRound,
         _ -> CopyReads.ROUND_TIMEOUT_NANOS,
         context,
@@ -187,6 +190,7 @@ public final class QueryReads implements AutoCloseable {
       long statementNanos = read.getExpectedStatementNanos();
       waitForAll(
           parts,
+          Activity.PENDING_RANGE,
           CopyReads::getFinalAnswer,
           backend -> backend.getPendingTimeoutNanos(statementNanos),
           context,
@@ -213,8 +217,7 @@ public final class QueryReads implements AutoCloseable {
     for (FilteredScan scan : fragment.getScans()) {
       if (scan != null
           && !(readsByBackend.get(scan.getTable().backend()) instanceof CopyReads backend
-              && backend.canServeScan(
-                  scan, acceptsSlowBarriers ? Long.MAX_VALUE : statementNanos))) {
+              && backend.canServeScan(scan, statementNanos))) {
         return false;
       }
       hasScan |= scan != null;
@@ -268,6 +271,7 @@ public final class QueryReads implements AutoCloseable {
   /** Makes all requests before the first wait. */
   private void waitForAll(
       List<Part> parts,
+      Activity activity,
       Function<CopyReads, CompletableFuture<?>> requester,
       ToLongFunction<CopyReads> timeoutNanos,
       EvaluationContext context,
@@ -281,8 +285,10 @@ public final class QueryReads implements AutoCloseable {
         blockingRunner.execute(
             () ->
                 backend.waitForResult(
+                    activity,
                     answer,
-                    Math.min(timeoutNanos.applyAsLong(backend), remainingNanos.getAsLong()),
+                    Math.min(
+                        timeoutNanos.applyAsLong(backend), options.remainingNanos().getAsLong()),
                     context.cancellation()));
       }
     }

@@ -16,6 +16,7 @@ import dev.shunter.segments.read.FragmentRead;
 import dev.shunter.segments.read.FragmentScans;
 import dev.shunter.segments.read.PlannedFragment;
 import dev.shunter.segments.read.QueryReads;
+import dev.shunter.segments.read.ReadOptions;
 import dev.shunter.segments.read.ScanRead;
 import dev.shunter.segments.table.BackendCopies;
 import java.time.Duration;
@@ -72,7 +73,7 @@ final class ModelQuery {
   private final List<PlannedFragment> fragments;
   long remainingNanos = Long.MAX_VALUE;
   private final QueryReads queryReads =
-      new QueryReads(_ -> ModelHistory.ID_COUNT, false, () -> remainingNanos);
+      new QueryReads(new ReadOptions(_ -> ModelHistory.ID_COUNT, () -> remainingNanos));
   private final CopyReads reads;
   private final int firstStateIndex;
   private final List<List<List<Long>>> results = new ArrayList<>();

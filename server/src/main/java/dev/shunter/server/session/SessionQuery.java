@@ -1,6 +1,7 @@
 package dev.shunter.server.session;
 
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.concurrent.QueryTimes.Activity;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.connector.PinnedSnapshot;
@@ -100,7 +101,8 @@ final class SessionQuery implements ClientQuery {
 
   @Override
   public @Nullable QueryRequest findUnconfirmedRequest() {
-    if (purpose != Purpose.EXECUTE || !mayReadOnlyCopies()) {
+    if (purpose == Purpose.EXPLAIN
+        || !session.getServices().engine().mayReadCopies(handle.getQuery().getTemplate())) {
       return null;
     }
     PreparedQuery query = handle.getQuery();
@@ -119,16 +121,12 @@ final class SessionQuery implements ClientQuery {
     return unconfirmedRequest;
   }
 
-  private boolean mayReadOnlyCopies() {
-    return session.getServices().engine().mayReadOnlyCopies(handle.getQuery().getTemplate());
-  }
-
   @Override
   public void confirmRights() {
     session.unpinCatalog();
-    progress.getTimes().finishPlanning();
+    progress.getTimes().startPhase(Activity.MAJORITY);
     session.analysis.updateViews();
-    progress.getTimes().finishMajorityWait();
+    progress.getTimes().startPhase(Activity.PLANNING);
     if (purpose == Purpose.EXECUTE) {
       session.analysis.refreshListings(handle.getQuery().getTemplate());
     }

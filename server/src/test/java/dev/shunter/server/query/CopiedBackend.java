@@ -24,12 +24,18 @@ import dev.shunter.core.plan.PreparedFragment;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchWriter;
+import dev.shunter.executor.Backend;
+import dev.shunter.segments.table.Region;
+import dev.shunter.segments.table.Segment;
+import dev.shunter.segments.table.SegmentLoad;
+import dev.shunter.segments.table.TableCopy;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import java.lang.ref.WeakReference;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -86,6 +92,18 @@ final class CopiedBackend implements ConnectorFactory<MemoryBackend.Keys>, Conne
     Connection connection = node.connect("admin");
     runSql(connection, "SET statement_timeout = '2h'");
     return connection;
+  }
+
+  /** Copies all rows of {@code table}, without a node. */
+  static TableCopy loadCopy(Backend backend, Table table) {
+    backend.getCopies().setByteLimit(1 << 20);
+    TableCopy copy = backend.getCopies().findCopy(table);
+    copy.loadSegments(
+        new SegmentLoad(
+            List.of(new Segment(Region.WHOLE_TABLE, BitSet.valueOf(new long[] {1}))),
+            1 << 20,
+            System.nanoTime() + Duration.ofMinutes(1).toNanos()));
+    return copy;
   }
 
   @Override

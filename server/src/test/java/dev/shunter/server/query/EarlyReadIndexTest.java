@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ class EarlyReadIndexTest {
 
   @BeforeEach
   void copyTable(@TempDir Path directory) throws Exception {
+    store.rowCounts.put("a", 5000L);
     // Copies serve only while a version is cheaper to read than a statement, under any load.
     store.scanListener = () -> sleepUninterruptibly(Duration.ofMillis(500));
     node =
@@ -45,7 +47,7 @@ class EarlyReadIndexTest {
         "CREATE VIEW team.items AS SELECT id FROM store.a WHERE id < 3",
         "GRANT SELECT ON team.items TO ana");
     reader = node.connect("ana");
-    // A plan requests its read index early only after several hits in a row.
+
     waitUntil(
         () -> {
           for (int index = 0; index < 5; index++) {
@@ -79,6 +81,26 @@ class EarlyReadIndexTest {
 
     assertThat(runSql(reader, QUERY)).containsExactly("7");
     assertThat(listPlacements()).hasSize(runCount + 1);
+  }
+
+  @Test
+  void searchedPlanReusesTheReadIndexOfAnAbandonedLocalPlan() throws SQLException {
+    var testEnd = new CompletableFuture<Boolean>();
+    store.barrierListener = _ -> store.barrierListener = _ -> testEnd.join();
+    try {
+      assertThat(
+              runSql(
+                  owner,
+                  "SELECT count(*) FROM store.a x, store.a y WHERE (x.id + y.id) % 5000 = 0"))
+          .containsExactly("5000");
+    } finally {
+      testEnd.complete(true);
+    }
+    assertThat(
+            runSql(
+                owner,
+                "SELECT placement LIKE 'local%', statement_count FROM shunter.local_queries WHERE observation_id = current_setting('shunter.last_observation_id')"))
+        .containsExactly("f|0");
   }
 
   private void runBeforeReadIndex(String command) {

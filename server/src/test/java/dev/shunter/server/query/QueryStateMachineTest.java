@@ -39,6 +39,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The engine's steps for a query on copies, with a fake in place of the client's session. */
 class QueryStateMachineTest {
@@ -46,6 +48,8 @@ class QueryStateMachineTest {
 
   private final CopiedBackend store = new CopiedBackend("store");
   private final SqlException denial = new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "revoked");
+  private String text = TEXT;
+  private Policy.Kind policy = Policy.Kind.LOCAL;
   private TestNode node;
   private NodeServices services;
 
@@ -118,15 +122,6 @@ class QueryStateMachineTest {
     try (Connection connection = CopiedBackend.openConnection(node)) {
       CopiedBackend.waitForCopies(connection, TEXT);
     }
-    // A plan requests its read index early only after several hits in a row.
-    waitUntil(
-        () -> {
-          for (int index = 0; index < 5; index++) {
-            FakeQuery query = new FakeQuery();
-            countRows(query);
-            assertThat(query.progress.getLogEntry().run().plan().isLocal()).isTrue();
-          }
-        });
   }
 
   @AfterEach
@@ -134,8 +129,17 @@ class QueryStateMachineTest {
     node.close();
   }
 
-  @Test
-  void readsTheBarrierWhileTheRightsAreConfirmed() {
+  /** Each is the first execution of its plan. The last also needs a statement. */
+  @ParameterizedTest
+  @CsvSource({
+    "LOCAL, SELECT -id FROM store.a, true, 0",
+    "CANDIDATE, SELECT -id FROM store.a, false, 0",
+    "LEARNED, SELECT a.id FROM store.a JOIN sales.orders USING (id), false, 1"
+  })
+  void readsTheBarrierWhileTheRightsAreConfirmed(
+      Policy.Kind kind, String queryText, boolean isLocal, long statementCount) {
+    policy = kind;
+    text = queryText;
     AtomicInteger barrierCount = countBarriers();
     var testEnd = new CompletableFuture<Boolean>();
     FakeQuery query =
@@ -151,7 +155,8 @@ class QueryStateMachineTest {
     } finally {
       testEnd.complete(true);
     }
-    assertThat(query.progress.getLogEntry().run().plan().isLocal()).isTrue();
+    assertThat(query.progress.getLogEntry().run().plan().isLocal()).isEqualTo(isLocal);
+    assertThat(query.progress.getLogEntry().usage().statementCount()).isEqualTo(statementCount);
   }
 
   @Test
@@ -183,7 +188,7 @@ class QueryStateMachineTest {
           }
         };
     assertThatThrownBy(() -> countRows(query)).isSameAs(denial);
-    assertThat(query.calls).isEmpty();
+    assertThat(query.calls).containsExactly("admit");
     assertThat(query.progress.takeSnapshot().phase()).isEqualTo(QueryProgress.Phase.PLANNING);
   }
 
@@ -197,7 +202,7 @@ class QueryStateMachineTest {
           }
         };
     assertThat(countRows(query)).isEqualTo(10);
-    assertThat(query.calls).containsExactly("confirm", "admit", "analyze", "authorize", "validate");
+    assertThat(query.calls).containsExactly("admit", "confirm", "analyze", "authorize", "validate");
   }
 
   @Test
@@ -212,7 +217,7 @@ class QueryStateMachineTest {
         };
     assertThatThrownBy(() -> countRows(query)).isSameAs(conflict);
     assertThat(String.join(" ", query.calls))
-        .isEqualTo("confirm admit" + " analyze authorize".repeat(4));
+        .isEqualTo("admit confirm" + " analyze authorize".repeat(4));
   }
 
   private AtomicInteger countBarriers() {
@@ -231,15 +236,15 @@ class QueryStateMachineTest {
     var analysis =
         new AnalysisContext(services.backends().getCatalog(), List.of(), ZoneOffset.UTC, List.of());
     PreparedQuery query =
-        ((Statement.Query) services.analyzer().analyze(new StatementText(TEXT), analysis)).query();
+        ((Statement.Query) services.analyzer().analyze(new StatementText(text), analysis)).query();
     return new QueryRequest(
         query.getTemplate(),
         query.bindParameters(List.of(), new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null)),
-        TEXT,
+        text,
         "admin",
         true,
         new SessionProfile(() -> "admin"),
-        new Policy(Policy.Kind.LOCAL, 0),
+        new Policy(policy, 0),
         System.nanoTime() + Duration.ofHours(2).toNanos(),
         new CancellationToken(),
         Map.of());

@@ -17,9 +17,6 @@ import dev.shunter.segments.read.QueryReads;
 import dev.shunter.segments.replication.Replica;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.DropCause;
-import dev.shunter.segments.table.Region;
-import dev.shunter.segments.table.Segment;
-import dev.shunter.segments.table.SegmentLoad;
 import dev.shunter.segments.table.TableCopy;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
@@ -46,7 +43,7 @@ class RunningReadTest {
   @ParameterizedTest
   @CsvSource({"10, true", "9, false"})
   void finishedScanRetainsNoDroppedSegment(long laterRowCount, boolean isHit) {
-    TableCopy copy = loadCopy();
+    TableCopy copy = CopiedBackend.loadCopy(backend, table);
     var chunk =
         new WeakReference<>(
             copy.findVersion().readRows(List.of(), new BitSet()).listChunks().getFirst().chunk());
@@ -76,24 +73,13 @@ class RunningReadTest {
           Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
           measurementCount.incrementAndGet();
         };
-    loadCopy();
+    CopiedBackend.loadCopy(backend, table);
     measurementCount.set(0);
     waitUntil(
         () -> {
           assertThat(readTable(createReads(), 1)).isNull();
           assertThat(measurementCount).hasValueGreaterThan(10);
         });
-  }
-
-  private TableCopy loadCopy() {
-    copies.setByteLimit(1 << 20);
-    TableCopy copy = copies.findCopy(table);
-    copy.loadSegments(
-        new SegmentLoad(
-            List.of(new Segment(Region.WHOLE_TABLE, BitSet.valueOf(new long[] {1}))),
-            1 << 20,
-            System.nanoTime() + MINUTE_NANOS));
-    return copy;
   }
 
   private QueryReads createReads() {

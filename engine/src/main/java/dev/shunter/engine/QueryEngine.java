@@ -26,6 +26,7 @@ import dev.shunter.engine.report.PlanRow;
 import dev.shunter.engine.report.QueryLog;
 import dev.shunter.engine.report.TableRow;
 import dev.shunter.engine.report.TextRows;
+import dev.shunter.engine.report.TimeBreakdown;
 import dev.shunter.engine.run.QueryRunner;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.Hashes;
@@ -102,6 +103,8 @@ public final class QueryEngine implements AutoCloseable {
    */
   public QueryResult explain(ClientQuery query, boolean analyze, boolean isJson) {
     QueryStateMachine.Finished answer = runQuery(query, analyze);
+    TimeBreakdown times =
+        analyze ? new TimeBreakdown(query.getProgress().getTimes().listParts()) : null;
     answer.result().rows().close();
     Decision decision = answer.decision();
     PlanDescription description =
@@ -115,8 +118,8 @@ public final class QueryEngine implements AutoCloseable {
     return new QueryResult(
         new TextRows(
             isJson
-                ? List.of(ExplainJson.formatPlan(description, modelVersion, replanCount))
-                : new ExplainText(description, modelVersion, replanCount).getLines()),
+                ? List.of(ExplainJson.formatPlan(description, modelVersion, replanCount, times))
+                : new ExplainText(description, modelVersion, replanCount, times).getLines()),
         modelVersion,
         answer.result().observationId());
   }

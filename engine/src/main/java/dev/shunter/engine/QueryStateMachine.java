@@ -127,6 +127,7 @@ final class QueryStateMachine {
 
   private Finished runStates() {
     times.startPhase(Activity.PLANNING);
+    admission.addWait(times.getNanos(Activity.ADMISSION));
     model = services.cluster().getCurrentModel();
     requestReadIndexes();
     // A run under revoked grants would reveal rows through its time, counters and errors.

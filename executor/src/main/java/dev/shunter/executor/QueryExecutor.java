@@ -107,6 +107,10 @@ public final class QueryExecutor {
     return hasReceivedQuery;
   }
 
+  public SegmentStore getCopyStore() {
+    return store;
+  }
+
   /** Returns the shares that all queues of this node use. */
   public UserShares getUserShares() {
     return userShares;

@@ -11,6 +11,7 @@ import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.ZeroBasedList;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchWriter;
+import dev.shunter.engine.report.JsonColumn;
 import dev.shunter.engine.report.NoColumn;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;
@@ -93,7 +94,10 @@ final class SystemTable implements Table.FixedOid, Table.Unprobed {
     List<SystemColumn> columns = new ArrayList<>();
     for (RecordComponent component : recordClass.getRecordComponents()) {
       if (!component.isAnnotationPresent(NoColumn.class)) {
-        Type type = COMPONENT_TYPES.getOrDefault(component.getType(), Type.TEXT);
+        Type type =
+            component.isAnnotationPresent(JsonColumn.class)
+                ? Type.JSON
+                : COMPONENT_TYPES.getOrDefault(component.getType(), Type.TEXT);
         columns.add(new SystemColumn(getColumnName(component), type, null));
       }
     }

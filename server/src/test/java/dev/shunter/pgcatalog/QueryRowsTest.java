@@ -54,6 +54,7 @@ class QueryRowsTest {
             0,
             0,
             0,
+            null,
             isPlanVisible,
             null);
 

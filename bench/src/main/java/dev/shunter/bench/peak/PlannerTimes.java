@@ -1,9 +1,11 @@
 package dev.shunter.bench.peak;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.shunter.bench.load.Endpoint;
 import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.workload.QueryClass;
+import dev.shunter.sandbox.support.Json;
 import dev.shunter.sandbox.support.Tasks;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -30,8 +32,11 @@ final class PlannerTimes {
   private static final Set<String> ESTIMATE_COLUMNS =
       Set.of("predicted_ms", "best_known_ms", "lower_bound_ms", "rival_ms");
 
-  /** {@code values} has the times, and the count of statements, by column. */
-  record Row(QueryClass queryClass, Map<String, Double> values) {
+  /**
+   * {@code values} has the times, and the count of statements, by column. {@code parts} has the
+   * column {@code times}, which earlier releases lack.
+   */
+  record Row(QueryClass queryClass, Map<String, Double> values, Map<String, Double> parts) {
     double getElapsedMillis() {
       return values.getOrDefault("elapsed_ms", Double.NaN);
     }
@@ -67,25 +72,31 @@ final class PlannerTimes {
               String text =
                   PARAMETER.matcher(String.valueOf(result.getString("text"))).replaceAll("?");
               if (classesByText.get(text) instanceof QueryClass queryClass) {
-                rows.add(new Row(queryClass, readValues(result)));
+                rows.add(readRow(queryClass, result));
               }
             }
-          } catch (SQLException exception) {
+          } catch (SQLException | JsonProcessingException exception) {
             System.out.println("Cannot read a planner's queries: " + exception.getMessage());
           }
         });
     return List.copyOf(rows);
   }
 
-  private static Map<String, Double> readValues(ResultSet result) throws SQLException {
+  private static Row readRow(QueryClass queryClass, ResultSet result)
+      throws SQLException, JsonProcessingException {
+    Map<String, Double> parts = new HashMap<>();
     Map<String, Double> values = new LinkedHashMap<>();
     for (int number = 1; number <= result.getMetaData().getColumnCount(); number++) {
       String name = result.getMetaData().getColumnLabel(number);
       if (name.equals("statement_count")
           || (name.endsWith("_ms") && !ESTIMATE_COLUMNS.contains(name))) {
         values.put(name, result.getDouble(number));
+      } else if (name.equals("times")) {
+        Json.MAPPER
+            .readTree(result.getString(number))
+            .forEachEntry((label, millis) -> parts.put(label, millis.asDouble()));
       }
     }
-    return values;
+    return new Row(queryClass, values, parts);
   }
 }

@@ -9,6 +9,7 @@ import dev.shunter.sandbox.machine.MachineCounters;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,11 +49,14 @@ final class TimeReport {
     printMachines(measurement.machines());
     List<QueryRecord> records = measurement.records();
     printEndpoints(target.endpoints(), records);
-    printClasses(
-        records.stream().filter(record -> record.error() == null).toList(),
+    List<PlannerTimes.Row> rows =
         target.hasBackendCounters()
             ? PlannerTimes.readRows(target.endpoints(), records)
-            : List.of());
+            : List.of();
+    printClasses(records.stream().filter(record -> record.error() == null).toList(), rows);
+    for (Band band : Band.values()) {
+      printParts(rows, band);
+    }
     System.out.println(
         "The slowest 1% of all queries, errors included: "
             + formatTemplateShares(
@@ -148,6 +152,36 @@ final class TimeReport {
                         .toList());
               }
             });
+  }
+
+  /** Prints one line for each activity and backend, the largest first. The lines add up. */
+  private static void printParts(List<PlannerTimes.Row> rows, Band band) {
+    List<String> labels =
+        rows.stream().flatMap(row -> row.parts().keySet().stream()).distinct().toList();
+    if (labels.isEmpty()) {
+      return;
+    }
+    Map<String, List<PlannerTimes.Row>> groups = new LinkedHashMap<>(Map.of("all", rows));
+    groupElements(rows, PlannerTimes.Row::queryClass)
+        .forEach((queryClass, group) -> groups.put(queryClass.getLabel(), group));
+    groups.replaceAll((_, group) -> band.selectElements(group, PlannerTimes.Row::getElapsedMillis));
+    Map<String, List<Double>> meansByLabel = new TreeMap<>();
+    for (String label : labels) {
+      meansByLabel.put(
+          label,
+          groups.values().stream()
+              .map(group -> computeMean(group, row -> row.parts().getOrDefault(label, 0.0)))
+              .toList());
+    }
+    System.out.println(
+        "\nMean milliseconds of the "
+            + band.label
+            + " of the listed queries, by activity and backend");
+    var table = new TextTable(LABEL_WIDTH, "part", List.copyOf(groups.keySet()));
+    table.printHeadings();
+    meansByLabel.entrySet().stream()
+        .sorted(Comparator.comparingDouble(entry -> -entry.getValue().getFirst()))
+        .forEach(entry -> table.printRow(entry.getKey(), entry.getValue()));
   }
 
   private static String formatTemplateShares(List<QueryRecord> records) {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 public final class ExplainJson {
   private ExplainJson() {}
 
-  public static String formatPlan(PlanDescription plan, long modelVersion, int replanCount) {
+  public static String formatPlan(
+      PlanDescription plan, long modelVersion, int replanCount, @Nullable TimeBreakdown times) {
     ArrayNode document = JsonNodeFactory.instance.arrayNode();
     ObjectNode root = document.addObject();
     addNode(root.putObject("Plan"), plan.root());
@@ -21,6 +22,9 @@ public final class ExplainJson {
         .put("Abandoned Plans", replanCount)
         .put("Model Version", modelVersion)
         .removeNulls();
+    if (times != null) {
+      root.set("Times", times.toJson());
+    }
     ArrayNode alternatives = root.putArray("Alternatives");
     for (PlanDescription.Alternative alternative : plan.alternatives()) {
       alternatives

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class ExplainText {
   private final List<String> lines = new ArrayList<>();
 
-  public ExplainText(PlanDescription plan, long modelVersion, int replanCount) {
+  /** {@code times} is null unless the query has run. */
+  public ExplainText(
+      PlanDescription plan, long modelVersion, int replanCount, @Nullable TimeBreakdown times) {
     addNode(plan.root(), "");
     lines.add("Placement: " + plan.placement());
     lines.add("Plan " + plan.planId() + ": " + plan.reason());
@@ -21,6 +23,9 @@ public final class ExplainText {
     addFigure(time, "predicted %.3f ms", plan.predictedMs());
     addFigure(time, "actual %.3f ms", plan.actualMs());
     lines.add(time.toString());
+    if (times != null) {
+      lines.add("Elapsed: " + times.formatSum());
+    }
     if (replanCount > 0) {
       lines.add("Plans abandoned during execution: " + replanCount);
     }

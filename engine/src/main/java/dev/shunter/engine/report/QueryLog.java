@@ -269,6 +269,7 @@ public final class QueryLog {
         completion.incumbent().discardedNanos() / NANOS_PER_MILLI,
         completion.incumbent().lowerBoundNanos() / NANOS_PER_MILLI,
         completion.incumbent().rivalNanos() / NANOS_PER_MILLI,
+        completion.times().toJson().toString(),
         entry.isPlanVisible(),
         entry.accountId());
   }

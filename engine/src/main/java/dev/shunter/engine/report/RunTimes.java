@@ -1,18 +1,17 @@
 package dev.shunter.engine.report;
 
 /**
- * The time that a query spent in runs. The values overlap neither each other, nor its planning or
- * replication.
+ * The time that a query spent in runs.
  *
  * @param discardedMs the runs that another run has replaced
- * @param queueMs the last run's waits for connections
- * @param executionMs the rest of the last run
+ * @param queueMs the waits for admission and in the queues of backends
+ * @param executionMs the last run, without such waits
  */
 public record RunTimes(double discardedMs, double queueMs, double executionMs) {
   public static RunTimes createFromEntry(QueryLog.Entry entry) {
     return new RunTimes(
         entry.completion().discardedRuns().wallNanos() / 1e6,
-        (entry.run().wallNanos() - entry.run().elapsedNanos()) / 1e6,
+        entry.completion().times().getQueueMillis(),
         entry.run().elapsedNanos() / 1e6);
   }
 }

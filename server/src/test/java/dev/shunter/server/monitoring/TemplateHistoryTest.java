@@ -75,6 +75,7 @@ class TemplateHistoryTest {
         0,
         0,
         0,
+        null,
         true,
         "ana");
   }

@@ -76,7 +76,7 @@ public record PlanningSubject(
         .allMatch(
             table ->
                 connectors.apply(backend).findCopySource() instanceof CopySource source
-                    && source.findTracking(table) != null
+                    && source.mayCopyTable(table)
                     && estimation.findRowCount(table) <= SMALL_TABLE_ROW_COUNT);
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +18,16 @@ import org.jspecify.annotations.Nullable;
  * the connector holds no rows. Thread-safe.
  *
  * <p>The store holds one of the backend's slots during {@link #readBarrier}, {@link #loadParts} and
- * each session. A feed may keep one further connection. It starts with the first reading of a
- * {@link TableState.Position}, and must not make the backend retain its log without bound.
+ * each session. A feed may keep one further connection. It starts with {@link #findTracking}, a
+ * barrier or a load, which only a publisher and its standbys request. It must not make the backend
+ * retain its log without bound.
  *
  * <p>A <i>load fragment</i> is a scan, or a filter directly above a scan, that {@link
  * Connector#prepareFragment} accepts. The filter has no parameters. It is a disjunction of ranges,
  * each of which compares one column with literals; for {@link #loadParts}, also a conjunction of
  * such disjunctions.
  */
-public interface CopySource {
+public interface CopySource extends StateCodec {
   /**
    * A table, or the subset of its parts that a barrier must list.
    *
@@ -40,6 +42,22 @@ public interface CopySource {
    * appears, the store drops the table's copies.
    */
   @Nullable ChangeTracking findTracking(Table table);
+
+  /** Returns false only if no planner has a {@link #findTracking} result. Starts no feed. */
+  default boolean mayCopyTable(Table table) {
+    return findTracking(table) != null;
+  }
+
+  /** Releases what the feed holds in the backend, until the next call that starts it. */
+  default void stopFeed() {}
+
+  /**
+   * Identifies the server that the cluster has accepted among the configured ones. A barrier of a
+   * planner with another result may be outdated. Does no I/O.
+   */
+  default String identifyServer() {
+    return "";
+  }
 
   /**
    * Reads a barrier: one state that the backend had at an instant during this call, for all {@code
@@ -77,6 +95,19 @@ public interface CopySource {
   StateSession openSession(SessionOptions options, List<Table> tables);
 
   /**
+   * As {@link #openSession(SessionOptions, List)}, but starts no feed.
+   *
+   * @param heldStates returns the state of a table's copy, which may be decoded, or null if there
+   *     is none. The session's states need to be comparable only with these
+   */
+  default StateSession openSession(
+      SessionOptions options,
+      List<Table> tables,
+      Function<Table, @Nullable TableState> heldStates) {
+    return openSession(options, tables);
+  }
+
+  /**
    * Opens a session for one load fragment of a table that is tracked by rows or by version.
    *
    * <p>An engine without snapshots may skip the proof if it tracks rows and never reports {@link
@@ -100,7 +131,7 @@ public interface CopySource {
    * @param columns those of {@link ChangeTracking.Rows#keyedTable} that the store holds, which
    *     include the key. The others may be {@link RowChange.Marker#UNKNOWN}, and a change of only
    *     those may be omitted
-   * @param from not after {@code to}
+   * @param from not after {@code to}; decoded if a standby adopts a copy
    * @param timeoutNanos how long to wait for the feed to reach {@code to}
    * @throws dev.shunter.core.error.SqlException on a failure. The store asks again after 57014,
    *     53000 or HV00N, and otherwise drops the table's copies
@@ -167,8 +198,8 @@ public interface CopySource {
    * Narrows a barrier whose cost grows with the table's partitions. Does no I/O.
    *
    * @param filter a filter directly above a scan; {@code context} has all of its parameters
-   * @return a value with equality that names at least the partitions, present or future, in which a
-   *     row can pass {@code filter}; or null for all
+   * @return a portable value ({@link StateCodec}) that names at least the partitions, present or
+   *     future, in which a row can pass {@code filter}; or null for all
    */
   default @Nullable Object findPartitions(PlanNode.Filter filter, EvaluationContext context) {
     return null;

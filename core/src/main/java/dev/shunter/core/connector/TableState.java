@@ -19,9 +19,8 @@ public sealed interface TableState {
    * A position in a backend's history, such as a snapshot's visible transactions or a cluster time.
    *
    * <p>The order is total: a greater position sees every transaction that a lesser one sees, and
-   * positions that compare as 0 see the same. Positions of unrelated histories are ordered by when
-   * the connector first saw each history, and the changes between them are {@link
-   * TableChanges.Gap#RESET}.
+   * positions that compare as 0 see the same. Positions of unrelated histories are ordered by their
+   * {@link History}, and the changes between them are {@link TableChanges.Gap#RESET}.
    */
   non-sealed interface Position extends TableState, Comparable<Position> {
     @Override
@@ -69,6 +68,6 @@ public sealed interface TableState {
     }
   }
 
-  /** Equal values of {@code token} imply equal rows. */
+  /** Equal values of {@code token}, which is portable ({@link StateCodec}), imply equal rows. */
   record Version(Object token) implements TableState {}
 }

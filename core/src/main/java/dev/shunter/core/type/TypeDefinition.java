@@ -40,6 +40,11 @@ public sealed interface TypeDefinition {
       return name;
     }
 
+    @Override
+    public String toString() {
+      return name + labels;
+    }
+
     int getOriginHash() {
       return originHash;
     }

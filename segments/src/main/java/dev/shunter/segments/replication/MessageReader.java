@@ -3,7 +3,6 @@ package dev.shunter.segments.replication;
 import com.google.common.primitives.Longs;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.CopySource;
-import dev.shunter.core.vector.ValueDecoder;
 import dev.shunter.segments.chunk.Chunk;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
@@ -15,7 +14,6 @@ import dev.shunter.segments.table.TableVersion;
 import dev.shunter.segments.table.VersionName;
 import java.io.DataInput;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -130,7 +128,7 @@ public final class MessageReader {
                 new Constraint(
                     input.readInt(),
                     KeyRanges.createFromRanges(readLongs(), readLongs()),
-                    (List<?>) readBoxedValue())),
+                    (List<?>) BoxedValues.readValue(input))),
         readBits(),
         input.readLong(),
         input.readLong(),
@@ -144,13 +142,11 @@ public final class MessageReader {
 
   private Region readRegion() throws IOException {
     return new Region(
-        input.readInt(), input.readLong(), input.readLong(), readBoxedValue(), input.readBoolean());
-  }
-
-  private @Nullable Object readBoxedValue() throws IOException {
-    byte[] bytes = new byte[input.readInt()];
-    input.readFully(bytes);
-    return new ValueDecoder(ByteBuffer.wrap(bytes)).readValue();
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        BoxedValues.readValue(input),
+        input.readBoolean());
   }
 
   private VersionName readName() throws IOException {

@@ -2,7 +2,6 @@ package dev.shunter.segments.replication;
 
 import com.google.common.primitives.Longs;
 import dev.shunter.core.connector.CopySource;
-import dev.shunter.core.vector.ValueEncoder;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
 import dev.shunter.segments.chunk.VisibleRows;
@@ -11,7 +10,6 @@ import dev.shunter.segments.table.SegmentHeader;
 import dev.shunter.segments.table.VersionName;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Map;
@@ -160,7 +158,7 @@ public final class MessageWriter {
     KeyRanges keys = constraint.keys();
     writeLongs(IntStream.range(0, keys.getRangeCount()).mapToLong(keys::getLow).toArray());
     writeLongs(IntStream.range(0, keys.getRangeCount()).mapToLong(keys::getHigh).toArray());
-    writeBoxedValue(constraint.values());
+    BoxedValues.writeValue(constraint.values(), output);
   }
 
   private void writeScope(CopySource.Scope scope) throws IOException {
@@ -172,16 +170,8 @@ public final class MessageWriter {
     output.writeInt(region.columnIndex());
     output.writeLong(region.low());
     output.writeLong(region.high());
-    writeBoxedValue(region.value());
+    BoxedValues.writeValue(region.value(), output);
     output.writeBoolean(region.hasNulls());
-  }
-
-  private void writeBoxedValue(@Nullable Object value) throws IOException {
-    ValueEncoder encoder = new ValueEncoder(0);
-    encoder.writeValue(value);
-    ByteBuffer buffer = encoder.ensureRemaining(0);
-    output.writeInt(buffer.position());
-    output.write(buffer.array(), 0, buffer.position());
   }
 
   private void writeName(VersionName name) throws IOException {

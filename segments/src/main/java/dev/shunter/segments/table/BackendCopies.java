@@ -36,6 +36,7 @@ public final class BackendCopies {
   private final LongAdder barrierCount = new LongAdder();
   private final AtomicLong recentSlotWaitNanos = new AtomicLong();
   private volatile long byteLimit;
+  private volatile boolean isPublishing = true;
   private volatile VersionListener listener = VersionListener.NONE;
 
   public BackendCopies(BackendAccess backend) {
@@ -71,7 +72,26 @@ public final class BackendCopies {
     listCopies().forEach(copy -> copy.setListener(this::forwardVersion));
   }
 
-  /** Returns null if {@code table} cannot be copied. */
+  /** Sets whether this planner's queries read these copies, or those of another planner. */
+  public void setPublishing(boolean newIsPublishing) {
+    isPublishing = newIsPublishing;
+  }
+
+  /** Tests whether the backend's publisher may copy {@code table}. Starts no feed elsewhere. */
+  public boolean mayCopyTable(Table table) {
+    return isPublishing
+        ? findTracking(table) != null
+        : findSource() instanceof CopySource source && source.mayCopyTable(table);
+  }
+
+  /** As {@link CopySource#stopFeed}. */
+  public void stopFeed() {
+    if (backend.getConnector().findCopySource() instanceof CopySource source) {
+      source.stopFeed();
+    }
+  }
+
+  /** Returns null if {@code table} cannot be copied. Starts the backend's feed. */
   public @Nullable ChangeTracking findTracking(Table table) {
     return findSource() instanceof CopySource source
             && source.findTracking(table) instanceof ChangeTracking tracking

@@ -103,6 +103,7 @@ public final class ConnectorHarness implements AutoCloseable {
   }
 
   private final Backend backend;
+  private Map<String, Object> configuration = Map.of();
   private final StatementAnalyzer analyzer = new StatementAnalyzer(BuiltInFunctions.getRegistry());
   private final QueryExecutor executor =
       new QueryExecutor(ExecutorOptions.createDefault(SharedFixtures.createDirectory("spill")));
@@ -110,6 +111,7 @@ public final class ConnectorHarness implements AutoCloseable {
 
   /** Creates the connector of a backend's configuration section, {@code type} included. */
   public ConnectorHarness(String backendName, Map<String, Object> configuration) {
+    this.configuration = configuration;
     Map<String, Object> keys = new HashMap<>(configuration);
     Object type = keys.remove("type");
     keys.remove("max_connections");
@@ -126,6 +128,11 @@ public final class ConnectorHarness implements AutoCloseable {
 
   ConnectorHarness(String backendName, Connector connector) {
     backend = new Backend(backendName, connector);
+  }
+
+  /** Returns the harness that another planner would have, after its discovery. */
+  ConnectorHarness createPeer() {
+    return new ConnectorHarness(backend.getName(), configuration).discoverTables();
   }
 
   public Connector getConnector() {

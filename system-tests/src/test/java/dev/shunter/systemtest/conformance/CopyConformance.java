@@ -10,7 +10,9 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.segments.replication.TableKey;
 import dev.shunter.segments.table.RangedLoad;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.Segment;
@@ -198,6 +200,28 @@ abstract class CopyConformance {
     assertThat(harness.readRowsFromCopies("SELECT id FROM item WHERE note = 'Aa'")).isEmpty();
     assertThat(harness.readRowsWithRetries("SELECT id FROM item WHERE note = 'BB'"))
         .containsExactly("1");
+  }
+
+  @Test
+  final void comparesItsStatesWithTheSessionsOfAnotherPlanner() throws Exception {
+    try (ConnectorHarness peer = harness.createPeer()) {
+      assertThat(TableKey.compute(peer.getTable("item")))
+          .isEqualTo(TableKey.compute(harness.getTable("item")));
+      for (int count = 0; count < 3; count++) {
+        // The backend's own transactions can advance a position.
+        waitUntil(
+            "a session shows the state of a barrier",
+            TIMEOUT,
+            () -> PeerStates.isShownBySession(peer, PeerStates.sendBarrier(harness, peer)));
+        TableState earlier = PeerStates.sendBarrier(harness, peer);
+        Item old = history.getLast().get(1L);
+        Item changed = new Item(old.id, old.owner, old.amount + 1, old.note);
+        commitWrites(List.of(new Write(old, changed)));
+        history.getLast().put(1L, changed);
+        assertThat(PeerStates.isShownBySession(peer, earlier)).isFalse();
+        assertThat(PeerStates.sendBarrier(harness, peer).isShownBy(earlier)).isFalse();
+      }
+    }
   }
 
   @Test

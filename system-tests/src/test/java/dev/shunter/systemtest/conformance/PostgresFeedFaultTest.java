@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunter.core.connector.ChangeTracking;
+import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.CopySource.Scope;
 import dev.shunter.core.connector.TableChanges;
 import dev.shunter.core.connector.TableState;
@@ -25,6 +26,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class PostgresFeedFaultTest extends PostgresFeedFixture {
   private static final String LARGE_INSERT =
       "INSERT INTO %s SELECT id, 0, repeat('x', 500) FROM generate_series(100, %d) id";
+
+  @Test
+  void holdsASlotOnlyWhileItFollowsTheFeed() throws Exception {
+    try (ConnectorHarness peer = harness.createPeer()) {
+      CopySource peerSource = peer.getConnector().findCopySource();
+      assertThat(peerSource.mayCopyTable(peer.getTable("item"))).isTrue();
+      assertThat(peerSource.identifyServer()).isEqualTo(source.identifyServer());
+      TableState held = PeerStates.sendBarrier(harness, peer);
+      assertThat(PeerStates.readSessionState(peer, held)).isInstanceOf(TableState.Position.class);
+      assertThat(countSlots()).isOne();
+
+      source.stopFeed();
+      waitUntil("the slot is dropped", FeedReplica.TIMEOUT, () -> countSlots() == 0);
+      assertThat(PeerStates.readSessionState(peer, held)).isNull();
+      assertThatFeedResumes();
+      assertThat(countSlots()).isOne();
+    }
+  }
 
   @Test
   void resetsOnlyTheTableOfAHugeTransactionAndSpillsNothing() throws Exception {

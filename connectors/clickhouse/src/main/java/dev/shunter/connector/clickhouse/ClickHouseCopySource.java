@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.shunter.connector.clickhouse.copy.BarrierReader;
 import dev.shunter.connector.clickhouse.copy.PartLoader;
 import dev.shunter.connector.clickhouse.copy.RewriteFinder;
+import dev.shunter.connector.clickhouse.copy.StoredPart;
 import dev.shunter.connector.clickhouse.copy.TableLoadSession;
 import dev.shunter.connector.clickhouse.copy.TrackedTable;
 import dev.shunter.connector.clickhouse.http.ClickHouseClient;
@@ -105,6 +106,16 @@ final class ClickHouseCopySource implements CopySource {
       PlanNode fragment, Set<?> parts, long deadlineNanos, BiConsumer<Object, Batch> sink) {
     Table table = FilteredScan.listScans(fragment).getFirst().scan().table();
     createLoader(table, deadlineNanos).loadParts(fragment, parts, sink);
+  }
+
+  @Override
+  public List<?> encodePart(Object part) {
+    return ((StoredPart) part).encodeValues();
+  }
+
+  @Override
+  public Object decodePart(List<?> values) {
+    return StoredPart.decodeValues(values);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.shunter.connector.lake;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Proves copies of tables by their listed files. See journal/part-barriers.md. */
 final class LakeCopySource implements CopySource, PartRights {
   private static final int MAXIMUM_THREAD_COUNT = 16;
+  private static final int MAXIMUM_FINDER_COUNT = 1024;
 
   private final LakeResources resources;
   private final ObjectStore store;
@@ -54,6 +56,15 @@ final class LakeCopySource implements CopySource, PartRights {
                   Optional.ofNullable(LakeFragment.translateFragment(filter))
                       .filter(FileFinder::canNarrowListings));
 
+  private final LoadingCache<Scope, FileFinder> findersByScope =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAXIMUM_FINDER_COUNT)
+          .build(
+              scope ->
+                  PartitionFilter.createFinder(
+                      scope.table(), (List<?>) requireNonNull(scope.partitions())));
+
   LakeCopySource(LakeResources resources, ObjectStore store) {
     this.resources = resources;
     this.store = store;
@@ -66,16 +77,21 @@ final class LakeCopySource implements CopySource, PartRights {
     return ChangeTracking.Coarse.PARTS;
   }
 
-  /** Scopes with different filters are never equal, but share their listings. */
   @Override
   public @Nullable Object findPartitions(PlanNode.Filter filter, EvaluationContext context) {
-    if (!(narrowingFragments.get(filter).orElse(null) instanceof LakeFragment fragment)) {
-      return null;
-    }
-    // The cancellation of one query must not fail a shared barrier.
-    EvaluationContext sharedContext = context.withCancellation(new CancellationToken());
-    return new FileFinder(
-        fragment, fragment.getPredicate().createZoneTest(sharedContext), sharedContext);
+    return narrowingFragments.get(filter).orElse(null) instanceof LakeFragment fragment
+        ? PartitionFilter.encodeFilter(fragment, context)
+        : null;
+  }
+
+  @Override
+  public List<?> encodePart(Object part) {
+    return ((FilePart) part).encodeValues();
+  }
+
+  @Override
+  public Object decodePart(List<?> values) {
+    return FilePart.decodeValues(values);
   }
 
   /** A policy changes no listing, whereas chmod and chown change the version of a local file. */
@@ -168,6 +184,7 @@ final class LakeCopySource implements CopySource, PartRights {
     ReadScope scope = ReadScope.createWithDeadline(deadlineNanos);
     try {
       for (Object part : parts) {
+        checkArgument(!((FilePart) part).lacksLogEntry(), "parts has a decoded file");
         DataFile file = ((FilePart) part).getFile();
         if (finder.canMatch(file)) {
           store.awaitStableVersion(file.object(), scope);
@@ -216,9 +233,10 @@ final class LakeCopySource implements CopySource, PartRights {
 
   private TableState.@Nullable Parts readState(
       Scope scope, LakeSnapshot snapshot, ReadScope readScope) {
-    if (!(scope.partitions() instanceof FileFinder finder)) {
+    if (scope.partitions() == null) {
       return tableStates.readState(scope.table(), snapshot, readScope);
     }
+    FileFinder finder = findersByScope.get(scope);
     return TableStates.readUnlessOutdated(
         () ->
             new TableState.Parts(

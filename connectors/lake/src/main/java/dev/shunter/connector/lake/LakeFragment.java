@@ -154,6 +154,14 @@ final class LakeFragment implements PreparedFragment {
     return chain.scan().table();
   }
 
+  Scan getScan() {
+    return chain.scan();
+  }
+
+  List<Expression> getConjuncts() {
+    return chain.conjuncts();
+  }
+
   List<TableColumn> getScannedColumns() {
     return chain.scan().columnIndexes().stream().map(getTable().columns()::get).toList();
   }

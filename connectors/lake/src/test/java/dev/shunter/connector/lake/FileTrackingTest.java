@@ -19,12 +19,16 @@ import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.expression.ComparisonOperator;
+import dev.shunter.core.expression.Expression;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.core.vector.ValueDecoder;
+import dev.shunter.core.vector.ValueEncoder;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +152,39 @@ final class FileTrackingTest extends MockS3Suite {
     assertThat(Sets.filter(allParts, state.isInScope()::test))
         .hasSize(1)
         .allMatch(state.parts()::contains);
+  }
+
+  @Test
+  void narrowsABarrierByTheConditionsOnPartitionsAlone() throws Exception {
+    writeQuery(
+        directory.resolve("u"),
+        "SELECT range AS v, 0 AS w, range AS p FROM range(20)",
+        "PARTITION_BY p");
+    PlanNode scan = Plans.createScan(createScan(connector, "u").table(), List.of(0, 2));
+    Expression first = compareColumn(scan, "p", ComparisonOperator.EQUAL, 3L);
+    Expression last = new Expression.Not(compareColumn(scan, "p", ComparisonOperator.LESS, 18L));
+    Function<Long, Object> finder =
+        value -> {
+          Expression other = compareColumn(scan, "v", ComparisonOperator.EQUAL, value);
+          return findPartitions(
+              scan, new Expression.Or(List.of(new Expression.And(List.of(first, other)), last)));
+        };
+    ValueEncoder encoder = new ValueEncoder(0);
+    encoder.writeValue(finder.apply(1L));
+    Object decoded = new ValueDecoder(encoder.ensureRemaining(0).flip()).readValue();
+
+    assertThat(decoded).isEqualTo(finder.apply(2L));
+    assertThat(new TableMirror(connector, "u").readState(decoded).parts()).hasSize(3);
+    Expression stored = compareColumn(scan, "v", ComparisonOperator.EQUAL, 5L);
+    assertThat(findPartitions(scan, new Expression.Or(List.of(first, stored)))).isNull();
+    assertThat(findPartitions(scan, new Expression.Not(new Expression.And(List.of(first, stored)))))
+        .isNull();
+  }
+
+  private Object findPartitions(PlanNode scan, Expression predicate) {
+    return connector
+        .findCopySource()
+        .findPartitions(new PlanNode.Filter(scan, predicate), FragmentArguments.NONE.context());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.shunter.connector.lake;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Sets;
 import dev.shunter.core.connector.Connector;
 import dev.shunter.core.connector.CopySource;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Follows the first column of a table by barriers and loads, as the store of copies does. */
 final class TableMirror {
@@ -31,8 +34,12 @@ final class TableMirror {
   /** Moves to the current state, and returns the number of parts that it has loaded. */
   int refreshParts() {
     Set<?> parts = readState(null).parts();
+    Set<?> decodedParts = encodeAndDecode(valuesByPart.keySet());
     valuesByPart.keySet().retainAll(parts);
     Set<?> addedParts = Set.copyOf(Sets.difference(parts, valuesByPart.keySet()));
+    assertThat(Set.copyOf(Sets.difference(parts, decodedParts)))
+        .as("the parts that a planner with decoded ones would load")
+        .isEqualTo(addedParts);
     addedParts.forEach(part -> valuesByPart.put(part, new ArrayList<>()));
     source.loadParts(
         scan,
@@ -44,6 +51,13 @@ final class TableMirror {
           }
         });
     return addedParts.size();
+  }
+
+  private Set<?> encodeAndDecode(Set<?> parts) {
+    return parts.stream()
+        .map(source::encodePart)
+        .map(source::decodePart)
+        .collect(Collectors.toSet());
   }
 
   List<Object> listValues() {

@@ -6,8 +6,10 @@ import com.mongodb.connection.ClusterType;
 import dev.shunter.connector.mongodb.stream.ChangeFeed;
 import dev.shunter.connector.mongodb.stream.StreamPosition;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.History;
 import dev.shunter.core.connector.SharedCheck;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.ValueDigest;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -47,7 +49,8 @@ final class ClusterClock {
   private final PrimaryCheck primaryCheck;
   private final ChangeFeed feed;
   private final SharedCheck sharedRead = new SharedCheck();
-  private volatile StreamPosition latestPosition = new StreamPosition(0, new BsonTimestamp());
+  private volatile StreamPosition latestPosition =
+      new StreamPosition(new History("", 1), new BsonTimestamp());
   private volatile BsonDocument primaryId = new BsonDocument();
   private @Nullable BsonTimestamp uncommittedTime;
   private long uncommittedSinceNanos;
@@ -83,8 +86,11 @@ final class ClusterClock {
     }
     boolean hasNewPrimary = reading.isReplicaSet() && !reading.primaryId().equals(primaryId);
     primaryId = reading.primaryId();
-    StreamPosition position =
-        new StreamPosition(latestPosition.historyIndex() + (hasNewPrimary ? 1 : 0), reading.time());
+    History history = latestPosition.history();
+    if (hasNewPrimary) {
+      history = new History(ValueDigest.computeDigest(primaryId).toString(), history.index() + 1);
+    }
+    StreamPosition position = new StreamPosition(history, reading.time());
     feed.observeReading(position, reading.primaryId(), reading.needsFlush());
     latestPosition = position;
   }

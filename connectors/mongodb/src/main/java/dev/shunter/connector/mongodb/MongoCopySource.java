@@ -71,6 +71,26 @@ final class MongoCopySource implements CopySource {
   }
 
   @Override
+  public boolean mayCopyTable(Table table) {
+    return isStreamed(getHandle(table));
+  }
+
+  @Override
+  public void stopFeed() {
+    backend.feed().unwatchCollections();
+  }
+
+  @Override
+  public List<?> encodePosition(TableState.Position position) {
+    return ((StreamPosition) position).encodeValues();
+  }
+
+  @Override
+  public TableState.Position decodePosition(List<?> values) {
+    return StreamPosition.decodeValues(values);
+  }
+
+  @Override
   public Map<Scope, TableState> readBarrier(Set<Scope> scopes, long deadlineNanos) {
     scopes.forEach(scope -> backend.feed().watchCollection(getHandle(scope.table()).name()));
     TableState position =

@@ -38,7 +38,7 @@ final class ChangeFeed {
    */
   TableChanges readChanges(
       Table table, BitSet columns, LogPosition start, LogPosition end, long timeoutNanos) {
-    if (start.epochNumber() != end.epochNumber()) {
+    if (!start.epoch().isSameAs(end.epoch())) {
       return TableChanges.Gap.RESET;
     }
     if (start.sequence() == end.sequence()) {

@@ -8,6 +8,7 @@ import dev.shunter.connector.neo4j.schema.GraphTable;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.History;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableChanges;
@@ -88,6 +89,16 @@ final class Neo4jCopySource implements CopySource {
       TableState.Position to,
       long timeoutNanos) {
     return feed.readChanges(table, columns, (LogPosition) from, (LogPosition) to, timeoutNanos);
+  }
+
+  @Override
+  public List<?> encodePosition(TableState.Position position) {
+    return ((LogPosition) position).encodeValues();
+  }
+
+  @Override
+  public TableState.Position decodePosition(List<?> values) {
+    return LogPosition.parseValues(values, History::createDecoded);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.shunter.connector.neo4j;
 import dev.shunter.connector.neo4j.bolt.BoltConnection.Request;
 import dev.shunter.connector.neo4j.bolt.BoltFailureException;
 import dev.shunter.connector.neo4j.schema.GraphQueries;
+import dev.shunter.core.connector.History;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import java.util.List;
@@ -24,7 +25,7 @@ final class ServerPlugin {
   private static final AtomicLong EPOCH_COUNT = new AtomicLong();
 
   private final String backendName;
-  private final Map<Object, Long> epochNumbers = new ConcurrentHashMap<>();
+  private final Map<String, History> epochsById = new ConcurrentHashMap<>();
   private CompletableFuture<?> latestDetection = CompletableFuture.completedFuture(null);
   private volatile boolean isAvailable;
   private volatile boolean isCommunityEdition;
@@ -94,9 +95,9 @@ final class ServerPlugin {
 
   /** {@code row} starts with the columns of {@code shunter.readPosition}. */
   LogPosition parsePosition(List<?> row) {
-    long epochNumber =
-        epochNumbers.computeIfAbsent(row.getFirst(), _ -> EPOCH_COUNT.incrementAndGet());
-    return new LogPosition(epochNumber, (Long) row.get(1), (Long) row.get(2), (Long) row.get(3));
+    return LogPosition.parseValues(
+        row,
+        id -> epochsById.computeIfAbsent(id, _ -> new History(id, EPOCH_COUNT.incrementAndGet())));
   }
 
   LogPosition requirePosition(@Nullable LogPosition position) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shunter.connector.neo4j.schema.CypherNames;
 import dev.shunter.connector.neo4j.schema.TableDeclaration;
+import dev.shunter.core.connector.ValueDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,7 +72,7 @@ final class TableVersions {
   /** Returns a value that differs in any state in which {@code table} has other rows. */
   Object identifyState(TableDeclaration table) {
     Object value = table.isVersioned() ? getVersion(table).value : null;
-    return value == null ? bookmark : List.of(value);
+    return value == null ? bookmark : ValueDigest.computeDigest(value);
   }
 
   @Nullable Object getSequenceMaximum(TableDeclaration table) {

@@ -57,7 +57,7 @@ final class PostgresConnector extends WireConnector {
     this.profile = profile;
     isLoopback = login.endpoint().isLoopback();
     roleReader = new RoleReader(login.endpoint().toString(), backend);
-    copySource = new PostgresCopySource(this, this::getBackend, this::getMajorVersion);
+    copySource = new PostgresCopySource(this, this::getBackend, this::getMajorVersion, () -> "");
   }
 
   WireBackend getBackend() {

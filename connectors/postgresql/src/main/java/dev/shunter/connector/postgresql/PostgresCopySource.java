@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +37,21 @@ import org.jspecify.annotations.Nullable;
 /** Tracks a published table by the feed, and any other small table by its version. */
 final class PostgresCopySource implements CopySource, AutoCloseable {
   private final Connector connector;
+  private final Supplier<String> serverId;
   private final PublicationFeed feed;
   private final PositionReader positionReader;
   private final TableVersions versions = new TableVersions();
 
-  /** {@code backend} supplies the server of the new sessions of {@code connector}. */
-  PostgresCopySource(Connector connector, Supplier<WireBackend> backend, IntSupplier majorVersion) {
+  /**
+   * @param backend supplies the server of the new sessions of {@code connector}
+   * @param serverId supplies the result of {@link #identifyServer}
+   */
+  PostgresCopySource(
+      Connector connector,
+      Supplier<WireBackend> backend,
+      IntSupplier majorVersion,
+      Supplier<String> serverId) {
+    this.serverId = serverId;
     this.connector = connector;
     feed = new PublicationFeed(backend, majorVersion);
     positionReader = new PositionReader(feed, majorVersion);
@@ -53,6 +63,31 @@ final class PostgresCopySource implements CopySource, AutoCloseable {
       return new ChangeTracking.Rows(table, table.primaryKey());
     }
     return hasVersion(table) ? ChangeTracking.Coarse.VERSION : null;
+  }
+
+  @Override
+  public boolean mayCopyTable(Table table) {
+    return isCopyable(table) && (!table.primaryKey().isEmpty() || versions.hasVersion(table));
+  }
+
+  @Override
+  public void stopFeed() {
+    feed.stopStream();
+  }
+
+  @Override
+  public String identifyServer() {
+    return serverId.get();
+  }
+
+  @Override
+  public List<?> encodePosition(TableState.Position position) {
+    return ((FeedPosition) position).encodeValues();
+  }
+
+  @Override
+  public TableState.Position decodePosition(List<?> values) {
+    return FeedPosition.decodeValues(values);
   }
 
   @Override
@@ -76,6 +111,18 @@ final class PostgresCopySource implements CopySource, AutoCloseable {
 
   @Override
   public StateSession openSession(SessionOptions options, List<Table> tables) {
+    return openStateSession(options, () -> new StateQuery(tables));
+  }
+
+  @Override
+  public StateSession openSession(
+      SessionOptions options,
+      List<Table> tables,
+      Function<Table, @Nullable TableState> heldStates) {
+    return openStateSession(options, () -> new StateQuery(tables, heldStates));
+  }
+
+  private StateSession openStateSession(SessionOptions options, Supplier<StateQuery> query) {
     BackendSession session =
         connector.openSession(
             new SessionOptions(
@@ -99,7 +146,7 @@ final class PostgresCopySource implements CopySource, AutoCloseable {
 
       @Override
       public Map<Table, TableState> readStates() {
-        return new StateQuery(tables).readStates(session);
+        return query.get().readStates(session);
       }
 
       @Override
@@ -169,7 +216,8 @@ final class PostgresCopySource implements CopySource, AutoCloseable {
         new FragmentArguments(
             new EvaluationContext(List.of(), ZoneOffset.UTC, 0, null), List.of(), 1);
 
-    private final Map<Table, PublishedTable> proofs = new LinkedHashMap<>();
+    private final Map<Table, PublishedTable.Signature> signatures = new LinkedHashMap<>();
+    private final Map<Table, PublishedTable> proofs = new HashMap<>();
     private final List<Table> versionedTables = new ArrayList<>();
     private final Map<Table, TableState> states = new HashMap<>();
 
@@ -177,7 +225,20 @@ final class PostgresCopySource implements CopySource, AutoCloseable {
       for (Table table : tables) {
         if (findProof(table) instanceof PublishedTable proof) {
           proofs.put(table, proof);
+          signatures.put(table, proof.signature());
         } else if (hasVersion(table)) {
+          versionedTables.add(table);
+        }
+      }
+    }
+
+    /** Tracks each table as its copy's publisher does. */
+    StateQuery(List<Table> tables, Function<Table, @Nullable TableState> heldStates) {
+      for (Table table : tables) {
+        TableState held = heldStates.apply(table);
+        if (held instanceof FeedPosition position) {
+          signatures.put(table, position.signature());
+        } else if (held != null && hasVersion(table)) {
           versionedTables.add(table);
         }
       }
@@ -191,11 +252,11 @@ final class PostgresCopySource implements CopySource, AutoCloseable {
 
     @Override
     public void executeIn(WireSession session, FragmentArguments arguments, BatchSink sink) {
-      if (!proofs.isEmpty()) {
+      if (!signatures.isEmpty()) {
         if (!versionedTables.isEmpty()) {
           session.requireTransaction();
         }
-        states.putAll(positionReader.readPositions(session, proofs));
+        states.putAll(positionReader.readPositions(session, signatures, proofs));
       }
       if (!versionedTables.isEmpty()) {
         states.putAll(versions.readStates(session, versionedTables));

@@ -37,7 +37,8 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
       new PostgresCopySource(
           this,
           () -> getConnector(getHost()).getBackend(),
-          () -> getConnector(getHost()).getMajorVersion());
+          () -> getConnector(getHost()).getMajorVersion(),
+          this::describeRecord);
 
   /** The process that new sessions expect; null before the first discovery. */
   private volatile @Nullable Primary selectedPrimary;
@@ -59,6 +60,10 @@ final class PrimaryConnector extends FailoverConnector implements PrimaryTrackin
   @Override
   public CopySource findCopySource() {
     return copySource;
+  }
+
+  private String describeRecord() {
+    return String.valueOf(primaryRecord.findPrimaries());
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,10 @@ final class PublicationFeed implements AutoCloseable {
           1,
           Thread.ofPlatform().name("postgresql-feed-monitor").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
-  private final AtomicBoolean isStarted = new AtomicBoolean();
+
+  /** Identifies the running series of checks; null if the feed is stopped. */
+  private final AtomicReference<@Nullable Object> runId = new AtomicReference<>();
+
   private final AtomicBoolean isFlushQueued = new AtomicBoolean();
 
   /** Unlike {@link #stream}, it may be waiting for its slot. */
@@ -75,9 +79,7 @@ final class PublicationFeed implements AutoCloseable {
   @Nullable PublishedTable findProof(Table table) {
     ReplicationStream current = stream;
     if (current == null) {
-      if (!isStarted.get() && !isStarted.getAndSet(true)) {
-        thread.execute(this::checkServer);
-      }
+      startChecks();
       return null;
     }
     Subscription subscription = getSubscription(table);
@@ -94,6 +96,13 @@ final class PublicationFeed implements AutoCloseable {
   /** Reports that the proof of {@code table} may no longer hold. */
   void discardProof(Table table) {
     getSubscription(table).proof = null;
+  }
+
+  /** Drops the slot soon. The next {@link #findProof} after that creates another. */
+  synchronized void stopStream() {
+    if (runId.getAndSet(null) != null) {
+      thread.execute(this::closeStream);
+    }
   }
 
   /** Makes the server flush its WAL soon, if that is allowed. */
@@ -147,7 +156,21 @@ final class PublicationFeed implements AutoCloseable {
     subscription.isQueued.set(false);
   }
 
-  private void checkServer() {
+  private void startChecks() {
+    if (runId.get() == null) {
+      synchronized (this) {
+        Object id = new Object();
+        if (runId.compareAndSet(null, id)) {
+          thread.execute(() -> checkServer(id));
+        }
+      }
+    }
+  }
+
+  private void checkServer(Object id) {
+    if (!id.equals(runId.get())) {
+      return;
+    }
     String obstacle;
     try {
       obstacle = maintainStream();
@@ -165,7 +188,7 @@ final class PublicationFeed implements AutoCloseable {
       loggedObstacle = obstacle;
     }
     Duration delay = obstacle == null ? CHECK_INTERVAL : RETRY_DELAY;
-    var _ = thread.schedule(this::checkServer, delay.toMillis(), TimeUnit.MILLISECONDS);
+    var _ = thread.schedule(() -> checkServer(id), delay.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Starts or confirms the stream, or returns why it must not run. */

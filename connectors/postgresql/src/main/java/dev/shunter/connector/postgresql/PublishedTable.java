@@ -5,6 +5,7 @@ import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.postgresql.wire.WireStatement;
 import dev.shunter.connector.sql.RowCollector;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.History;
 import dev.shunter.core.type.Type;
 import java.util.List;
 import java.util.Set;
@@ -17,14 +18,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param relationOids the table, its partitions and its ancestors
  * @param firstXid a transaction with a lower id may have written before the proof held
- * @param signatureArguments the values of {@link #SIGNATURE}'s three inputs
  */
 record PublishedTable(
-    ReplicationStream stream,
-    Set<Long> relationOids,
-    long firstXid,
-    List<String> signatureArguments,
-    String signature) {
+    ReplicationStream stream, Set<Long> relationOids, long firstXid, Signature signature) {
+  /**
+   * What any planner must find in a snapshot, so that the proof holds for it.
+   *
+   * @param history has the name of the stream's slot
+   * @param arguments the values of {@link #SIGNATURE}'s three inputs
+   */
+  record Signature(History history, List<String> arguments, String value) {}
+
   /**
    * An expression over {@code name}, {@code relations} and {@code enums}. It hashes the writers of
    * the catalog rows that the proof has read, so it also differs after a change that was reverted.
@@ -120,8 +124,10 @@ record PublishedTable(
         stream,
         oids,
         row.getLong(2),
-        List.of(definition.sqlName(), row.getString(0), enums),
-        row.getString(3));
+        new Signature(
+            stream.getHistory(),
+            List.of(definition.sqlName(), row.getString(0), enums),
+            row.getString(3)));
   }
 
   static String formatSignature(int majorVersion) {

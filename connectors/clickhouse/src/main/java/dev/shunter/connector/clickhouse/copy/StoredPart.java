@@ -1,6 +1,7 @@
 package dev.shunter.connector.clickhouse.copy;
 
 import dev.shunter.connector.clickhouse.snapshot.Part;
+import java.util.List;
 
 /**
  * A part as the store of copies sees it. A mutation renames every part of its table, so equality
@@ -11,7 +12,18 @@ import dev.shunter.connector.clickhouse.snapshot.Part;
  *     table, since the hash omits the order of a compact part's columns
  * @param definition the fingerprint of the table, which gives the files their meaning
  */
-record StoredPart(String tableId, String definition, Part part) {
+public record StoredPart(String tableId, String definition, Part part) {
+  public static StoredPart decodeValues(List<?> values) {
+    return new StoredPart(
+        (String) values.get(0),
+        (String) values.get(1),
+        Part.parse((String) values.get(2), (Long) values.get(3)));
+  }
+
+  public List<?> encodeValues() {
+    return List.of(tableId, definition, part.name() + part.hash(), part.rowCount());
+  }
+
   /** Tests whether {@code other} starts at the same block of the same table and definition. */
   boolean hasSamePosition(StoredPart other) {
     return part.firstBlock() == other.part.firstBlock()

@@ -14,6 +14,7 @@ import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.TableState;
+import dev.shunter.core.connector.ValueDigest;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import java.util.Collection;
@@ -152,7 +153,9 @@ public final class TrackedTable {
                   token.parts().stream()
                       .map(part -> new StoredPart(token.revision(), definition.fingerprint(), part))
                       .collect(Collectors.toUnmodifiableSet()));
-          case VERSION -> new TableState.Version(List.of(definition.fingerprint(), token));
+          case VERSION ->
+              new TableState.Version(
+                  ValueDigest.computeDigest(List.of(definition.fingerprint(), token)));
         };
     latestState = new KnownState(token, state);
     return state;

@@ -183,4 +183,10 @@ public final class IcebergCatalog implements AutoCloseable {
     }
     return client;
   }
+
+  /** A backend has one catalog, so the definitions of its tables are equal on all planners. */
+  @Override
+  public String toString() {
+    return "iceberg_catalog";
+  }
 }

@@ -27,6 +27,7 @@ import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -51,6 +52,7 @@ final class IcebergTable implements FileIO {
   private final TableMetadata metadata;
   private final String prefix;
   private final @Nullable NameMapping nameMapping;
+  private final String schemaId;
 
   /** A {@code prefix} replaces the location in the metadata, so that a copied table is readable. */
   IcebergTable(TableMetadata metadata, @Nullable String prefix, MetadataFiles files) {
@@ -60,6 +62,7 @@ final class IcebergTable implements FileIO {
         prefix != null ? prefix : files.resolvePath(metadata.location().replaceFirst("/?$", "/"));
     String mapping = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     nameMapping = mapping == null ? null : NameMappingParser.fromJson(mapping);
+    schemaId = SchemaParser.toJson(new Schema(metadata.schema().columns())) + mapping;
   }
 
   static TableMetadata readMetadata(StoredObject metadataFile, MetadataFiles files) {
@@ -157,8 +160,7 @@ final class IcebergTable implements FileIO {
 
   /** Returns a value that is equal for two versions which read the same columns from a file. */
   Object identifySchema() {
-    return List.of(
-        getSchema().asStruct(), metadata.property(TableProperties.DEFAULT_NAME_MAPPING, ""));
+    return schemaId;
   }
 
   private StoredObject describeFile(String location, long size, String commitId) {

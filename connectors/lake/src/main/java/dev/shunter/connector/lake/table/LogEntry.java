@@ -21,7 +21,10 @@ public interface LogEntry {
   /** Returns the partition value or the default of a column that is not read from the file. */
   @Nullable Object getConstant(TableColumn column);
 
-  /** Returns a value that is equal for two entries which give one file the same rows. */
+  /**
+   * Returns a list that is equal, also by its {@code ValueDigest}, only for two entries which give
+   * one file the same rows.
+   */
   Object identifyRows();
 
   /** Returns the positions in the file of its deleted rows. */

@@ -104,13 +104,19 @@ public final class ChangeFeed implements AutoCloseable {
     log.extendWatch(name);
   }
 
+  /** Closes the stream, and discards its log. */
+  public synchronized void unwatchCollections() {
+    log.removeCollections();
+    stopStream();
+  }
+
   /** Must receive each reading of the clock, in their order, before its position is used. */
   public synchronized void observeReading(
       StreamPosition position, BsonDocument newPrimaryId, boolean isUncommitted) {
     if (!isRunning || position.equals(target)) {
       return;
     }
-    if (target == null || target.historyIndex() != position.historyIndex()) {
+    if (target == null || !target.history().equals(position.history())) {
       generation++;
       primaryId = newPrimaryId;
       logEndTime = position.time();
@@ -154,8 +160,8 @@ public final class ChangeFeed implements AutoCloseable {
   private boolean canReach(String name, StreamPosition from, StreamPosition to) {
     return isAvailable
         && target != null
-        && from.historyIndex() == target.historyIndex()
-        && to.historyIndex() == target.historyIndex()
+        && from.history().isSameAs(target.history())
+        && to.history().isSameAs(target.history())
         && log.isCompleteAfter(name, from.time());
   }
 

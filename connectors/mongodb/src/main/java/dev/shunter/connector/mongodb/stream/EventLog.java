@@ -76,6 +76,11 @@ final class EventLog {
     return logsByName.values().removeIf(log -> nowNanos - log.lastUseNanos > timeout.toNanos());
   }
 
+  void removeCollections() {
+    evictEvents(0);
+    logsByName.clear();
+  }
+
   void restartAt(BsonTimestamp startTime) {
     evictEvents(0);
     logsByName.values().forEach(log -> log.startTime = startTime);

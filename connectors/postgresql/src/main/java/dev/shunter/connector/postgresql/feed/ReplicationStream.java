@@ -2,9 +2,11 @@ package dev.shunter.connector.postgresql.feed;
 
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.ReplicationConnection;
+import dev.shunter.core.connector.History;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,6 +45,7 @@ public final class ReplicationStream implements AutoCloseable {
   private final ReplicationConnection connection = new ReplicationConnection();
   private final TransactionLog log = new TransactionLog();
   private final Set<Long> trackedOids = ConcurrentHashMap.newKeySet();
+  private final Set<String> concurrentSlotNames = ConcurrentHashMap.newKeySet();
   private volatile long recentXid;
 
   /** The log will have each published transaction that gets its id after this call. */
@@ -63,9 +66,9 @@ public final class ReplicationStream implements AutoCloseable {
     Thread.ofPlatform().name("postgresql-feed").daemon().start(() -> readMessages(login));
   }
 
-  /** Returns a number that is greater for a later stream of this process. */
-  public long getIndex() {
-    return index;
+  /** Returns the lifetime of the slot, under its name. */
+  public History getHistory() {
+    return new History(slotName, index);
   }
 
   /**
@@ -74,6 +77,19 @@ public final class ReplicationStream implements AutoCloseable {
    */
   public String getSlotName() {
     return slotName;
+  }
+
+  /** Records the slots of one listing, which includes this stream's. */
+  public void addConcurrentSlots(List<String> slotNames) {
+    concurrentSlotNames.addAll(slotNames);
+  }
+
+  /**
+   * Tests whether {@code history} is that of a slot which has existed beside this stream's. A
+   * restart or a crash ends both, so no transaction id can have recurred between them.
+   */
+  public boolean sharesHistory(History history) {
+    return concurrentSlotNames.contains(history.id());
   }
 
   public TransactionLog getLog() {

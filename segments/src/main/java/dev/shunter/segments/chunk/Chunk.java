@@ -150,11 +150,14 @@ public final class Chunk {
       }
       return IntArrayList.wrap(allRows);
     } else if (rows == null) {
+      PackedColumn column = getColumn(constraints.get(best).columnIndex());
+      column.prefetchRows(column.getKeys().isSorted() ? 0 : rowCount);
       rows = Objects.requireNonNull(searches[best]).findRows(rowCount);
       searches[best] = null;
     }
-    for (ColumnSearch search : searches) {
-      if (search != null && !rows.isEmpty()) {
+    for (int index = 0; index < searches.length; index++) {
+      if (searches[index] instanceof ColumnSearch search && !rows.isEmpty()) {
+        getColumn(constraints.get(index).columnIndex()).prefetchRows(rows.size());
         search.retainRows(rows);
       }
     }

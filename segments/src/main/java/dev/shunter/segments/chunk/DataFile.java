@@ -230,7 +230,7 @@ public final class DataFile {
     int offset = footer.getOffset(entry);
     StoredFile current = bytes;
     current.verifyChecksum(offset, footer.getLength(entry), footer.getChecksum(entry));
-    return current.readBytes(() -> new PackedColumn(current, offset));
+    return current.readBytes(() -> new PackedColumn(current, offset, footer.getLength(entry)));
   }
 
   /** Copies some columns of a chunk with their checksums, so that damage stays detectable. */

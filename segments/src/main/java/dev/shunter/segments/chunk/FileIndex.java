@@ -134,6 +134,7 @@ record FileIndex(DataFile file) {
               .getBytes()
               .readBytes(
                   () -> {
+                    chunk.getColumn(columnIndex).prefetchRows(values.length);
                     CodedKeys column = chunk.getColumn(columnIndex).getKeys();
                     return new LongVector(
                         values, column.gatherKeys(allRows, values), values.length, false);

@@ -1,5 +1,6 @@
 package dev.shunter.segments.chunk;
 
+import java.time.Duration;
 import dev.shunter.core.vector.DecimalVector;
 import dev.shunter.core.vector.DoubleVector;
 import dev.shunter.core.vector.LongVector;
@@ -29,14 +30,27 @@ final class PackedColumn {
 
   private static final Encoding[] ENCODINGS = Encoding.values();
 
+  /** A read of fewer rows touches too few pages for a prefetch to pay. */
+  private static final int MINIMUM_PREFETCHED_ROW_COUNT = 256;
+
+  /** Pages that were used this recently are still cached, which saves the system call. */
+  private static final long PREFETCH_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final StoredFile file;
+  private final int offset;
+  private final int length;
   private final Encoding encoding;
   private final int parameter;
   private final CodedKeys keys;
   private final @Nullable ValueDictionary dictionary;
 
-  PackedColumn(StoredFile file, int offset) {
+  /** Not synchronized, since a lost update only repeats a prefetch. */
+  private long prefetchNanos = System.nanoTime();
+
+  PackedColumn(StoredFile file, int offset, int length) {
     this.file = file;
+    this.offset = offset;
+    this.length = length;
     encoding = ENCODINGS[file.getBuffer().get(offset)];
     parameter = file.getBuffer().getInt(offset + 1);
     keys = new CodedKeys(file.getBuffer(), offset + KEYS_OFFSET);
@@ -53,8 +67,19 @@ final class PackedColumn {
     return keys;
   }
 
+  /** Precedes a read of {@code rowCount} rows. */
+  void prefetchRows(int rowCount) {
+    if (rowCount >= MINIMUM_PREFETCHED_ROW_COUNT
+        && file.isMapped()
+        && System.nanoTime() - prefetchNanos > PREFETCH_INTERVAL_NANOS) {
+      prefetchNanos = System.nanoTime();
+      file.prefetchRange(offset, length);
+    }
+  }
+
   /** Decodes the first {@code count} of {@code rows}. */
   Vector gatherRows(int[] rows, int count) {
+    prefetchRows(count);
     long[] values = new long[count];
     return switch (encoding) {
       case LONGS, BOOLEANS ->

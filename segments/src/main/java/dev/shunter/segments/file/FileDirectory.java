@@ -132,6 +132,7 @@ final class FileDirectory {
     try (FileChannel channel = FileChannel.open(partialFile)) {
       bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, byteCount, arena).asByteBuffer();
     }
+    PageAdvice.RANDOM.adviseRange(bytes, 0, bytes.capacity());
     DiskEntry entry = new DiskEntry(this, id, byteCount);
     synchronized (this) {
       Files.move(partialFile, path.resolve(id.toString()), StandardCopyOption.ATOMIC_MOVE);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredFile {
   private static final int COPIED_BYTE_COUNT = 8192;
+  private static final int HASHED_BYTE_COUNT = 512 << 10;
 
   private final ByteBuffer bytes;
   private final @Nullable DiskEntry entry;
@@ -101,8 +102,16 @@ public final class StoredFile {
     }
   }
 
+  /** Lets the disk read a range at once. Otherwise each page that is not cached is read alone. */
+  public void prefetchRange(int offset, int length) {
+    if (entry != null) {
+      PageAdvice.WILL_NEED.adviseRange(bytes, offset, length);
+    }
+  }
+
   /** Copies a range to the heap. */
   public byte[] copyBytes(int offset, int length) {
+    prefetchRange(offset, length);
     return readBytes(
         () -> {
           ByteBuffer range = bytes.slice(offset, length);
@@ -114,6 +123,7 @@ public final class StoredFile {
 
   /** Throws {@link DamagedFileException} unless a range has the CRC32C {@code checksum}. */
   public void verifyChecksum(int offset, int length, int checksum) {
+    prefetchRange(offset, length);
     if (readBytes(() -> computeChecksum(bytes.slice(offset, length))) != checksum) {
       throw reportDamage("%d bytes at %d have a wrong checksum".formatted(length, offset), null);
     }
@@ -122,8 +132,8 @@ public final class StoredFile {
   /** Reads all bytes, and throws {@link DamagedFileException} unless they have their SHA-256. */
   public void verifyId() {
     Hasher hasher = Hashing.sha256().newHasher();
-    for (int offset = 0; offset < byteCount; offset += COPIED_BYTE_COUNT) {
-      hasher.putBytes(copyBytes(offset, Math.min(COPIED_BYTE_COUNT, byteCount - offset)));
+    for (int offset = 0; offset < byteCount; offset += HASHED_BYTE_COUNT) {
+      hasher.putBytes(copyBytes(offset, Math.min(HASHED_BYTE_COUNT, byteCount - offset)));
     }
     if (!hasher.hash().equals(getId())) {
       throw reportDamage("its content has another SHA-256", null);

@@ -1,12 +1,12 @@
 package dev.shunter.segments.chunk;
 
-import java.time.Duration;
 import dev.shunter.core.vector.DecimalVector;
 import dev.shunter.core.vector.DoubleVector;
 import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.ObjectVector;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.segments.file.StoredFile;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -50,7 +50,6 @@ public final class FileStorage implements AutoCloseable {
   private final AtomicLong writtenHeapByteCount = new AtomicLong();
 
   private final AtomicLong indexByteBudget = new AtomicLong(Long.MAX_VALUE);
-  private final AtomicLong sharedIndexByteBudget = new AtomicLong(Long.MAX_VALUE);
   private volatile ReplicatedBytes replicatedBytes = new ReplicatedBytes(0, 0);
   private volatile FileDistributor distributor = FileDistributor.NONE;
   private volatile boolean hasRefusedFile;
@@ -132,10 +131,8 @@ public final class FileStorage implements AutoCloseable {
     return current.heapByteCount + current.diskByteCount;
   }
 
-  /** {@code freeByteCount} is what the files of all publishers leave for new indexes. */
-  public void setReplicatedBytes(long heapByteCount, long diskByteCount, long freeByteCount) {
+  public void setReplicatedBytes(long heapByteCount, long diskByteCount) {
     replicatedBytes = new ReplicatedBytes(heapByteCount, diskByteCount);
-    sharedIndexByteBudget.set(freeByteCount);
   }
 
   public FileDistributor getDistributor() {
@@ -186,10 +183,8 @@ public final class FileStorage implements AutoCloseable {
 
   /** Runs {@code builder} in the background, unless the budget lacks {@code byteCount}. */
   public boolean submitIndex(long byteCount, Runnable builder) {
-    if (Math.min(indexByteBudget.addAndGet(-byteCount), sharedIndexByteBudget.addAndGet(-byteCount))
-        < 0) {
+    if (indexByteBudget.addAndGet(-byteCount) < 0) {
       indexByteBudget.addAndGet(byteCount);
-      sharedIndexByteBudget.addAndGet(byteCount);
       return false;
     }
     indexExecutor.execute(builder);

@@ -18,8 +18,9 @@ enum PageAdvice {
   /** Starts to read the whole range. */
   WILL_NEED(3);
 
-  private static final MethodHandle MADVISE = findFunction("posix_madvise",
-              FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle MADVISE =
+      findFunction(
+          "posix_madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
   private static final int PAGE_BYTE_COUNT = readPageSize();
 

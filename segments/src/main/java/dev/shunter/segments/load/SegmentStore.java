@@ -185,12 +185,11 @@ public final class SegmentStore {
       Thread.ofPlatform().daemon().name("segment-load").start(() -> runLoad(load));
     }
     sendClaims(inventory, !loads.isEmpty());
-    SharedBudget budget = planner.getBudget();
     storage.setIndexByteBudget(
-        storage.getByteLimit() - inventory.getByteCount() - budget.getOtherByteCount());
+        storage.getByteLimit() - inventory.getByteCount() - storage.getReplicatedByteCount());
     memoryAccount.accept(
         inventory.getHeapByteCount()
-            + budget.getOtherHeapByteCount()
+            + storage.getReplicatedHeapByteCount()
             + Math.clamp(
                 planner.getLoadingByteCount() - storage.getFreeDiskByteCount(),
                 0,

@@ -11,6 +11,7 @@ import dev.shunter.core.vector.Vector;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
 import dev.shunter.segments.chunk.SearchKeys;
+import dev.shunter.segments.file.DamagedFileException;
 import dev.shunter.segments.replication.DemandBuffer;
 import dev.shunter.segments.replication.ReplicaMessage;
 import dev.shunter.segments.table.BackendCopies;
@@ -215,7 +216,12 @@ public final class FragmentRead {
         versions.get(leafIndex) instanceof TableVersion version
             ? version.readRows(List.copyOf(constraintLists.get(leafIndex)), scan.getColumns())
             : null;
-    reads[leafIndex] = read == null ? null : new ScanRead(scan, read);
+    try {
+      reads[leafIndex] = read == null ? null : new ScanRead(scan, read);
+    } catch (DamagedFileException _) {
+      // The keys of another leaf may still exclude the file.
+      reads[leafIndex] = null;
+    }
   }
 
   private void reduceOtherLeaves(int sourceIndex) {

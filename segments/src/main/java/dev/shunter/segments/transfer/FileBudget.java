@@ -48,8 +48,7 @@ final class FileBudget {
     locations.forEach((entry, location) -> entry.location = location);
     storage.setReplicatedBytes(
         replicated.stream().mapToLong(entry -> entry.file.getHeapByteCount()).sum(),
-        replicated.stream().mapToLong(entry -> entry.file.getDiskByteCount()).sum(),
-        Math.max(0, freeHeapByteCount) + Math.max(0, freeDiskByteCount));
+        replicated.stream().mapToLong(entry -> entry.file.getDiskByteCount()).sum());
   }
 
   /** Takes the room for {@code file} from what the latest {@link #placeFiles} has left. */

@@ -24,6 +24,9 @@ final class FileEntry {
   /** Whether only an offer has named the file so far. */
   boolean isOffered;
 
+  /** Whether a sweep has found the file listed, since when the entry is one of its holders. */
+  boolean isHolder;
+
   /** Until then the file stays although no version lists it. */
   long expiryNanos;
 
@@ -46,8 +49,8 @@ final class FileEntry {
     retryNanos = nowNanos;
   }
 
-  /** Tests whether a segment of this planner lists the file. The entry is its other holder. */
+  /** Tests whether a segment of this planner lists the file. */
   boolean isPublished() {
-    return file.getHolderCount() > 1;
+    return file.getHolderCount() > (isHolder ? 1 : 0);
   }
 }

@@ -1,5 +1,6 @@
 package dev.shunter.segments.transfer;
 
+import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.segments.chunk.ChunkList;
 import dev.shunter.segments.chunk.DataFile;
 import dev.shunter.segments.file.FileDistributor;
@@ -8,10 +9,13 @@ import dev.shunter.segments.network.PeerNetwork;
 import dev.shunter.segments.table.TableVersion;
 import dev.shunter.segments.table.TaskScheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives a planner the files of the versions that it replicates, within its own limits, and serves
  * them to its peers. A file that is absent or damaged costs misses until it is pulled. Thread-safe,
- * and no method blocks.
+ * and only {@link #waitForFiles} blocks.
  */
 public final class FileExchange implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileExchange.class);
@@ -27,6 +31,9 @@ public final class FileExchange implements AutoCloseable {
 
   /** For how long the files of an earlier process wait for a publisher that lists them. */
   private static final long INHERITANCE_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private static final long READINESS_TIMEOUT_NANOS = Duration.ofMinutes(5).toNanos();
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
 
   private final FileStorage storage;
   private final TaskScheduler scheduler;
@@ -70,9 +77,23 @@ public final class FileExchange implements AutoCloseable {
     lostVersions.forEach(version -> registry.keepFiles(version.table().toString()));
   }
 
-  /** Tests whether each file that has room is held and indexed, or is on no peer. */
-  public boolean isComplete() {
-    return registry.isIdle();
+  /**
+   * Blocks until the files that deltas have named so far are held and indexed, as far as they have
+   * room and a peer has them.
+   *
+   * @return false if that has stalled, or has taken too long
+   */
+  public boolean waitForFiles() {
+    long deadlineNanos = scheduler.getNanos() + READINESS_TIMEOUT_NANOS;
+    List<CompletableFuture<?>> preparations = new ArrayList<>(registry.listPreparations());
+    while (!preparations.isEmpty()
+        && scheduler.waitForResult(
+            CompletableFuture.anyOf(preparations.toArray(CompletableFuture[]::new)),
+            Math.min(STALL_TIMEOUT_NANOS, deadlineNanos - scheduler.getNanos()),
+            new CancellationToken())) {
+      preparations.removeIf(CompletableFuture::isDone);
+    }
+    return preparations.isEmpty();
   }
 
   @Override
@@ -97,7 +118,8 @@ public final class FileExchange implements AutoCloseable {
 
   private void sweepFiles() {
     calls.refuseSilentCalls();
-    if (scheduler.getNanos() - startNanos > INHERITANCE_TIMEOUT_NANOS && isComplete()) {
+    if (scheduler.getNanos() - startNanos > INHERITANCE_TIMEOUT_NANOS
+        && registry.listPreparations().isEmpty()) {
       storage.deleteInheritedFiles();
     }
     storage.updateDiskLimit();

@@ -34,10 +34,13 @@ final class FileRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileRegistry.class);
 
   /** Covers the time between the decoding of a delta and its application. */
-  private static final long DECODING_RETENTION_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long DECODING_RETENTION_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Covers the time until a new stream, or an adoption, lists a file again. */
   private static final long HANDOVER_RETENTION_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** Covers a sweep that still finds the version which the change of a stream is dropping. */
+  private static final long RELISTING_RETENTION_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -122,9 +125,12 @@ final class FileRegistry {
     return watcher;
   }
 
-  /** Tests whether no pull, nor an index of a pulled file, is outstanding. */
-  synchronized boolean isIdle() {
-    return entries.values().stream().allMatch(entry -> entry.preparation.isDone());
+  /** Returns a future for each file whose pull or indexes are outstanding. */
+  synchronized List<CompletableFuture<?>> listPreparations() {
+    return entries.values().stream()
+        .<CompletableFuture<?>>map(entry -> entry.preparation)
+        .filter(preparation -> !preparation.isDone())
+        .toList();
   }
 
   /**
@@ -136,6 +142,10 @@ final class FileRegistry {
     long nowNanos = scheduler.getNanos();
     for (DataFile file : listedFiles) {
       FileEntry entry = entries.get(file) instanceof FileEntry known ? known : addEntry(file);
+      if (!entry.isHolder) {
+        entry.isHolder = true;
+        file.addHolder();
+      }
       entry.isOffered = false;
       entry.expiryNanos = nowNanos;
     }
@@ -145,7 +155,7 @@ final class FileRegistry {
             handover ->
                 nowNanos - handover.getValue()
                     > (tableNames.contains(handover.getKey())
-                        ? DECODING_RETENTION_NANOS
+                        ? RELISTING_RETENTION_NANOS
                         : HANDOVER_RETENTION_NANOS));
     for (FileEntry entry : List.copyOf(entries.values())) {
       String tableName = entry.file.getDescription();
@@ -177,7 +187,6 @@ final class FileRegistry {
 
   private FileEntry addEntry(DataFile file) {
     FileEntry entry = new FileEntry(file, scheduler.getNanos());
-    file.addHolder();
     file.setRecoverable(true);
     entries.put(file, entry);
     entriesById.put(file.getId(), entry);
@@ -189,7 +198,12 @@ final class FileRegistry {
     entries.remove(entry.file);
     entriesById.remove(entry.file.getId(), entry);
     entry.file.setRecoverable(false);
-    entry.file.removeHolder();
+    if (entry.isHolder) {
+      entry.file.removeHolder();
+    } else if (!entry.isPublished()) {
+      // A late version can still list the file, which is then pulled again.
+      entry.file.evictBytes();
+    }
   }
 
   private void requestFile(FileEntry entry, FileHeader header, String publisher, boolean isOffer) {

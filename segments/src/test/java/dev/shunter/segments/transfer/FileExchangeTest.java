@@ -83,10 +83,8 @@ final class FileExchangeTest {
           long sentByteCount = publisher.network.sentByteCount;
 
           SimulatedPlanner replica = addReplica(LARGE_LIMIT, LARGE_LIMIT);
-          assertThat(replica.exchange.isComplete()).isFalse();
-          scheduler.pauseTask(SECOND);
 
-          assertThat(replica.exchange.isComplete()).isTrue();
+          assertThat(replica.exchange.waitForFiles()).isTrue();
           assertHasAllRows(replica);
           assertThat(publisher.network.sentByteCount).isEqualTo(sentByteCount);
         });
@@ -200,7 +198,7 @@ final class FileExchangeTest {
           }
 
           assertThat(canFindRow(replica, rowCount - 1)).isFalse();
-          assertThat(replica.exchange.isComplete()).isTrue();
+          assertThat(replica.exchange.waitForFiles()).isTrue();
         });
   }
 
@@ -288,6 +286,40 @@ final class FileExchangeTest {
           replica.chunks = ChunkList.EMPTY;
           scheduler.pauseTask(31 * SECOND);
           assertThat(replica.listFileNames()).isEmpty();
+        });
+  }
+
+  @Test
+  void pullsAgainWhatALateVersionLists() {
+    runScenario(
+        () -> {
+          addFile();
+          SimulatedPlanner replica = addReplica(LARGE_LIMIT, LARGE_LIMIT);
+          ChunkList decoded = replica.chunks;
+          replica.chunks = ChunkList.EMPTY;
+          scheduler.pauseTask(10 * SECOND);
+          assertThat(replica.listFileNames()).isEmpty();
+
+          replica.chunks = decoded;
+          scheduler.pauseTask(SECOND);
+
+          assertHasAllRows(replica);
+          assertThat(replica.listFileNames()).isEqualTo(publisher.listFileNames());
+        });
+  }
+
+  @Test
+  void endsTheWaitForFilesThatNoPeerSends() {
+    runScenario(
+        () -> {
+          addFile();
+          publisher.network.pauseFor(60 * SECOND);
+          SimulatedPlanner replica = addReplica(LARGE_LIMIT, LARGE_LIMIT);
+
+          assertThat(measureNanos(replica.exchange::waitForFiles)).isLessThan(2 * SECOND);
+
+          scheduler.pauseTask(61 * SECOND);
+          assertHasAllRows(replica);
         });
   }
 

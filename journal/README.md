@@ -64,6 +64,7 @@ A partly superseded entry says which claims no longer hold.
 - [segments](segments.md): One store of copies, behind shared barriers. *Partly superseded* by [table-versions](table-versions.md).
 - [table-versions](table-versions.md): Immutable versions, a publisher and its replicas; why a busy backend lost its copies.
 - [copy-files](copy-files.md): Copies in mapped files, their indexes and their faults.
+- [file-transfers](file-transfers.md): Pulling files between planners, warm restarts, and files that exceed the page cache.
 - [copy-selection](copy-selection.md): Which rows a small budget holds.
 - [ranged-loads](ranged-loads.md): Loading a large table as ranges.
 - [size-queue](size-queue.md): One queue rule by size.

@@ -75,4 +75,4 @@ Each of those 50 rows lies in another chunk, so a value costs about four depende
 
 ## Not built
 
-`MADV_RANDOM`, and any measurement with files that exceed the page cache. A restart deletes all files. The cost of a commit still grows with the number of chunks.
+[file-transfers](file-transfers.md) adds restarts, and files that exceed the page cache. The cost of a commit still grows with the number of chunks.

@@ -179,7 +179,9 @@ public final class CopyReads {
     scopes.getScopes().forEach(scope -> tables.add(scope.table()));
     visitPlannedScans((scan, _) -> tables.add(scan.getTable()));
     sessionTables = List.copyOf(tables);
-    return tables.isEmpty() ? null : source.openSession(options, sessionTables);
+    return tables.isEmpty()
+        ? null
+        : source.openSession(options, sessionTables, this::findHeldState);
   }
 
   public synchronized void setSessionStates(Map<Table, TableState> states) {
@@ -237,7 +239,7 @@ public final class CopyReads {
 
   /** Tests whether copies can serve {@code scan} at all, at less cost than a statement. */
   boolean canServeScan(FilteredScan scan, long statementNanos) {
-    if (scan.discoversFields() || backend.findTracking(scan.getTable()) == null) {
+    if (scan.discoversFields() || !backend.mayCopyTable(scan.getTable())) {
       return false;
     }
     if (replica.findLatestVersion(scan.getTable()) instanceof TableVersion version
@@ -407,6 +409,12 @@ public final class CopyReads {
     }
     tickets.clear();
     pinnedRound = null;
+  }
+
+  private @Nullable TableState findHeldState(Table table) {
+    return replica.findLatestVersion(table) instanceof TableVersion version
+        ? version.state()
+        : null;
   }
 
   private void addPlannedScopes(EvaluationContext context) {

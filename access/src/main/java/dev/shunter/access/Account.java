@@ -15,7 +15,7 @@ import java.util.List;
 public record Account(String id, UserEntry entry) implements ExtendedEntry {
   @Override
   public List<CatalogFeature> listFeatures() {
-    return Impersonation.listFeatures(entry.grants());
+    return GrantNames.listFeatures(entry.grants());
   }
 
   /** Returns the account of an entry of a users file, which has the same id on every planner. */

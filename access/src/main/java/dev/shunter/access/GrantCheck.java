@@ -4,11 +4,13 @@ import dev.shunter.catalog.AccountId;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.View;
+import dev.shunter.core.connector.NativeQuery;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a user may run a query. */
 public final class GrantCheck {
@@ -30,6 +32,13 @@ public final class GrantCheck {
         requireOwnerGrant(ownerId, use, catalog, users);
       }
     }
+    for (NativeQuery query : template.getNativeQueries()) {
+      if (query.viewOwner() instanceof String ownerId && !ownerId.equals(user.accountId())) {
+        requireOwnerGrant(ownerId, query, users);
+      } else if (!query.isInConfiguredView()) {
+        requireGrant(user, query, "");
+      }
+    }
   }
 
   /** Throws 42501 unless each view's owner may read what that view names. */
@@ -40,16 +49,23 @@ public final class GrantCheck {
         requireOwnerGrant(ownerId, use, catalog, users);
       }
     }
+    for (NativeQuery query : template.getNativeQueries()) {
+      if (query.viewOwner() instanceof String ownerId) {
+        requireOwnerGrant(ownerId, query, users);
+      }
+    }
   }
 
   /**
    * Tests whether {@code template} reads a table that {@code user} may not read as a whole. A view
-   * counts too, since its text can hold rows.
+   * counts too, since its text can hold rows, and so does a native query.
    */
   public static boolean readsUngrantedTable(User user, QueryTemplate template) {
     return template.getTables().stream()
             .anyMatch(table -> !user.canReadRelation(table.schema(), table.name()))
-        || template.getNestedViews().stream().anyMatch(view -> !canReadView(user, view));
+        || template.getNestedViews().stream().anyMatch(view -> !canReadView(user, view))
+        || template.getNativeQueries().stream()
+            .anyMatch(query -> !user.canRunNativeQuery(query.backend()));
   }
 
   private static boolean canReadView(User user, View view) {
@@ -67,13 +83,19 @@ public final class GrantCheck {
       return true;
     }
     for (RelationUse use : template.getRelationUses()) {
-      if (use.viewOwner() instanceof String ownerId
-          && !(users.findAccount(ownerId) instanceof User owner
-              && !readsUngrantedTable(owner, template))) {
+      if (lacksGrant(use.viewOwner(), template, users)) {
         return true;
       }
     }
-    return false;
+    return template.getNativeQueries().stream()
+        .anyMatch(query -> lacksGrant(query.viewOwner(), template, users));
+  }
+
+  private static boolean lacksGrant(
+      @Nullable String ownerId, QueryTemplate template, UserDirectory users) {
+    return ownerId != null
+        && !(users.findAccount(ownerId) instanceof User owner
+            && !readsUngrantedTable(owner, template));
   }
 
   /** Tests whether {@code user} may change what {@code ownerId}, a user or a role, has created. */
@@ -97,6 +119,20 @@ public final class GrantCheck {
 
   private static void requireOwnerGrant(
       String ownerId, RelationUse use, CatalogSnapshot catalog, UserDirectory users) {
+    User owner = requireViewOwner(ownerId, users);
+    requireGrant(owner.withOwnedViews(catalog), use, catalog, formatOwnerSuffix(owner));
+  }
+
+  private static void requireOwnerGrant(String ownerId, NativeQuery query, UserDirectory users) {
+    User owner = requireViewOwner(ownerId, users);
+    requireGrant(owner, query, formatOwnerSuffix(owner));
+  }
+
+  private static String formatOwnerSuffix(User owner) {
+    return " to view owner \"" + owner.name() + "\"";
+  }
+
+  private static User requireViewOwner(String ownerId, UserDirectory users) {
     if (!(users.findViewOwner(ownerId) instanceof User owner)) {
       String name = AccountId.getUserName(ownerId);
       boolean isUnadopted = ownerId.equals(AccountId.formatUnadoptedId(name));
@@ -113,8 +149,16 @@ public final class GrantCheck {
                       ? ", or give it to the present account with \"shunter user import --adopt\" or \"shunter user adopt\"."
                       : "."));
     }
-    requireGrant(
-        owner.withOwnedViews(catalog), use, catalog, " to view owner \"" + owner.name() + "\"");
+    return owner;
+  }
+
+  private static void requireGrant(User user, NativeQuery query, String messageSuffix) {
+    if (!user.canRunNativeQuery(query.backend())) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for function %s.%s%s"
+              .formatted(query.backend(), NativeQuery.FUNCTION_NAME, messageSuffix));
+    }
   }
 
   private static void requireGrant(

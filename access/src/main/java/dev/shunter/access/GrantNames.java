@@ -1,6 +1,10 @@
 package dev.shunter.access;
 
 import com.google.common.base.CharMatcher;
+import dev.shunter.catalog.store.CatalogFeature;
+import dev.shunter.cluster.Protocol;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The stored form of grants. Users choose the names of views and tables, so a name that could be
@@ -8,6 +12,10 @@ import com.google.common.base.CharMatcher;
  */
 public final class GrantNames {
   private static final CharMatcher SCHEMA_DELIMITERS = CharMatcher.anyOf(".:()\"");
+
+  /** An earlier release rejects this grant as malformed. */
+  private static final CatalogFeature NATIVE_QUERY_FEATURE =
+      new CatalogFeature("grants of native queries", Protocol.SAVED_TABLES);
 
   private GrantNames() {}
 
@@ -17,6 +25,19 @@ public final class GrantNames {
 
   public static String formatCreation(String schema) {
     return formatSchema(schema) + User.CREATE_GRANT_SUFFIX;
+  }
+
+  public static String formatNativeQuery(String backend) {
+    return formatSchema(backend) + User.NATIVE_QUERY_GRANT_SUFFIX;
+  }
+
+  /** Lists the features that every planner needs before {@code grants} are stored. */
+  public static List<CatalogFeature> listFeatures(List<String> grants) {
+    List<CatalogFeature> features = new ArrayList<>(Impersonation.listFeatures(grants));
+    if (grants.stream().anyMatch(grant -> grant.endsWith(User.NATIVE_QUERY_GRANT_SUFFIX))) {
+      features.add(NATIVE_QUERY_FEATURE);
+    }
+    return features;
   }
 
   public static String formatRelation(String schema, String name) {

@@ -9,7 +9,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class GrantSyntax {
   private static final Pattern GRANT =
-      Pattern.compile("[^.():]+(" + User.CREATE_GRANT_SUFFIX + "|\\..+)?", Pattern.DOTALL);
+      Pattern.compile(
+          "[^.():]+("
+              + User.CREATE_GRANT_SUFFIX
+              + "|"
+              + User.NATIVE_QUERY_GRANT_SUFFIX
+              + "|\\..+)?",
+          Pattern.DOTALL);
 
   private static final Pattern QUOTED_NAME = Pattern.compile("(?<![^.])(\"[^\"]*\")++");
 
@@ -22,7 +28,7 @@ final class GrantSyntax {
             || (GRANT.matcher(unquoted).matches() && hasValidParentheses(unquoted))
         ? null
         : ("the grant \"%s\" is malformed: expected SCHEMA, SCHEMA:create, SCHEMA.TABLE or"
-                + " SCHEMA.TABLE(COLUMN), with one grant per column")
+                + " SCHEMA.TABLE(COLUMN), with one grant per column, or BACKEND:native_query")
             .formatted(grant);
   }
 

@@ -23,14 +23,15 @@ public final class Impersonation {
     return PREFIX + name;
   }
 
-  /** Tests whether {@code grant} is an impersonation, and not the creation in a schema. */
+  /** Tests whether {@code grant} is an impersonation, and no grant in a schema of that name. */
   public static boolean isGrant(String grant) {
     return grant.startsWith(PREFIX)
         && grant.length() > PREFIX.length()
-        && !grant.endsWith(User.CREATE_GRANT_SUFFIX);
+        && !grant.endsWith(User.CREATE_GRANT_SUFFIX)
+        && !grant.endsWith(User.NATIVE_QUERY_GRANT_SUFFIX);
   }
 
-  public static List<CatalogFeature> listFeatures(List<String> grants) {
+  static List<CatalogFeature> listFeatures(List<String> grants) {
     return grants.stream().anyMatch(Impersonation::isGrant) ? List.of(FEATURE) : List.of();
   }
 

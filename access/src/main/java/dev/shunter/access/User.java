@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param accountKey identifies the account across its import, which can change {@code accountId}
  * @param verifier null for an LDAP user, and on a node without accounts
  * @param grants each is {@code SCHEMA}, {@code SCHEMA.RELATION}, {@code SCHEMA.TABLE(COLUMN)},
- *     {@code SCHEMA:create} or an {@link Impersonation}
+ *     {@code SCHEMA:create}, {@code BACKEND:native_query} or an {@link Impersonation}
  * @param ownerIds {@code accountId} and the ids of {@code roles}, whose objects count as its own
  */
 public record User(
@@ -46,6 +46,7 @@ public record User(
           "shunter.query_history");
 
   public static final String CREATE_GRANT_SUFFIX = ":create";
+  public static final String NATIVE_QUERY_GRANT_SUFFIX = ":native_query";
 
   /** Returns this user with the views that it owns in {@code catalog}. */
   public User withOwnedViews(CatalogSnapshot catalog) {
@@ -102,6 +103,10 @@ public record User(
     return isAdministrator
         || schema.equals(View.TEMPORARY_SCHEMA)
         || grants.contains(GrantNames.formatCreation(schema));
+  }
+
+  public boolean canRunNativeQuery(String backend) {
+    return isAdministrator || grants.contains(GrantNames.formatNativeQuery(backend));
   }
 
   public boolean canReadRelation(String schema, String relation) {

@@ -86,7 +86,7 @@ public record UsersFile(
     @Override
     public List<CatalogFeature> listFeatures() {
       return Stream.concat(
-              Impersonation.listFeatures(grants).stream(),
+              GrantNames.listFeatures(grants).stream(),
               teamQueries == null ? Stream.empty() : Stream.of(TEAM_LIMITS))
           .toList();
     }

@@ -29,6 +29,7 @@ public record BackendConfiguration(
       @Range(minimum = 1, maximum = 1_000_000) @Nullable Integer maxQueued,
       @Default("30s") Duration refreshInterval,
       @Nullable ByteSize tableCopyMemory,
+      @Default("false") boolean nativeQueries,
       List<String> include,
       List<String> exclude) {
     public CommonKeys {

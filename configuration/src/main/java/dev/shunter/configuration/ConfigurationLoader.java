@@ -132,6 +132,10 @@ public final class ConfigurationLoader {
           "unknown type; " + RecordBinder.suggestAlternative(type.getValue(), factories.keySet()));
       return null;
     }
+    if (commonKeys != null && commonKeys.nativeQueries() && !factory.supportsNativeQueries()) {
+      binder.addProblem(
+          path + ".native_queries", "type " + commonKeys.type() + " has no native queries");
+    }
     List<String> knownKeys = new ArrayList<>(RecordBinder.getKeys(CommonKeys.class));
     knownKeys.addAll(RecordBinder.getKeys(factory.getConfigurationClass()));
     binder.rejectUnknownKeys(entries.keySet(), knownKeys, path);

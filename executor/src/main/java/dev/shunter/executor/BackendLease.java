@@ -295,7 +295,11 @@ final class BackendLease {
                   : backend.getQueue().getSpareConnections(getSlot()),
               plannedFragments,
               backend.getQueue().isServingShortWork());
-      RetainedSnapshot retained = request.retainedSnapshots().get(backend.getName());
+      RetainedSnapshot retained =
+          NativeQuerySession.isolateNativeQueries(
+              plannedFragments,
+              backend.getConnector(),
+              request.retainedSnapshots().get(backend.getName()));
       BackendSession opened =
           copyReads instanceof CopyReads reads
               ? reads.openSession(options)

@@ -1,5 +1,6 @@
 package dev.shunter.executor;
 
+import dev.shunter.core.connector.NativeFragment;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.PlanNode.Remote;
 import dev.shunter.executor.compiler.CompiledFragment;
@@ -50,7 +51,11 @@ public final class ExecutablePlan {
     TreeMap<String, List<Integer>> indexesByBackend = new TreeMap<>();
     for (int index = 0; index < fragments.size(); index++) {
       CompiledFragment fragment = fragments.get(index);
-      shapes.add(fragment.isRepeated() ? null : shapeFinder.apply(fragment.remote()));
+      // The arguments of a native query are no part of its fragment.
+      shapes.add(
+          fragment.isRepeated() || fragment.remote().prepared() instanceof NativeFragment
+              ? null
+              : shapeFinder.apply(fragment.remote()));
       localFragments.add(localFinder.apply(fragment.remote()));
       prerequisiteMasks[index % Long.SIZE] = fragment.prerequisiteMask();
       indexesByBackend

@@ -1,6 +1,7 @@
 package dev.shunter.executor;
 
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.NativeFragment;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -90,6 +91,11 @@ final class ExecutionCopies {
   /** Returns null unless {@code fragments}, all that the run has in a backend, may read copies. */
   @Nullable CopyReads createReads(
       Backend backend, List<FragmentRun> fragments, boolean isMultiStatement) {
+    for (FragmentRun run : fragments) {
+      if (run.getFragment().remote().prepared() instanceof NativeFragment) {
+        return null;
+      }
+    }
     CopyReads backendReads =
         addBackend(
             backend,

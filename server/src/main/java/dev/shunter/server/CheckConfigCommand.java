@@ -193,6 +193,7 @@ final class CheckConfigCommand implements Callable<Integer> {
                         GrantNames.formatColumn(table.schema(), table.name(), column.name())));
       }
     }
+    catalog.getBackendNames().forEach(name -> names.add(GrantNames.formatNativeQuery(name)));
     // The cluster holds the created views, so a grant in a schema that permits them cannot be
     // checked.
     Set<String> viewSchemas =

@@ -103,6 +103,7 @@ public sealed interface AccountStatement {
     TABLES_IN_SCHEMA,
     SCHEMA,
     DATABASE,
+    FUNCTION,
     ROLE
   }
 }

@@ -3,9 +3,11 @@ package dev.shunter.sql;
 import dev.shunter.core.catalog.CatalogDependencies;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
+import dev.shunter.core.connector.NativeQuery;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.sql.algebra.PlanSizes;
 import dev.shunter.sql.parameter.ParameterProgram;
@@ -13,6 +15,7 @@ import dev.shunter.sql.rewrite.BarrierVerdicts;
 import dev.shunter.sql.rewrite.LimitPushdown;
 import dev.shunter.sql.rewrite.PlanForms;
 import dev.shunter.sql.rewrite.ScanSharing;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,6 +54,7 @@ public final class QueryTemplate {
   private final List<Type> outputTypes;
   private final long byteCount;
   private final boolean hasNaturalJoin;
+  private final List<NativeQuery> nativeQueries;
   private @Nullable QueryTemplate limitedVariant;
 
   public QueryTemplate(
@@ -61,8 +65,18 @@ public final class QueryTemplate {
     this.parameterCount = parameterCount;
     outputTypes = forms.getDefaultPlan().columns().stream().map(Column::type).toList();
     hasNaturalJoin = NATURAL_KEYWORD.matcher(description.normalizedText()).find();
+    List<NativeQuery> queries = new ArrayList<>(0);
+    Plans.visitAll(
+        forms.getDefaultPlan(),
+        node -> {
+          if (NativeQuery.findQuery(node) instanceof NativeQuery query) {
+            queries.add(query);
+          }
+        });
+    nativeQueries = List.copyOf(queries);
     byteCount =
         FIXED_BYTE_COUNT
+            + queries.stream().mapToLong(query -> 2L * query.text().length()).sum()
             + 2L * description.normalizedText().length()
             + (long) PARAMETER_BYTE_COUNT * parameterCount
             + PlanSizes.estimateByteCount(List.copyOf(forms.plans().values()));
@@ -127,6 +141,11 @@ public final class QueryTemplate {
   /** Returns the tables that the query reads, also through views. */
   public List<Table> getTables() {
     return description.tables();
+  }
+
+  /** Returns the calls of {@code native_query}, whose tables {@link #getTables} omits. */
+  public List<NativeQuery> getNativeQueries() {
+    return nativeQueries;
   }
 
   /** Returns null unless the statement is INSERT, UPDATE or DELETE. */

@@ -7,6 +7,7 @@ import dev.shunter.access.User;
 import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.View;
+import dev.shunter.core.connector.NativeQuery;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.sql.AccountStatement.ChangePrivileges;
@@ -55,6 +56,7 @@ final class PrivilegeChange {
           case TABLES_IN_SCHEMA -> addTables(object.name(), privilege);
           case SCHEMA -> addSchema(object.name(), privilege);
           case DATABASE -> requireImplicit(privilege, "connect|temp|temporary", "database");
+          case FUNCTION -> addFunction(object, privilege);
           case ROLE -> throw createInvalidPrivilegeError(privilege, "role");
         }
       }
@@ -162,6 +164,19 @@ final class PrivilegeChange {
       }
       default -> requireImplicit(privilege, "usage", "schema");
     }
+  }
+
+  private void addFunction(ViewName function, Privilege privilege) {
+    if (!privilege.name().matches("execute|all")) {
+      throw createInvalidPrivilegeError(privilege, "function");
+    }
+    if (!(function.schema() instanceof String backend
+        && function.name().equals(NativeQuery.FUNCTION_NAME))) {
+      throw SqlException.createUnsupported(
+          "a privilege on a function other than BACKEND.native_query");
+    }
+    requireSchema(backend);
+    grants.add(GrantNames.formatNativeQuery(backend));
   }
 
   private void addWholeSchema(String schema) {

@@ -4,7 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.shunter.access.Account;
 import dev.shunter.access.AccountEdit;
-import dev.shunter.access.Impersonation;
+import dev.shunter.access.GrantNames;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.access.UsersFile.RoleEntry;
@@ -159,7 +159,7 @@ public final class SessionAccounts {
     edit.applyTo(users, roles);
     Stream.concat(
             Sets.difference(users.entrySet(), previous.users().entrySet()).stream()
-                .map(user -> Impersonation.listFeatures(user.getValue().grants())),
+                .map(user -> GrantNames.listFeatures(user.getValue().grants())),
             Sets.difference(roles.entrySet(), previous.roles().entrySet()).stream()
                 .map(role -> role.getValue().listFeatures()))
         .forEach(features -> features.forEach(current::requireFeature));

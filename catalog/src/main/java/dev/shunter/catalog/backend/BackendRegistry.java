@@ -273,6 +273,14 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     throw new BackendUnavailableException(name, "it was removed from the configuration", null);
   }
 
+  /** Throws unless the configuration enables the native queries of the backend {@code name}. */
+  public void requireNativeQueries(String name) {
+    if (!(backends.get(name) instanceof ManagedBackend managed)) {
+      throw new SqlException(SqlState.UNDEFINED_OBJECT, "backend \"" + name + "\" does not exist");
+    }
+    managed.requireNativeQueries();
+  }
+
   @Override
   public List<Table> listTables() {
     return backends.values().stream()

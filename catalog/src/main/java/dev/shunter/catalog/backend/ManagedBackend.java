@@ -13,6 +13,7 @@ import dev.shunter.core.connector.PrimaryTrackingConnector;
 import dev.shunter.core.connector.PrimaryTrackingConnector.PrimaryStore;
 import dev.shunter.core.connector.RelationListing;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.executor.Backend;
 import java.time.Duration;
 import java.util.List;
@@ -153,6 +154,21 @@ final class ManagedBackend implements AutoCloseable {
     configuration = newConfiguration;
     backend.getQueue().setQueuedLimit(newConfiguration.commonKeys().maxQueued());
     backend.getCopies().setByteLimit(newConfiguration.commonKeys().getCopyByteLimit());
+  }
+
+  void requireNativeQueries() {
+    String name = backend.getName();
+    if (!configuration.factory().supportsNativeQueries()) {
+      throw SqlException.createUnsupported(
+          "a native query in backend \"%s\" of type %s"
+              .formatted(name, configuration.commonKeys().type()));
+    }
+    if (!configuration.commonKeys().nativeQueries()) {
+      throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "native queries are disabled in backend \"" + name + "\"")
+          .withHint("An operator enables them with backends." + name + ".native_queries.");
+    }
   }
 
   int getMaxConnections() {

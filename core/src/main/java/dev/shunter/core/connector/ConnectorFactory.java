@@ -17,6 +17,11 @@ public interface ConnectorFactory<C> {
   /** Creates a connector without contacting the backend, which may be down. */
   Connector createConnector(String backendName, C configuration);
 
+  /** Tests whether the sessions of its connectors accept a {@link NativeFragment}. */
+  default boolean supportsNativeQueries() {
+    return false;
+  }
+
   /** Tests whether the connector can expose tables in schemas named {@code BACKEND_SCHEMA}. */
   default boolean derivesSchemas(C configuration) {
     return false;

@@ -30,6 +30,8 @@ public record QueryRequest(
    * Tests whether the query's runs are only logged: they train nothing, and start no experiment.
    */
   public boolean isDiagnostic() {
-    return policy.kind() != Policy.Kind.LEARNED || template.readsCreatedTable();
+    return policy.kind() != Policy.Kind.LEARNED
+        || template.readsCreatedTable()
+        || !template.getNativeQueries().isEmpty();
   }
 }

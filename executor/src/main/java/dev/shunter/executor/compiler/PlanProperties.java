@@ -1,5 +1,6 @@
 package dev.shunter.executor.compiler;
 
+import dev.shunter.core.connector.NativeQuery;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.Parameter;
 import dev.shunter.core.expression.ExpressionProperties;
@@ -79,7 +80,8 @@ public final class PlanProperties {
 
   public static boolean isVolatile(PlanNode node) {
     return streamExpressions(node)
-        .anyMatch(value -> ExpressionProperties.getVolatility(value) == Volatility.VOLATILE);
+            .anyMatch(value -> ExpressionProperties.getVolatility(value) == Volatility.VOLATILE)
+        || streamNodes(node).anyMatch(each -> NativeQuery.findQuery(each) != null);
   }
 
   /** Tests whether an expression of {@code node} itself calls {@code set_config}. */

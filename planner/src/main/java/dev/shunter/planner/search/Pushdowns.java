@@ -1,6 +1,8 @@
 package dev.shunter.planner.search;
 
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.NativeFragment;
+import dev.shunter.core.connector.NativeQuery;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
@@ -78,6 +80,9 @@ final class Pushdowns {
   }
 
   @Nullable PreparedFragment prepareFragment(String backend, PlanNode fragment) {
+    if (NativeQuery.containsQuery(fragment)) {
+      return NativeFragment.tryCreate(fragment);
+    }
     return restrictions.getPushdownLevel(backend).allowsFragment(fragment)
         ? connectors.apply(backend).prepareFragment(fragment)
         : null;

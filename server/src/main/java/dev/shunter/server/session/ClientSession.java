@@ -12,7 +12,6 @@ import dev.shunter.access.UserDirectory;
 import dev.shunter.access.command.SessionAccounts;
 import dev.shunter.access.view.SessionViews;
 import dev.shunter.catalog.CatalogSnapshot;
-import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -179,9 +178,7 @@ final class ClientSession implements Session, TableSession {
 
   @Override
   public boolean readsUnprovenRows() {
-    return sideEffects != null
-        && getRunningTemplate().getTables().stream()
-            .anyMatch(table -> !table.backend().equals(BackendDirectory.SYSTEM_BACKEND));
+    return sideEffects != null && SessionAnalysis.readsBackend(getRunningTemplate());
   }
 
   @Override

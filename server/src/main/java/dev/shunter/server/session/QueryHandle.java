@@ -6,6 +6,7 @@ import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.catalog.inference.InferredColumnCheck;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.NativeQuery;
 import dev.shunter.core.connector.PinnedSnapshot;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -366,6 +367,9 @@ final class QueryHandle {
         session.views.getCatalog(),
         session.getServices().accounts().getUsers());
     new ShadowedRelations(session).requireIntactViews(template);
+    for (NativeQuery call : template.getNativeQueries()) {
+      session.getServices().backends().requireNativeQueries(call.backend());
+    }
   }
 
   void registerBackendReads() {
@@ -375,6 +379,10 @@ final class QueryHandle {
         backends.add(table.backend());
         session.getServices().backends().recordUse(table);
       }
+    }
+    for (NativeQuery call : query.getTemplate().getNativeQueries()) {
+      session.transaction.requireOwnSnapshots(call.backend());
+      backends.add(call.backend());
     }
     session.transaction.registerReads(backends);
   }

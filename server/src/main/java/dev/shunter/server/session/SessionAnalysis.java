@@ -4,12 +4,14 @@ import com.google.common.base.Suppliers;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.Relation;
+import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.catalog.backend.TableRefresher;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.UnservedRelationException;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.ExposedName;
+import dev.shunter.core.connector.NativeQuery;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
@@ -30,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Analyzes a session's statements, and updates the catalog where it may be outdated. */
 final class SessionAnalysis {
@@ -259,7 +262,21 @@ final class SessionAnalysis {
   }
 
   static List<String> listBackends(QueryTemplate template) {
-    return template.getTables().stream().map(Table::backend).distinct().toList();
+    return Stream.concat(
+            template.getTables().stream().map(Table::backend),
+            template.getNativeQueries().stream().map(NativeQuery::backend))
+        .distinct()
+        .toList();
+  }
+
+  /** Tests whether {@code template} reads more than the tables of Shunter itself. */
+  static boolean readsBackend(QueryTemplate template) {
+    for (Table table : template.getTables()) {
+      if (!table.backend().equals(BackendDirectory.SYSTEM_BACKEND)) {
+        return true;
+      }
+    }
+    return !template.getNativeQueries().isEmpty();
   }
 
   /** Over-approximates whether a query has a {@code *}, a whole row or a natural join. */

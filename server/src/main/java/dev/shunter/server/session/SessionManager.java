@@ -204,8 +204,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   private <T> T runAdmitted(ClientSession session, QueryLimits limits, Supplier<T> query) {
     QueryTemplate template = session.getRunningTemplate();
     // A pool's validation query is no template that a slow one could displace.
-    if (template.getTables().stream()
-        .allMatch(table -> table.backend().equals(BackendDirectory.SYSTEM_BACKEND))) {
+    if (!SessionAnalysis.readsBackend(template)) {
       return query.get();
     }
     return limits.team() instanceof QueryLimits.TeamLimit team

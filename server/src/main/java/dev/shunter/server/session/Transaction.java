@@ -214,6 +214,16 @@ final class Transaction {
     hasRunQuery = true;
   }
 
+  /** Refuses a native query of {@code backend} if the isolation level requires one snapshot. */
+  void requireOwnSnapshots(String backend) {
+    if (!getIsolationLevel().startsWith("read ")) {
+      throw SqlException.createUnsupported(
+              "a native query of backend \"%s\" in a transaction with isolation level %s"
+                  .formatted(backend, getIsolationLevel()))
+          .withHint("A native query reads its own snapshot. Use READ COMMITTED.");
+    }
+  }
+
   void requireAnyBlock(String command) {
     if (!isInImplicitBlock) {
       requireBlock(command);

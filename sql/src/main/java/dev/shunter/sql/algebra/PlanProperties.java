@@ -1,6 +1,7 @@
 package dev.shunter.sql.algebra;
 
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.NativeQuery;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.expression.Expression.ColumnReference;
@@ -178,7 +179,8 @@ public final class PlanProperties {
   }
 
   public static boolean isVolatile(PlanNode plan) {
-    return PlanExpressions.getAll(plan).stream().anyMatch(ExpressionProperties::isVolatile);
+    return PlanExpressions.getAll(plan).stream().anyMatch(ExpressionProperties::isVolatile)
+        || NativeQuery.containsQuery(plan);
   }
 
   /**

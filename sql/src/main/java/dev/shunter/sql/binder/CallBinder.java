@@ -73,6 +73,12 @@ final class CallBinder {
    * qualified.
    */
   String resolveFunctionName(FunctionCall call) {
+    if (NativeQueryBinder.isNativeQuery(call)) {
+      throw createError(
+          SqlState.SYNTAX_ERROR,
+          call.offset(),
+          "native_query must be called in FROM, with a column definition list: AS name(column type, ...)");
+    }
     String schema = call.schema();
     if (schema == null
         || (SYSTEM_SCHEMAS.contains(schema) && !isDefined(schema + "." + call.name()))) {

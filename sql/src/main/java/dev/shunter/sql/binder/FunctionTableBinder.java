@@ -152,6 +152,10 @@ final class FunctionTableBinder {
   }
 
   Source bindRecords(RecordTable table) {
+    if (table.call() instanceof Term.FunctionCall nativeCall
+        && NativeQueryBinder.isNativeQuery(nativeCall)) {
+      return NativeQueryBinder.bindCall(terms, nativeCall, table);
+    }
     if (!(table.call() instanceof Term.FunctionCall call
         && JsonRecordFunction.hasName(calls.resolveFunctionName(call))
         && call.arguments().size() == 1)) {

@@ -45,6 +45,7 @@ public final class ParameterTable {
   private final Map<ParameterSource, Integer> indexesBySource = new HashMap<>();
   private final BitSet parameterizedSlots = new BitSet();
   private final BitSet pinnedSlots = new BitSet();
+  private final List<Expression> retainedValues = new ArrayList<>(0);
   private final Set<SlotPair> comparedSlots = new LinkedHashSet<>();
   private final int clientCount;
 
@@ -133,6 +134,12 @@ public final class ParameterTable {
     return Constants.isValue(folded) ? folded : addSource(new DerivedValue(folded), folded.type());
   }
 
+  /** As {@link #deriveValue}, for a value that is needed although no expression of the plan is. */
+  public Expression deriveRetainedValue(Expression expression) {
+    retainedValues.add(deriveValue(expression));
+    return retainedValues.getLast();
+  }
+
   /** Returns the expression from which {@link #deriveValue} made {@code value}, or null. */
   public @Nullable Expression findDerivation(Expression value) {
     return value instanceof Parameter parameter
@@ -167,6 +174,7 @@ public final class ParameterTable {
   public ParameterProgram createProgram(Collection<Expression> expressions) {
     BitSet used = new BitSet();
     expressions.forEach(expression -> markUsed(expression, used));
+    retainedValues.forEach(value -> markUsed(value, used));
     List<ParameterSource> program = new ArrayList<>(sources);
     for (int index = sources.size() - 1; index >= 0; index--) {
       ParameterSource source = sources.get(index);

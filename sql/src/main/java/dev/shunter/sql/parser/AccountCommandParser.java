@@ -34,7 +34,7 @@ record AccountCommandParser(TokenCursor cursor) {
           "noinherit createdb createrole replication bypassrls valid admin sysid rename");
   private static final Set<String> UNSUPPORTED_OBJECT_KINDS =
       Keywords.splitWords(
-          "function procedure routine sequence type domain language tablespace parameter foreign large");
+          "procedure routine sequence type domain language tablespace parameter foreign large");
   private static final Set<String> CURRENT_USER_KEYWORDS = Set.of("current_user", "current_role");
 
   /** Returns null, and consumes nothing, for another statement. */
@@ -177,7 +177,7 @@ record AccountCommandParser(TokenCursor cursor) {
     List<ViewName> objects =
         cursor.parseList(
             () ->
-                kind == ObjectKind.TABLE
+                kind == ObjectKind.TABLE || kind == ObjectKind.FUNCTION
                     ? ViewCommandParser.parseViewName(cursor)
                     : new ViewName(null, cursor.parseName()));
     return new AccountStatement.ChangePrivileges(
@@ -194,7 +194,8 @@ record AccountCommandParser(TokenCursor cursor) {
       return ObjectKind.TABLES_IN_SCHEMA;
     }
     cursor.rejectUnsupported("a privilege on all objects of this kind", "all");
-    for (ObjectKind kind : List.of(ObjectKind.SCHEMA, ObjectKind.DATABASE, ObjectKind.ROLE)) {
+    for (ObjectKind kind :
+        List.of(ObjectKind.SCHEMA, ObjectKind.DATABASE, ObjectKind.FUNCTION, ObjectKind.ROLE)) {
       if (!isAtTableName() && cursor.accept(kind.name().toLowerCase(Locale.ROOT))) {
         return kind;
       }

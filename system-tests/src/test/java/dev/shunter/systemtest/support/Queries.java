@@ -1,15 +1,27 @@
 package dev.shunter.systemtest.support;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 
 /** Reads query results as text, which shows numeric scale and the exact form of every value. */
 public final class Queries {
   private Queries() {}
+
+  public static void assertSqlState(String expectedState, Callable<?> query) {
+    assertThatThrownBy(query::call)
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            error ->
+                assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(expectedState));
+  }
 
   /** Returns all rows; a NULL is a null element. */
   public static List<List<String>> readRows(

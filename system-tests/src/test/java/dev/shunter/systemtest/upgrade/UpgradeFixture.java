@@ -22,6 +22,7 @@ abstract class UpgradeFixture {
       List.of(
           "ALTER ROLE analysts SET shunter.team_queries = 5",
           "GRANT IMPERSONATE ON ROLE analysts TO ana",
+          "GRANT EXECUTE ON FUNCTION sales.native_query TO analysts",
           "SET ROLE analysts; CREATE VIEW reports.of_role AS SELECT 1",
           "CREATE SCHEMA drafts",
           "COMMENT ON VIEW reports.events IS 'kept'",

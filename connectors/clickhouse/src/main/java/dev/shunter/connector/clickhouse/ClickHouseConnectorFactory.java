@@ -17,6 +17,11 @@ public final class ClickHouseConnectorFactory implements ConnectorFactory<ClickH
   }
 
   @Override
+  public boolean supportsNativeQueries() {
+    return true;
+  }
+
+  @Override
   public Connector createConnector(String backendName, ClickHouseConfiguration configuration) {
     return PreferredHostConnector.createConnector(
         backendName,

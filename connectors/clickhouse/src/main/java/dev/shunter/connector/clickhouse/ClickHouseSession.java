@@ -25,6 +25,7 @@ import dev.shunter.connector.sql.SqlStatement;
 import dev.shunter.connector.sql.StatementGenerator;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.NativeFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -108,7 +109,11 @@ final class ClickHouseSession implements StateSession {
   @Override
   public void executeFragment(
       PreparedFragment prepared, FragmentArguments arguments, BatchSink sink) {
-    reportSchemaChange(() -> runFragment(prepared, arguments, sink));
+    if (prepared instanceof NativeFragment fragment) {
+      NativeStatements.runQuery(runner, fragment, arguments, sink);
+    } else {
+      reportSchemaChange(() -> runFragment(prepared, arguments, sink));
+    }
   }
 
   /** A discovery reads the shards of only some tables, unless a query has met a change. */

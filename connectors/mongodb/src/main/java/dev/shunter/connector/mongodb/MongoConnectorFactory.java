@@ -27,6 +27,11 @@ public final class MongoConnectorFactory implements ConnectorFactory<MongoConfig
   }
 
   @Override
+  public boolean supportsNativeQueries() {
+    return true;
+  }
+
+  @Override
   public Connector createConnector(String backendName, MongoConfiguration configuration) {
     ConnectionString uri = configuration.parseUri();
     MongoClientSettings.Builder settings =

@@ -7,6 +7,8 @@ import com.mongodb.MongoException;
 import com.mongodb.MongoExecutionTimeoutException;
 import dev.shunter.connector.mongodb.MongoStatement.Transaction;
 import dev.shunter.connector.mongodb.codec.MismatchException;
+import dev.shunter.connector.mongodb.codec.NativeValues;
+import dev.shunter.connector.mongodb.pipeline.BatchSize;
 import dev.shunter.connector.mongodb.pipeline.Command;
 import dev.shunter.connector.mongodb.pipeline.CommandRunner;
 import dev.shunter.connector.mongodb.pipeline.MongoFragment;
@@ -16,7 +18,11 @@ import dev.shunter.connector.mongodb.schema.Field;
 import dev.shunter.connector.mongodb.schema.IndexAssumption;
 import dev.shunter.connector.mongodb.stream.StreamPosition;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.NativeFragment;
+import dev.shunter.core.connector.NativeQuery;
+import dev.shunter.core.connector.NativeRowWriter;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;
@@ -31,11 +37,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.bson.BSONException;
 import org.bson.BsonDocument;
 import org.bson.BsonMaximumSizeExceededException;
 import org.bson.BsonTimestamp;
@@ -104,6 +112,10 @@ final class MongoSession implements StateSession {
       PreparedFragment prepared, FragmentArguments arguments, BatchSink sink) {
     if (prepared instanceof DocumentCount(String collection)) {
       sink.accept(RowEstimates.createBatch(countDocuments(collection)));
+      return;
+    }
+    if (prepared instanceof NativeFragment nativeFragment) {
+      runNativeQuery(nativeFragment, arguments, sink);
       return;
     }
     MongoFragment fragment = (MongoFragment) prepared;
@@ -194,6 +206,41 @@ final class MongoSession implements StateSession {
     sample.addColumns();
   }
 
+  private void runNativeQuery(
+      NativeFragment fragment, FragmentArguments arguments, BatchSink sink) {
+    Command.Aggregation command =
+        NativePipeline.createCommand(fragment.query(), arguments.context());
+    String collection = Objects.requireNonNull(command.collection());
+    List<TableColumn> columns = fragment.query().columns();
+    NativeRowWriter writer = new NativeRowWriter(fragment, arguments.context(), sink);
+    try {
+      if (!backend.client().isStandalone()) {
+        readPosition();
+      }
+      waitForShards(Set.of(collection));
+      MongoStatement statement = startStatement(Transaction.NONE);
+      try {
+        BatchSize batchSize = new BatchSize();
+        statement.openCursor(command, collection, batchSize.getDocumentCount(), false);
+        statement.readDocuments(
+            batchSize,
+            document ->
+                writer.appendRow(
+                    index ->
+                        NativeValues.formatField(
+                            document.get(columns.get(index).name()), columns.get(index).type())));
+      } finally {
+        endStatement(statement);
+      }
+    } catch (MongoException exception) {
+      throw MongoErrors.translate(backend.name(), null, exception);
+    } catch (BSONException exception) {
+      throw NativeQuery.createFailure(
+          SqlState.FDW_ERROR, backend.name(), String.valueOf(exception.getMessage()));
+    }
+    writer.finish();
+  }
+
   private long countDocuments(String collection) {
     try {
       return backend
@@ -220,16 +267,20 @@ final class MongoSession implements StateSession {
 
   private void prepareSnapshot(MongoFragment fragment) {
     if (fragment.getCollections().getFirst().supportsSnapshots()) {
-      synchronized (snapshotLock) {
-        if (position == null) {
-          position =
-              backend
-                  .clock()
-                  .readPosition(backend.client()::getClient, startNanos, this::throwIfCancelled);
-        }
-      }
+      readPosition();
     } else if (!backend.allowsTornReads()) {
       writeCounters.watchCollections(fragment.getCollections());
+    }
+  }
+
+  private void readPosition() {
+    synchronized (snapshotLock) {
+      if (position == null) {
+        position =
+            backend
+                .clock()
+                .readPosition(backend.client()::getClient, startNanos, this::throwIfCancelled);
+      }
     }
   }
 
@@ -367,7 +418,7 @@ final class MongoSession implements StateSession {
       Consumer<RawBsonDocument> consumer) {
     List<CollectionHandle> collections = fragment.getCollections();
     if (transaction == Transaction.NONE) {
-      waitForShards(collections);
+      collections.forEach(collection -> waitForShards(collection.sourceNames()));
     }
     MongoStatement statement = startStatement(transaction);
     try {
@@ -390,13 +441,11 @@ final class MongoSession implements StateSession {
   }
 
   /** On a replica set, the {@link ClusterClock} notices a majority that does not replicate. */
-  private void waitForShards(List<CollectionHandle> collections) {
+  private void waitForShards(Set<String> collectionNames) {
     if (findSnapshotTime() instanceof BsonTimestamp time && backend.client().usesRouters()) {
-      for (CollectionHandle collection : collections) {
-        for (String name : Sets.difference(collection.sourceNames(), replicatedCollections)) {
-          backend.indexChecks().waitForSnapshot(name, time, this::throwIfCancelled);
-          replicatedCollections.add(name);
-        }
+      for (String name : Sets.difference(collectionNames, replicatedCollections)) {
+        backend.indexChecks().waitForSnapshot(name, time, this::throwIfCancelled);
+        replicatedCollections.add(name);
       }
     }
   }

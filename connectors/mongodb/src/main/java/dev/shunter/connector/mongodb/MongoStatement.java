@@ -379,7 +379,8 @@ final class MongoStatement implements AutoCloseable {
         ? source.aggregate(session, aggregation.stages(), RawBsonDocument.class)
         : source
             .getCollection(aggregation.collection(), RawBsonDocument.class)
-            .aggregate(session, aggregation.stages());
+            .aggregate(session, aggregation.stages())
+            .let(aggregation.variables());
   }
 
   private <T extends @Nullable Object> T callInterruptibly(Supplier<T> call) {

@@ -72,6 +72,10 @@ final class ReplaceableClient implements AutoCloseable {
     return client;
   }
 
+  boolean isStandalone() {
+    return client.getClusterDescription().getType() == ClusterType.STANDALONE;
+  }
+
   boolean usesRouters() {
     ClusterType type = client.getClusterDescription().getType();
     return type == ClusterType.SHARDED || type == ClusterType.LOAD_BALANCED;

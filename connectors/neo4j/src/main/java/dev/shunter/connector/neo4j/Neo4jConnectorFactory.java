@@ -17,6 +17,11 @@ public final class Neo4jConnectorFactory implements ConnectorFactory<Neo4jConfig
   }
 
   @Override
+  public boolean supportsNativeQueries() {
+    return true;
+  }
+
+  @Override
   public Connector createConnector(String backendName, Neo4jConfiguration configuration) {
     return PreferredHostConnector.createConnector(
         backendName,

@@ -4,6 +4,7 @@ import dev.shunter.connector.neo4j.cypher.RowList;
 import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.NativeFragment;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RowEstimates;
 import dev.shunter.core.connector.SessionOptions;
@@ -66,6 +67,10 @@ abstract sealed class Neo4jSession implements StateSession
       runner.runStatement(
           text, Map.of(), null, false, (row, _) -> counts.add((Long) row.getFirst()));
       sink.accept(RowEstimates.createBatch(Collections.min(counts)));
+      return;
+    }
+    if (prepared instanceof NativeFragment nativeFragment) {
+      NativeStatements.runQuery(runner, nativeFragment, arguments, sink);
       return;
     }
     Neo4jFragment fragment = (Neo4jFragment) prepared;

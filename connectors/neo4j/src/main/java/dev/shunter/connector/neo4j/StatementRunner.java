@@ -8,6 +8,7 @@ import dev.shunter.connector.neo4j.bolt.BoltFailureException;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.NativeQuery;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -35,6 +36,7 @@ final class StatementRunner {
   private final long deadlineNanos;
   private final List<BoltConnection> activeConnections = new ArrayList<>(1);
   private volatile boolean isCancelled;
+  private volatile boolean isNative;
 
   StatementRunner(Neo4jBackend backend, long deadlineNanos) {
     this.backend = backend;
@@ -99,6 +101,13 @@ final class StatementRunner {
     return runStatements(List.of(request), isRejectable).getFirst().bookmark();
   }
 
+  /** Runs a user's text, whose errors say nothing about the server, and returns its metadata. */
+  Map<?, ?> runNativeStatement(String text, Map<String, ?> parameters, RecordConsumer consumer) {
+    isNative = true;
+    Request request = new Request(text, parameters, null, consumer);
+    return runStatements(List.of(request), false).getFirst().metadata();
+  }
+
   /** As {@link #runStatement}, for several statements in one round trip. */
   List<Summary> runStatements(List<Request> requests, boolean isRejectable) {
     while (true) {
@@ -154,6 +163,14 @@ final class StatementRunner {
     String code = exception instanceof BoltFailureException failure ? failure.getCode() : "";
     if (exception instanceof SocketTimeoutException || code.contains("TransactionTimedOut")) {
       return createTimeout();
+    }
+    if (isNative
+        && code.matches("Neo\\.ClientError\\.(Statement|Procedure|Database)\\..*")
+        && !code.endsWith("EntityNotFound")) {
+      return NativeQuery.createFailure(
+          code.endsWith("AccessMode") ? SqlState.READ_ONLY_SQL_TRANSACTION : SqlState.FDW_ERROR,
+          backend.getName(),
+          String.valueOf(exception.getMessage()));
     }
     // The server has restarted without the plugin.
     if (code.endsWith("ProcedureNotFound")

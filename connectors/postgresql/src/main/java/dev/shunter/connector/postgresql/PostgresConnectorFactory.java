@@ -21,6 +21,11 @@ public final class PostgresConnectorFactory implements ConnectorFactory<Postgres
   }
 
   @Override
+  public boolean supportsNativeQueries() {
+    return true;
+  }
+
+  @Override
   public Connector createConnector(String backendName, PostgresConfiguration configuration) {
     AtomicReference<DatabaseProfile> profile = new AtomicReference<>(DatabaseProfile.UNKNOWN);
     List<Endpoint> endpoints = configuration.createEndpoints();

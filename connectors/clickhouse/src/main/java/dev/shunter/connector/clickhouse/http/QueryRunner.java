@@ -10,6 +10,7 @@ import dev.shunter.connector.sql.RowCollector;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.NativeQuery;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -344,7 +345,11 @@ public final class QueryRunner {
             : "")
         + settings.formatParameter(
             "cancel_http_readonly_queries_on_client_close", isKillPreferred ? "0" : "1")
-        + settings.getParameters();
+        + settings.getParameters()
+        // Unlike 2, this level refuses the table functions that reach files, programs and servers.
+        + (query.nativeParameters() == null
+            ? ""
+            : settings.formatParameter("readonly", "1") + query.nativeParameters());
   }
 
   private int getRemainingMillis() {
@@ -355,6 +360,11 @@ public final class QueryRunner {
   private SqlException translateFailure(IOException exception, Query query) {
     String backendName = client.getBackendName();
     return switch (exception) {
+      case ServerErrorException error when query.nativeParameters() != null ->
+          error.translateNativeError(backendName);
+      case ResultTypeException _ when query.nativeParameters() != null ->
+          NativeQuery.createFailure(
+              SqlState.FDW_ERROR, backendName, String.valueOf(exception.getMessage()));
       case ServerErrorException error -> error.translateError(backendName, query.isRejectable());
       case ResultTypeException _ ->
           ServerErrorException.createSchemaChange(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.BackendUnavailableException;
+import dev.shunter.core.connector.NativeQuery;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
@@ -50,6 +51,21 @@ public final class ServerErrorException extends IOException {
 
   boolean hasName(String name) {
     return errorName.equals(name);
+  }
+
+  /** An unknown name in a native query is the user's error, and no change of a known table. */
+  SqlException translateNativeError(String backendName) {
+    SqlException error = translateError(backendName, false);
+    return switch (error.getState()) {
+      case QUERY_CANCELED, INSUFFICIENT_RESOURCES, INSUFFICIENT_PRIVILEGE -> error;
+      default ->
+          error instanceof BackendUnavailableException
+              ? error
+              : NativeQuery.createFailure(
+                  hasName("READONLY") ? SqlState.READ_ONLY_SQL_TRANSACTION : SqlState.FDW_ERROR,
+                  backendName,
+                  errorName + ": " + getMessage());
+    };
   }
 
   SqlException translateError(String backendName, boolean isRejectable) {

@@ -213,6 +213,12 @@ public final class ServerSettings {
         allowsPushdown && canDisableIndexes() && allowsTableFilters() && !appliesPendingMutations();
   }
 
+  /** Tests whether the server refuses every write of a statement. */
+  public boolean isReadOnly() {
+    return profile.get("readonly") instanceof Setting setting
+        && !getNearestValue(setting, "1").equals("0");
+  }
+
   public boolean appliesPendingMutations() {
     return profile.get("apply_mutations_on_fly") instanceof Setting setting
         && !setting.value.equals("0");

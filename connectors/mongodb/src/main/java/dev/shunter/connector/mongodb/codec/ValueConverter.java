@@ -95,12 +95,14 @@ final class ValueConverter {
       }
       case UUID, BYTEA -> convertBinary(value, type);
       case ARRAY -> convertArray(value, field.withType(type.getElementType()));
-      case JSONB -> {
-        String json = new BsonDocument("", value).toJson(JSON_SETTINGS);
-        yield Jsonb.normalize(json.substring(json.indexOf(':') + 1, json.length() - 1));
-      }
+      case JSONB -> Jsonb.normalize(formatJson(value));
       default -> throw new IllegalArgumentException("a field cannot have type " + type);
     };
+  }
+
+  static String formatJson(BsonValue value) {
+    String json = new BsonDocument("", value).toJson(JSON_SETTINGS);
+    return json.substring(json.indexOf(':') + 1, json.length() - 1);
   }
 
   private static Object convertBinary(BsonValue value, Type type) {

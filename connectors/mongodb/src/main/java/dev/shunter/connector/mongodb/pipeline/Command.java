@@ -40,12 +40,19 @@ public sealed interface Command {
   }
 
   /** An aggregate command; without a collection, its first stage generates the documents. */
-  record Aggregation(@Nullable String collection, List<BsonDocument> stages) implements Command {
+  record Aggregation(
+      @Nullable String collection, List<BsonDocument> stages, @Nullable BsonDocument variables)
+      implements Command {
+    public Aggregation(@Nullable String collection, List<BsonDocument> stages) {
+      this(collection, stages, null);
+    }
+
     @Override
     public Aggregation withQuery(BsonDocument query) {
       return new Aggregation(
           collection,
-          Stream.concat(Stream.of(new BsonDocument("$match", query)), stages.stream()).toList());
+          Stream.concat(Stream.of(new BsonDocument("$match", query)), stages.stream()).toList(),
+          variables);
     }
 
     @Override

@@ -61,8 +61,10 @@ public final class BoltConnection extends BackendConnection {
    * @param durationNanos since the end of the previous statement, or else since the request. At
    *     least the server's own time, since several responses can be read at once
    * @param executionNanos the server's time without the compilation, in whole milliseconds
+   * @param metadata all fields of the final message
    */
-  public record Summary(String bookmark, long durationNanos, long executionNanos) {}
+  public record Summary(
+      String bookmark, long durationNanos, long executionNanos, Map<?, ?> metadata) {}
 
   /** Receives the records of a result. */
   @FunctionalInterface
@@ -176,7 +178,8 @@ public final class BoltConnection extends BackendConnection {
       long executionNanos = getNanos(footer, "t_last");
       long serverNanos = getNanos(header, "t_first") + executionNanos;
       summaries.add(
-          new Summary(bookmark, Math.max(serverNanos, endNanos - startNanos), executionNanos));
+          new Summary(
+              bookmark, Math.max(serverNanos, endNanos - startNanos), executionNanos, footer));
       startNanos = endNanos;
     }
     return summaries;

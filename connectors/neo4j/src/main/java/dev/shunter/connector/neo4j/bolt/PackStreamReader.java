@@ -27,7 +27,10 @@ final class PackStreamReader {
   private static final int MAXIMUM_MESSAGE_BYTE_COUNT = 1 << 29;
   private static final int MAXIMUM_RETAINED_BYTE_COUNT = 256 << 10;
   private static final long DECODED_SIZE_FACTOR = 6;
-  private static final int MAXIMUM_DEPTH = 32;
+
+  /** The plan of a native query has two levels for each operator. */
+  private static final int MAXIMUM_DEPTH = 512;
+
   private static final int MINIMUM_TINY_INTEGER = -16;
 
   private final DataInputStream input;

@@ -34,6 +34,18 @@ public record Structure(int tag, List<@Nullable Object> fields) {
 
   public static final int POINT_3D = 'Y';
 
+  /** The id, the labels and the properties. */
+  public static final int NODE = 'N';
+
+  /** The id, the ids of both nodes, the type and the properties. */
+  public static final int RELATIONSHIP = 'R';
+
+  /** The id, the type and the properties. */
+  public static final int UNBOUND_RELATIONSHIP = 'r';
+
+  /** The nodes, the unbound relationships, and indexes into both lists. */
+  public static final int PATH = 'P';
+
   public static Structure create(int tag, Object... fields) {
     return new Structure(tag, Arrays.asList(fields));
   }

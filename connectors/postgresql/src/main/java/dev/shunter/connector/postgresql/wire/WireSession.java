@@ -5,6 +5,7 @@ import dev.shunter.connector.sql.network.Endpoint;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
+import dev.shunter.core.connector.NativeFragment;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -104,6 +105,10 @@ public final class WireSession implements BackendSession {
   private final List<Member> members = new ArrayList<>(1);
   private final Deque<Member> idleMembers = new ArrayDeque<>(1);
   private volatile boolean isTransactional;
+
+  /** Whether the statement is a native query, which may leave state on its connection. */
+  private volatile boolean isNative;
+
   private volatile @Nullable String snapshotId;
   private volatile boolean isCancelled;
 
@@ -136,7 +141,13 @@ public final class WireSession implements BackendSession {
   @Override
   public void executeFragment(
       PreparedFragment fragment, FragmentArguments arguments, BatchSink sink) {
-    ((WireFragment) fragment).executeIn(this, arguments, sink);
+    if (fragment instanceof NativeFragment nativeFragment) {
+      isNative = true;
+      requireTransaction();
+      NativeStatements.runQuery(this, nativeFragment, arguments, sink);
+    } else {
+      ((WireFragment) fragment).executeIn(this, arguments, sink);
+    }
   }
 
   public int getConnectionCount() {
@@ -229,6 +240,11 @@ public final class WireSession implements BackendSession {
       if (member.heartbeat != null) {
         member.heartbeat.stop();
       }
+      if (isNative) {
+        // A pooler also discards its server connection, because the transaction is open.
+        member.connection.close();
+        continue;
+      }
       try {
         if (member.isInTransaction) {
           member.connection.queueStatement(
@@ -256,6 +272,12 @@ public final class WireSession implements BackendSession {
         && error.getCode().equals(LOCK_NOT_AVAILABLE)) {
       backend.suspendSharedSnapshots();
       return new SnapshotChangedException(backend.getName());
+    }
+    if (isNative
+        && exception instanceof ServerErrorException error
+        && NativeStatements.translateError(backend.getName(), error)
+            instanceof SqlException translated) {
+      return translated;
     }
     return backend.translateFailure(exception);
   }

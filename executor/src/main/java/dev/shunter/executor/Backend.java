@@ -179,7 +179,12 @@ public final class Backend {
     return copies;
   }
 
-  /** Returns this planner's replica of the copies. The first call starts its publisher. */
+  /** Sets a replica that the caller connects to publishers. Must precede {@link #getReplica}. */
+  public void setReplica(Replica sharedReplica) {
+    replica = sharedReplica;
+  }
+
+  /** Returns this planner's replica. Unless one was set, the first call starts its publisher. */
   public Replica getReplica(SegmentStore store) {
     return replica instanceof Replica existing ? existing : connectReplica(store);
   }

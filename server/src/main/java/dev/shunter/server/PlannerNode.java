@@ -13,6 +13,7 @@ import dev.shunter.catalog.backend.ClusterState;
 import dev.shunter.catalog.backend.LeaseExchange;
 import dev.shunter.catalog.backend.PeerHostCheck;
 import dev.shunter.catalog.backend.PrimaryResets;
+import dev.shunter.catalog.backend.SharedCopies;
 import dev.shunter.catalog.store.CatalogStore;
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.ClusterOptions;
@@ -242,7 +243,16 @@ public final class PlannerNode implements AutoCloseable {
             backend -> cluster.getCurrentModel().model().schemaFacts().getFacts(backend));
     BackendRegistry backends =
         own(new BackendRegistry(new SystemConnector(), functions, clusterState, catalogStore));
-    QueryExecutor executor = new QueryExecutor(createExecutorOptions(root));
+    ExecutorOptions executorOptions = createExecutorOptions(root);
+    QueryExecutor executor = new QueryExecutor(executorOptions);
+    own(
+        new SharedCopies(
+            root.node().name(),
+            root.node().zone(),
+            cluster,
+            backends,
+            executor.getCopyStore(),
+            executorOptions.copyStorage()));
     own(new LeaseExchange(root.node().name(), cluster, backends, executor.getUserShares()));
     backends.setDistributor(
         new ClusterDistributor(root.node().name(), cluster, backends, executor));

@@ -70,6 +70,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private volatile CatalogSnapshot catalog;
   private @Nullable FragmentDistributor distributor;
   private @Nullable PeerHostCheck hostCheck;
+  private @Nullable SharedCopies sharedCopies;
   private List<View> views = List.of();
 
   /** Whether a configuration is in service, so that the next one can be rejected. */
@@ -179,6 +180,10 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     hostCheck = newHostCheck;
   }
 
+  void setSharedCopies(SharedCopies newSharedCopies) {
+    sharedCopies = newSharedCopies;
+  }
+
   /**
    * Makes later configurations keep the views of {@code source} working.
    *
@@ -213,6 +218,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     return backends.values().stream().map(ManagedBackend::getStatus).toList();
   }
 
+  /** Returns the copies that this planner publishes. */
   public List<TableCopy> listCopies() {
     return backends.values().stream()
         .flatMap(managed -> managed.backend.getCopies().listCopies().stream())
@@ -334,6 +340,9 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     if (hostCheck instanceof PeerHostCheck check
         && candidate.backend.getConnector() instanceof PrimaryTrackingConnector connector) {
       connector.setPeerCheck(host -> check.isHostInUse(name, host));
+    }
+    if (sharedCopies != null) {
+      sharedCopies.addBackend(candidate, configuration);
     }
     candidates.add(candidate);
     return candidate;

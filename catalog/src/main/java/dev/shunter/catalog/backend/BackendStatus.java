@@ -1,5 +1,6 @@
 package dev.shunter.catalog.backend;
 
+import dev.shunter.segments.sharing.SharedBackend;
 import dev.shunter.segments.table.BackendCopies;
 import org.jspecify.annotations.Nullable;
 
@@ -20,4 +21,5 @@ public record BackendStatus(
     int activeConnections,
     int queuedRequests,
     long savedStatementCount,
-    BackendCopies.Statistics copies) {}
+    BackendCopies.Statistics copies,
+    SharedBackend.Status sharing) {}

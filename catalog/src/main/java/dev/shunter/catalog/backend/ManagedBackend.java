@@ -15,6 +15,7 @@ import dev.shunter.core.connector.RelationListing;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.executor.Backend;
+import dev.shunter.segments.sharing.SharedBackend;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +36,7 @@ final class ManagedBackend implements AutoCloseable {
   final Backend backend;
   final TableDiscovery discovery;
   final HealthMonitor health;
+  volatile @Nullable SharedBackend sharing;
   private final StagedStores stores = new StagedStores();
   private final @Nullable Thread hostRecordRemoval;
   private volatile BackendConfiguration configuration;
@@ -204,7 +206,8 @@ final class ManagedBackend implements AutoCloseable {
         backend.getActiveCount(),
         backend.getQueuedCount(),
         backend.getSavedStatementCount(),
-        backend.getCopies().getStatistics());
+        backend.getCopies().getStatistics(),
+        sharing instanceof SharedBackend shared ? shared.getStatus() : SharedBackend.Status.NONE);
   }
 
   /** Closes the backend in the background, after the queries that still use it. */

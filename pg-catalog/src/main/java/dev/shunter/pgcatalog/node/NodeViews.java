@@ -36,7 +36,10 @@ public final class NodeViews {
       long copyBytes,
       long copyMissCount,
       long copyRepeatCount,
-      long barrierCount) {}
+      long barrierCount,
+      @Nullable String publisher,
+      String standbys,
+      double copyLagMs) {}
 
   /** A row of {@code shunter.nodes}; the model columns are null for a node that did not answer. */
   public record NodeRow(
@@ -139,9 +142,12 @@ public final class NodeViews {
         usage.price(),
         status.savedStatementCount(),
         status.copies().hitCount(),
-        status.copies().byteCount(),
+        status.sharing().getByteCount(),
         status.copies().missCount(),
         status.copies().repeatCount(),
-        status.copies().barrierCount());
+        status.copies().barrierCount(),
+        status.sharing().publisher(),
+        String.join(", ", status.sharing().standbys()),
+        status.sharing().lagNanos() / 1e6);
   }
 }

@@ -10,6 +10,7 @@ import dev.shunter.segments.table.RowImages;
 import dev.shunter.segments.table.TableCopy;
 import dev.shunter.segments.table.TableVersion;
 import dev.shunter.segments.table.TaskScheduler;
+import dev.shunter.segments.table.VersionListener;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -52,12 +53,30 @@ public final class Publisher {
     copies.setListener(this::publishVersion);
   }
 
-  /** Starts a replica's stream with the whole latest version of each table. */
-  public synchronized void connectReplica(Consumer<PublisherMessage> replica) {
+  /**
+   * Starts a replica's stream. Before its first message, {@code firstVersionSink} gets the whole
+   * latest version of each table.
+   */
+  public synchronized void connectReplica(
+      Consumer<PublisherMessage> replica, Consumer<List<VersionDelta>> firstVersionSink) {
     replicas.add(replica);
-    for (PublishedTable table : tables.values()) {
-      replica.accept(VersionDelta.computeDelta(null, table.getVersion(), RowImages.NONE));
+    firstVersionSink.accept(tables.values().stream().map(Publisher::computeWholeDelta).toList());
+  }
+
+  /** Sends the whole latest version of {@code table}, if there is one. */
+  public synchronized void resendVersion(Consumer<PublisherMessage> replica, Table table) {
+    if (tables.get(table) instanceof PublishedTable published) {
+      replica.accept(computeWholeDelta(published));
     }
+  }
+
+  /** Drops the copies, without telling the replicas, which keep their versions for a successor. */
+  public void close() {
+    synchronized (this) {
+      replicas.clear();
+    }
+    copies.listCopies().forEach(copy -> copy.resetCopy(DropCause.NEW_PUBLISHER));
+    copies.setListener(VersionListener.NONE);
   }
 
   /** The channel can still receive the answers to its earlier requests, and must discard them. */
@@ -95,6 +114,10 @@ public final class Publisher {
       sendToAll(delta);
       table.setVersion(version, delta);
     }
+  }
+
+  private static VersionDelta computeWholeDelta(PublishedTable table) {
+    return VersionDelta.computeDelta(null, table.getVersion(), RowImages.NONE);
   }
 
   private void sendToAll(PublisherMessage message) {

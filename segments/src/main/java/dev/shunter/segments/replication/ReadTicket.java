@@ -24,7 +24,10 @@ public final class ReadTicket {
   /** The latest request that has the ticket's scopes. */
   long lastRequestId;
 
-  ReadTicket(Set<CopySource.Scope> scopes, long requestId) {
+  final long startNanos;
+
+  ReadTicket(Set<CopySource.Scope> scopes, long requestId, long startNanos) {
+    this.startNanos = startNanos;
     this.scopes = scopes;
     firstRequestId = requestId;
     lastRequestId = requestId;

@@ -6,6 +6,7 @@ import dev.shunter.core.connector.TableState;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.TableVersion;
 import dev.shunter.segments.table.TaskScheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,37 +27,34 @@ import org.jspecify.annotations.Nullable;
  * #isUnchangedAt} a state that its own session has seen. Thread-safe; no method blocks.
  */
 public final class Replica {
-  /**
-   * How long messages are collected, which pays where each costs a system call.
-   *
-   * @param requestNanos the least time between two {@link ReplicaMessage.ReadIndex} messages
-   * @param demandNanos the time between two {@link ReplicaMessage.Demand} messages of a table
-   */
-  public record Intervals(long requestNanos, long demandNanos) {}
+  /** The time between two {@link ReplicaMessage.Demand} messages of a table. */
+  private static final long DEMAND_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final Consumer<ReplicaMessage> NO_PUBLISHER = _ -> {};
 
   private record OpenCheck(ReplicaMessage.RightsCheck message, CompletableFuture<Boolean> result) {}
 
   private final TaskScheduler scheduler;
-  private final long requestIntervalNanos;
   private final DemandBuffer demand;
   private final Map<Table, ReplicatedTable> tables = new ConcurrentHashMap<>();
   private final Map<Long, ReceivedRound> rounds = new HashMap<>();
   private final SequencedSet<ReadTicket> tickets = new LinkedHashSet<>();
   private final Map<Long, OpenCheck> checks = new LinkedHashMap<>();
-  private volatile Consumer<ReplicaMessage> publisher = _ -> {};
+  private volatile Consumer<ReplicaMessage> publisher = NO_PUBLISHER;
 
   /** The scope sets of the request {@code nextRequestId}. */
   private Set<Set<CopySource.Scope>> unsentScopeSets = new LinkedHashSet<>();
 
+  private long requestIntervalNanos;
   private long nextRequestId = 1;
   private long lastCheckId;
+  private long lagNanos;
   private long lastRequestNanos;
 
-  public Replica(TaskScheduler scheduler, Intervals intervals) {
+  /** Refuses all requests until it has a publisher. */
+  public Replica(TaskScheduler scheduler) {
     this.scheduler = scheduler;
-    requestIntervalNanos = intervals.requestNanos;
-    lastRequestNanos = scheduler.getNanos() - requestIntervalNanos;
-    demand = new DemandBuffer(scheduler, intervals.demandNanos, this::sendMessage);
+    demand = new DemandBuffer(scheduler, DEMAND_INTERVAL_NANOS, this::sendMessage);
   }
 
   /**
@@ -63,17 +62,59 @@ public final class Replica {
    * queries keep the versions that they have pinned.
    *
    * @param channel identifies the stream, and must not block
+   * @param firstVersions replace all tables, without an instant in which a query finds none
+   * @param intervalNanos the least time between two {@link ReplicaMessage.ReadIndex} messages
    */
-  public void connectPublisher(Consumer<ReplicaMessage> channel) {
+  public void connectPublisher(
+      Consumer<ReplicaMessage> channel, List<VersionDelta> firstVersions, long intervalNanos) {
     List<OpenCheck> openChecks;
     synchronized (this) {
       publisher = channel;
-      tables.clear();
+      requestIntervalNanos = intervalNanos;
+      lastRequestNanos = scheduler.getNanos() - intervalNanos;
+      firstVersions.forEach(this::applyDelta);
+      tables
+          .keySet()
+          .retainAll(firstVersions.stream().map(VersionDelta::table).collect(Collectors.toSet()));
       rounds.clear();
       tickets.forEach(this::repeatRequest);
       openChecks = List.copyOf(checks.values());
     }
     openChecks.forEach(check -> channel.accept(check.message));
+  }
+
+  /** Ends the stream, and refuses all requests until the next. The versions stay. */
+  public void disconnectPublisher() {
+    synchronized (this) {
+      publisher = NO_PUBLISHER;
+      rounds.clear();
+    }
+    refuseRequests();
+  }
+
+  /** As {@link #disconnectPublisher}, but also drops the versions. */
+  public void dropVersions() {
+    disconnectPublisher();
+    tables.clear();
+  }
+
+  /** Makes the queries that wait for the publisher send statements. */
+  public void refuseRequests() {
+    List<ReadTicket> openTickets;
+    List<OpenCheck> openChecks;
+    synchronized (this) {
+      openTickets = List.copyOf(tickets);
+      openChecks = List.copyOf(checks.values());
+      tickets.clear();
+      checks.clear();
+    }
+    openTickets.forEach(Replica::refuseTicket);
+    openChecks.forEach(check -> check.result.complete(false));
+  }
+
+  /** Returns the latest version of each table. They may be outdated. */
+  public List<TableVersion> listVersions() {
+    return tables.values().stream().map(ReplicatedTable::getVersion).toList();
   }
 
   /**
@@ -102,6 +143,11 @@ public final class Replica {
     completions.forEach(Runnable::run);
   }
 
+  /** Returns the recent mean time from a ticket to versions without pending ranges; or 0. */
+  public synchronized long getLagNanos() {
+    return lagNanos;
+  }
+
   public DemandBuffer getDemand() {
     return demand;
   }
@@ -117,7 +163,11 @@ public final class Replica {
     ReadTicket ticket;
     boolean isDue;
     synchronized (this) {
-      ticket = new ReadTicket(scopes, nextRequestId);
+      ticket = new ReadTicket(scopes, nextRequestId, scheduler.getNanos());
+      if (publisher.equals(NO_PUBLISHER)) {
+        refuseTicket(ticket);
+        return ticket;
+      }
       tickets.add(ticket);
       isDue = getRequestDelayNanos() <= 0;
       if (isDue) {
@@ -143,6 +193,9 @@ public final class Replica {
   public CompletableFuture<Boolean> checkRights(Table table, Set<Object> parts) {
     OpenCheck check;
     synchronized (this) {
+      if (publisher.equals(NO_PUBLISHER)) {
+        return CompletableFuture.completedFuture(false);
+      }
       check =
           new OpenCheck(
               new ReplicaMessage.RightsCheck(++lastCheckId, table, parts),
@@ -175,7 +228,7 @@ public final class Replica {
   }
 
   private void applyDelta(VersionDelta delta) {
-    if (tables.get(delta.table()) instanceof ReplicatedTable table) {
+    if (delta.base() != null && tables.get(delta.table()) instanceof ReplicatedTable table) {
       table.applyDelta(delta);
     } else {
       tables.put(delta.table(), new ReplicatedTable(delta));
@@ -219,6 +272,10 @@ public final class Replica {
       }
     }
     boolean isFinal = outcome == ReceivedRound.Outcome.FINAL;
+    if (isFinal) {
+      long waitNanos = scheduler.getNanos() - ticket.startNanos;
+      lagNanos = lagNanos == 0 ? waitNanos : (63 * lagNanos + waitNanos) / 64;
+    }
     ticket.setRound(round.pinVersions(ticket.getScopes()));
     completions.add(() -> ticket.completeAnswer(isFinal));
     return isFinal;
@@ -231,11 +288,15 @@ public final class Replica {
               ticket.lastRequestId == refusal.requestId()
                   && ticket.getScopes().equals(refusal.scopes());
           if (isRefused) {
-            ticket.setRound(PinnedRound.EMPTY);
-            completions.add(() -> ticket.completeAnswer(true));
+            completions.add(() -> refuseTicket(ticket));
           }
           return isRefused;
         });
+  }
+
+  private static void refuseTicket(ReadTicket ticket) {
+    ticket.setRound(PinnedRound.EMPTY);
+    ticket.completeAnswer(true);
   }
 
   /** Adds the ticket's scopes to the next request, which another thread sends. */

@@ -14,14 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** This planner's copies of one backend's tables, and the barriers that prove them. Thread-safe. */
 public final class BackendCopies {
   /**
-   * Counts since the start of the process, and the present size.
+   * Counts since the start of the process.
    *
    * @param hitCount the fragments that segments served
    * @param missCount the fragments on copyable tables that sent a statement
    * @param repeatCount the runs that were discarded because their reads showed no single state
    */
-  public record Statistics(
-      long hitCount, long missCount, long repeatCount, long barrierCount, long byteCount) {}
+  public record Statistics(long hitCount, long missCount, long repeatCount, long barrierCount) {}
 
   private final BackendAccess backend;
   private final Barriers barriers;
@@ -164,12 +163,7 @@ public final class BackendCopies {
   }
 
   public Statistics getStatistics() {
-    return new Statistics(
-        hitCount.sum(),
-        missCount.sum(),
-        repeatCount.sum(),
-        barrierCount.sum(),
-        listCopies().stream().mapToLong(TableCopy::getByteCount).sum());
+    return new Statistics(hitCount.sum(), missCount.sum(), repeatCount.sum(), barrierCount.sum());
   }
 
   /** Doubles have no search key, and the elements of an array may lack value equality. */

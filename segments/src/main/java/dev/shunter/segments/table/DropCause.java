@@ -11,6 +11,7 @@ public enum DropCause {
   OMITTED_TABLE("the table's definition or the backend's grants have changed"),
   DENIED_PART("the backend denies a file of the table"),
   NEW_TRACKING("the table's changes are now detected in another way"),
+  NEW_PUBLISHER("this planner no longer publishes the backend"),
   FAILED_UPDATE("the table's changes could not be applied"),
   STALLED_UPDATE("no update has succeeded for a minute");
 

@@ -8,7 +8,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 
 /** Runs upkeep on platform threads, so that it never queues behind the queries that await it. */
-enum SystemScheduler implements TaskScheduler {
+public enum SystemScheduler implements TaskScheduler {
   INSTANCE;
 
   private static final Executor THREADS =

@@ -76,9 +76,6 @@ final class ModelBackend implements BackendAccess, Connector, CopySource, PartRi
     }
   }
 
-  /** As the lake's, the partitions of two queries are never equal. */
-  private record Partitions(long serial, long partition) {}
-
   private record Fragment(PlanNode plan) implements PreparedFragment {
     @Override
     public String getNativeText() {
@@ -128,9 +125,9 @@ final class ModelBackend implements BackendAccess, Connector, CopySource, PartRi
   boolean hidesFeedGaps;
 
   boolean isFeedLate;
+  String serverIdentity = "";
 
   private final SimulatedScheduler scheduler;
-  private long lastSerial;
 
   ModelBackend(SimulatedScheduler scheduler, Tracking tracking) {
     this.scheduler = scheduler;
@@ -279,8 +276,33 @@ final class ModelBackend implements BackendAccess, Connector, CopySource, PartRi
                     Expression.ColumnReference(Column column),
                     Expression.Literal(Long id, _))
             && column.equals(findScan(filter).columns().getFirst())
-        ? new Partitions(++lastSerial, id / ModelHistory.PARTITION_WIDTH)
+        ? id / ModelHistory.PARTITION_WIDTH
         : null;
+  }
+
+  @Override
+  public List<?> encodePosition(TableState.Position position) {
+    return List.of((long) ((Index) position).stateIndex);
+  }
+
+  @Override
+  public TableState.Position decodePosition(List<?> values) {
+    return new Index(Math.toIntExact((Long) values.getFirst()));
+  }
+
+  @Override
+  public List<?> encodePart(Object part) {
+    return List.of(((ModelHistory.Part) part).serial());
+  }
+
+  @Override
+  public Object decodePart(List<?> values) {
+    return history.getPart((Long) values.getFirst());
+  }
+
+  @Override
+  public String identifyServer() {
+    return serverIdentity;
   }
 
   @Override
@@ -345,8 +367,7 @@ final class ModelBackend implements BackendAccess, Connector, CopySource, PartRi
     }
     Set<ModelHistory.Part> parts = Set.copyOf(rows.parts());
     Predicate<Object> isInScope =
-        part ->
-            ((ModelHistory.Part) part).partition() == ((Partitions) scope.partitions()).partition;
+        part -> ((ModelHistory.Part) part).partition() == (Long) scope.partitions();
     states.put(
         key,
         switch (tracking) {
@@ -356,7 +377,9 @@ final class ModelBackend implements BackendAccess, Connector, CopySource, PartRi
                   ? new TableState.Parts(parts)
                   : new TableState.Parts(
                       Set.copyOf(Sets.filter(parts, isInScope::test)), isInScope);
-          case VERSION -> new TableState.Version(parts);
+          case VERSION ->
+              new TableState.Version(
+                  parts.stream().map(ModelHistory.Part::serial).sorted().toList());
         });
   }
 

@@ -1,7 +1,5 @@
 package dev.shunter.segments.replication;
 
-import static dev.shunter.segments.replication.SimulatedScheduler.MILLISECOND;
-
 import com.google.common.collect.Maps;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.segments.load.Miss;
@@ -39,13 +37,13 @@ final class ModelCluster {
 
   final class ReplicaNode {
     final BackendCopies copies = createCopies();
-    final Replica replica;
+    final Replica replica = new Replica(scheduler);
+    private final long requestIntervalNanos;
     PublisherNode publisher;
     SimulatedLink link;
 
     ReplicaNode(long requestIntervalNanos) {
-      replica =
-          new Replica(scheduler, new Replica.Intervals(requestIntervalNanos, 100 * MILLISECOND));
+      this.requestIntervalNanos = requestIntervalNanos;
     }
 
     void connectPublisher(PublisherNode newPublisher) {
@@ -55,7 +53,12 @@ final class ModelCluster {
       publisher = newPublisher;
       link =
           new SimulatedLink(
-              scheduler, publisher.publisher, replica, defect, () -> connectPublisher(publisher));
+              scheduler,
+              publisher.publisher,
+              replica,
+              requestIntervalNanos,
+              defect,
+              () -> connectPublisher(publisher));
     }
 
     ModelQuery startQuery(List<ModelQuery.Lookup> lookups, boolean hasAllParameters) {

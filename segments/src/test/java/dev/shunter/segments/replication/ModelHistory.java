@@ -37,7 +37,7 @@ final class ModelHistory {
 
   private final SplittableRandom random;
   private final List<Map<Table, TableRows>> states = new ArrayList<>();
-  private long lastSerial;
+  private final List<Part> allParts = new ArrayList<>();
 
   ModelHistory(SplittableRandom random) {
     this.random = random;
@@ -49,6 +49,10 @@ final class ModelHistory {
 
   int getLastIndex() {
     return states.size() - 1;
+  }
+
+  Part getPart(long serial) {
+    return allParts.get((int) serial);
   }
 
   TableRows getRows(Table table, int stateIndex) {
@@ -131,7 +135,9 @@ final class ModelHistory {
 
   private void addPart(Table table, List<Part> parts, List<List<Long>> rows) {
     if (!rows.isEmpty()) {
-      parts.add(new Part(++lastSerial, table, rows.getFirst().getFirst() / PARTITION_WIDTH, rows));
+      allParts.add(
+          new Part(allParts.size(), table, rows.getFirst().getFirst() / PARTITION_WIDTH, rows));
+      parts.add(allParts.getLast());
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -48,6 +49,15 @@ final class ModelQuery {
 
   /** Reads the rows whose column {@code columnIndex} has {@code value}. */
   record Lookup(Table table, int columnIndex, long value, boolean needsStatement) {
+    static Lookup draw(SplittableRandom random) {
+      int columnIndex = random.nextInt(2);
+      return new Lookup(
+          ModelHistory.TABLES.get(random.nextInt(ModelHistory.TABLES.size())),
+          columnIndex,
+          random.nextInt(columnIndex == 0 ? ModelHistory.ID_COUNT : ModelHistory.STATUS_COUNT),
+          random.nextInt(6) == 0);
+    }
+
     List<List<Long>> selectRows(Stream<List<Long>> rows) {
       return rows.filter(row -> row.get(columnIndex) == value)
           .sorted(Comparator.comparing(List::getFirst))

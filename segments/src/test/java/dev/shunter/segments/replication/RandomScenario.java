@@ -186,7 +186,7 @@ final class RandomScenario {
 
   private void runQuery() {
     List<ModelQuery.Lookup> lookups =
-        Stream.generate(this::drawLookup).limit(random.nextInt(1, 4)).toList();
+        Stream.generate(() -> ModelQuery.Lookup.draw(random)).limit(random.nextInt(1, 4)).toList();
     ModelQuery query = drawElement(replicas).startQuery(lookups, random.nextBoolean());
     if (random.nextBoolean()) {
       var _ = query.requestReadIndex();
@@ -198,15 +198,6 @@ final class RandomScenario {
             () ->
                 scheduler.pauseTask(
                     random.nextInt(3) == 0 ? scheduler.drawNanos(5 * MILLISECOND) : 0)));
-  }
-
-  private ModelQuery.Lookup drawLookup() {
-    int columnIndex = random.nextInt(2);
-    return new ModelQuery.Lookup(
-        drawElement(TABLES),
-        columnIndex,
-        random.nextInt(columnIndex == 0 ? ModelHistory.ID_COUNT : ModelHistory.STATUS_COUNT),
-        random.nextInt(6) == 0);
   }
 
   private <T> T drawElement(List<T> elements) {

@@ -48,6 +48,7 @@ final class SimulatedLink {
       SimulatedScheduler scheduler,
       Publisher publisher,
       Replica replica,
+      long requestIntervalNanos,
       Defect defect,
       Runnable failureListener) {
     this.scheduler = scheduler;
@@ -55,8 +56,8 @@ final class SimulatedLink {
     this.replica = replica;
     this.defect = defect;
     this.failureListener = failureListener;
-    publisher.connectReplica(toReplica);
-    replica.connectPublisher(toPublisher);
+    publisher.connectReplica(toReplica, versions -> versions.forEach(toReplica));
+    replica.connectPublisher(toPublisher, List.of(), requestIntervalNanos);
   }
 
   /** Messages that are under way still arrive. */

@@ -7,6 +7,8 @@ import dev.shunter.segments.network.PeerStream;
 import dev.shunter.segments.replication.SimulatedScheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -14,15 +16,21 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /** One planner's end of a network in simulated time, with faults. */
-final class SimulatedNetwork implements PeerNetwork {
+public final class SimulatedNetwork implements PeerNetwork {
+  private record Outage(long startNanos, long endNanos) {
+    static final Outage NONE = new Outage(0, 0);
+  }
+
   private final SimulatedScheduler scheduler;
   private final Map<String, SimulatedNetwork> members;
   private final String name;
   private final String zone;
   private final Map<String, Function<PeerStream, PeerStream.Receiver>> services = new TreeMap<>();
   private final List<Stream> streams = new ArrayList<>();
-  private long pauseStartNanos;
-  private long pauseEndNanos;
+  private final Map<String, Outage> cutsByPeer = new TreeMap<>();
+  private Outage pause = Outage.NONE;
+
+  public long openedStreamCount;
 
   long sentByteCount;
   long receivedByteCount;
@@ -30,7 +38,7 @@ final class SimulatedNetwork implements PeerNetwork {
   /** The number of the next blocks in which this planner changes a bit. */
   int corruptedBlockCount;
 
-  SimulatedNetwork(
+  public SimulatedNetwork(
       SimulatedScheduler scheduler,
       Map<String, SimulatedNetwork> members,
       String name,
@@ -43,16 +51,20 @@ final class SimulatedNetwork implements PeerNetwork {
   }
 
   /** Delays all messages from and to this planner. */
-  void pauseFor(long nanos) {
-    pauseStartNanos = scheduler.getNanos();
-    pauseEndNanos = pauseStartNanos + nanos;
+  public void pauseFor(long nanos) {
+    pause = new Outage(scheduler.getNanos(), scheduler.getNanos() + nanos);
   }
 
-  void closeStreams() {
+  /** Delays all messages between this planner and {@code peer}. */
+  public void cutLink(String peer, long nanos) {
+    cutsByPeer.put(peer, new Outage(scheduler.getNanos(), scheduler.getNanos() + nanos));
+  }
+
+  public void closeStreams() {
     List.copyOf(streams).forEach(Stream::close);
   }
 
-  void leaveNetwork() {
+  public void leaveNetwork() {
     members.remove(name);
     closeStreams();
   }
@@ -79,6 +91,7 @@ final class SimulatedNetwork implements PeerNetwork {
 
   @Override
   public PeerStream openStream(String peer, String service, PeerStream.Receiver receiver) {
+    openedStreamCount++;
     Stream stream = new Stream();
     stream.receiver = receiver;
     if (members.get(peer) instanceof SimulatedNetwork other) {
@@ -94,6 +107,8 @@ final class SimulatedNetwork implements PeerNetwork {
 
   private final class Stream implements PeerStream {
     final Queue<byte[]> messages = new ArrayDeque<>();
+    final Queue<Runnable> drainActions = new ArrayDeque<>();
+    long queuedByteCount;
     Stream otherEnd;
     Receiver receiver;
     boolean isClosed;
@@ -119,36 +134,53 @@ final class SimulatedNetwork implements PeerNetwork {
       }
       sentByteCount += message.length;
       messages.add(message);
+      queuedByteCount += message.length;
       var _ = scheduler.scheduleAction(this::deliverMessage, scheduler.drawNanos(2 * MILLISECOND));
     }
 
     private void deliverMessage() {
-      long pauseNanos =
-          Math.max(pauseEndNanos, otherEnd.getOwner().pauseEndNanos) - scheduler.getNanos();
+      long pauseNanos = Math.max(pause.endNanos, findOutage().endNanos) - scheduler.getNanos();
       if (pauseNanos > 0) {
         var _ = scheduler.scheduleAction(this::deliverMessage, pauseNanos);
       } else if (!isClosed) {
         otherEnd.getOwner().receivedByteCount += messages.element().length;
+        queuedByteCount -= messages.element().length;
         otherEnd.receiver.receiveMessage(messages.remove());
+        while (messages.isEmpty() && !drainActions.isEmpty()) {
+          drainActions.remove().run();
+        }
       }
+    }
+
+    /** Returns the peer's pause or the cut of the link, whichever ends last. */
+    private Outage findOutage() {
+      SimulatedNetwork peer = otherEnd.getOwner();
+      return Collections.max(
+          List.of(
+              peer.pause,
+              peer.cutsByPeer.getOrDefault(name, Outage.NONE),
+              cutsByPeer.getOrDefault(peer.name, Outage.NONE)),
+          Comparator.comparingLong(Outage::endNanos));
     }
 
     @Override
     public long getQueuedByteCount() {
-      return messages.stream().mapToLong(message -> message.length).sum();
+      return queuedByteCount;
     }
 
     @Override
     public void whenDrained(Runnable action) {
-      throw new UnsupportedOperationException("pulls are limited by their requests");
+      if (messages.isEmpty()) {
+        action.run();
+      } else {
+        drainActions.add(action);
+      }
     }
 
     @Override
     public long getSilenceNanos() {
-      SimulatedNetwork peer = otherEnd.getOwner();
-      return scheduler.getNanos() < peer.pauseEndNanos
-          ? scheduler.getNanos() - peer.pauseStartNanos
-          : 0;
+      Outage outage = findOutage();
+      return scheduler.getNanos() < outage.endNanos ? scheduler.getNanos() - outage.startNanos : 0;
     }
 
     @Override

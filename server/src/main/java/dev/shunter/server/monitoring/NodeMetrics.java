@@ -101,7 +101,15 @@ public final class NodeMetrics implements AutoCloseable {
         status -> status.copies().missCount());
     addBackendGauge(
         "copy.repeats", "Runs whose copies were outdated", status -> status.copies().repeatCount());
-    addBackendGauge("copy.bytes", "Memory of the copies", status -> status.copies().byteCount());
+    addBackendGauge("copy.bytes", "Size of the copies", status -> status.sharing().getByteCount());
+    addBackendGauge(
+        "copy.publisher",
+        "1 if this node publishes the copies",
+        status -> services.nodeName().equals(status.sharing().publisher()) ? 1 : 0);
+    addBackendGauge(
+        "copy.lag.seconds",
+        "Recent mean wait for current copies",
+        status -> status.sharing().lagNanos() / 1e9);
     addBackendGauge(
         "barriers", "Readings of the backend's state", status -> status.copies().barrierCount());
     sampler.start(Duration.ofSeconds(1), traffic::finishInterval);

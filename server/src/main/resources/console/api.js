@@ -16,7 +16,8 @@
  * @typedef {{nodeName: string, productVersion: string, isReady: boolean, reloadError: string?,
  *   backendNames: string[]}} Status
  * @typedef {{node: string, connectionCount: number, traffic: Sample[], backends: Backend[]}} NodeLoad
- * @typedef {{modelVersion: number, loads: NodeLoad[], traffic: Sample[], budgets: Budget[], drift: Drift[]}} Overview
+ * @typedef {{modelVersion: number, loads: NodeLoad[], traffic: Sample[], budgets: Budget[], drift: Drift[],
+ *   planChanges: {templateId: string, text: string, change: PlanChange}[]}} Overview
  * @typedef {{node: string, pid: number, userName: string, text: string, startedAt: string,
  *   elapsedMs: number, phase: string, awaitedBackends: string[], queuedBackends?: string[]?, completedStatementCount: number,
  *   statementCount: number, receivedRows: number}} RunningQuery
@@ -29,7 +30,7 @@
  * @typedef {{queryId: string, node: string, finishedAt: string, userName: string, text: string,
  *   templateId: string, placement: string, reason: string, elapsedMs: number, planningMs: number,
  *   executionMs: number, predictedMs: number, rowCount: number, transferredRows: number,
- *   durabilityMs: number, isExploration: boolean, errorCode: string?}} Query
+ *   durabilityMs: number, times?: string?, policy: string, isExploration: boolean, errorCode: string?}} Query
  * @typedef {{site: string, operator: string, detail: string, nativeText: string?,
  *   predictedRows: number?, actualRows: number?, predictedMs: number?, actualMs: number?,
  *   children: PlanNode[]}} PlanNode
@@ -37,7 +38,7 @@
  *   costRatio: number?}} Alternative
  * @typedef {{placement: string, reason: string, operatorMs: number, queueMs: number,
  *   root: PlanNode, alternatives: Alternative[]}} Plan
- * @typedef {{discardedMs: number, queueMs: number, executionMs: number}} RunTimes
+ * @typedef {{discardedMs: number}} RunTimes
  * @typedef {{summary: FinishedQuery, query: Query?, plan: Plan?, parameters: string[],
  *   times?: RunTimes?, discardedPlan?: Plan?}} QueryDetail
  * @typedef {{time: string, runIndex: number, classId: string, oldPlacement: string,

@@ -24,6 +24,10 @@ export async function createTemplateListPage(filter) {
       "#Now": ([template]) => formatDuration(createCurve(template).points.at(-1)?.[1]),
       "#Total": (group) => formatDuration(sumField(group, "totalMs")),
       "#Plan changes": (group) => formatNumber(Math.max(...group.map((template) => template.changeCount))),
+      "#Last change": (group) => {
+        const times = group.flatMap((template) => template.changes.map((change) => Date.parse(change.time)));
+        return times.length === 0 ? null : formatTime(Math.max(...times));
+      },
     }, ([template]) => template.templateId),
     createElement("p.note", `Each planner selects its first ${limit} matches, and the sums cover all planners. A curve is that of the planner with the most runs. All planners follow one model, so plan changes are those of the planner that saw the most.`)),
   ];

@@ -4,7 +4,7 @@ import { fetchResource } from "./api.js";
 import { createLineChart } from "./charts.js";
 import {
   createElement, createLink, createSection, createSiteLabel, createTable, createTiles,
-  formatDuration, formatFactor, formatNumber, formatTime, sumField,
+  formatDuration, formatFactor, formatNumber, formatQueryText, formatTime, sumField,
 } from "./elements.js";
 
 export async function createOverviewPage() {
@@ -52,6 +52,12 @@ export async function createOverviewPage() {
       "#Before": (drift) => formatDriftValue(drift, drift.oldValue),
       "#After": (drift) => formatDriftValue(drift, drift.newValue),
     }), createElement("p.note", "The last 200 events of each kind that this planner has seen since its start.")),
+    createSection("Latest plan changes", createTable(overview.planChanges, "This planner has seen no plan change.", {
+      Time: ({ change }) => formatTime(change.time),
+      Template: ({ templateId, text }) => createLink(`templates/${templateId}`, formatQueryText(text), "a.sql"),
+      From: ({ change }) => createElement("code", change.oldPlacement),
+      To: ({ change }) => createElement("code", change.newPlacement),
+    })),
   ];
 }
 

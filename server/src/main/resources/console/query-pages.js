@@ -19,6 +19,25 @@ const REASON_TEXTS = {
   experiment: "It ran as an experiment within the exploration budget, beside the best-known plan",
 };
 
+/**
+ * The activities of a query's `times`.
+ *
+ * @type {Record<string, string>}
+ */
+const ACTIVITY_TEXTS = {
+  admission: "Wait for admission",
+  planning: "Planning",
+  majority: "Confirmation of rights",
+  read_index: "Read index",
+  pending_range: "Refresh of a copy",
+  backend_queue: "Queue",
+  connection: "Connection",
+  statement: "Statements",
+  cpu_queue: "Wait for the CPU",
+  execution: "Shunter's operators",
+  commit: "Replication",
+};
+
 /** @param {URLSearchParams} filter */
 export async function createQueryListPage(filter) {
   /** @type {{limit: number, slowQueryMs: number, running: RunningQuery[], archived: FinishedQuery[], latest: Query[]}} */
@@ -61,7 +80,7 @@ function describeState(query) {
 
 /** @param {(FinishedQuery | Query)[]} queries */
 function createFinishedTable(queries) {
-  return createTable(queries, "None.", {
+  const table = createTable(queries, "None.", {
     Time: (query) => formatTime(query.finishedAt),
     Planner: (query) => query.node,
     User: (query) => query.userName,
@@ -69,6 +88,8 @@ function createFinishedTable(queries) {
     Result: (query) => createResult(query, "isExploration" in query && query.isExploration),
     "#Elapsed": (query) => formatDuration(query.elapsedMs),
   }, (query) => query.queryId);
+  table.classList.add("stackable");
+  return table;
 }
 
 /**
@@ -94,10 +115,21 @@ export async function createQueryPage(queryId) {
       `Query ${summary.queryId} by ${summary.userName} on ${summary.node} at ${formatTime(summary.finishedAt)}`,
       createElement("pre", formatQueryText(summary.text)),
       createElement("p", createResult(summary, query?.isExploration ?? false), ` after ${formatDuration(summary.elapsedMs)}`),
-      createElement("p.note", query ? createLink(`templates/${query.templateId}`, "Learning curve of this template") : "No plan is recorded."),
+      createElement("p.note", query ? createCurveLink(query) : "No plan is recorded."),
     ),
     ...(query && plan ? createPlanSections(query, plan, detail) : []),
   ];
+}
+
+/**
+ * A curve has only the answers and timeouts of the learned policy.
+ *
+ * @param {Query} query
+ */
+function createCurveLink(query) {
+  return query.policy === "learned" && [null, "57014"].includes(query.errorCode)
+    ? createLink(`templates/${query.templateId}`, "Learning curve of this template")
+    : null;
 }
 
 /**
@@ -139,16 +171,22 @@ function createPlanSections(query, plan, detail) {
  * @param {QueryDetail} detail
  */
 function createTimeSection(query, { summary, times }) {
-  const measured = {
-    Planning: query.planningMs,
-    "Discarded runs": times?.discardedMs,
-    "Waits for connections": times?.queueMs,
-    Execution: times?.executionMs ?? query.executionMs,
-    Replication: query.durabilityMs,
-  };
-  const measuredMs = Object.values(measured).reduce((/** @type {number} */ sum, partMs) => sum + (partMs ?? 0), 0);
-  const parts = Object.entries({ ...measured, "Analysis and other waits": Math.max(0, summary.elapsedMs - measuredMs) });
-  return createSection("Elapsed time", createTiles(Object.fromEntries(parts.map(([label, partMs]) => [label, formatDuration(partMs)]))));
+  /** @type {Record<string, number>} An earlier release records only sums. */
+  const millisByLabel = query.times
+    ? JSON.parse(query.times)
+    : { planning: query.planningMs, Execution: query.executionMs, commit: query.durabilityMs };
+  const measuredMs = Object.values(millisByLabel).reduce((sum, partMs) => sum + partMs, 0);
+  const parts = Object.entries({ ...millisByLabel, Other: Math.max(0, summary.elapsedMs - measuredMs) });
+  return createSection(
+    "Elapsed time",
+    createTiles(Object.fromEntries(parts.map(([label, partMs]) => [describePart(label), formatDuration(partMs)]))),
+    times?.discardedMs ? createElement("p.note", `${formatDuration(times.discardedMs)} of this time went into discarded runs.`) : null,
+  );
+}
+
+/** @param {string} label an activity, optionally followed by a colon and a backend */
+function describePart(label) {
+  return label.replace(/^([^:]+)(:?)/, (_, activity, colon) => (ACTIVITY_TEXTS[activity] ?? activity) + (colon && " of "));
 }
 
 /** @param {Plan} plan */

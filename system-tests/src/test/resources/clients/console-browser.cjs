@@ -35,7 +35,7 @@ test("shows traffic, plans, templates and costs", async (context) => {
   }
 
   await page.goto(consoleUrl);
-  await verifyPage("overview", "Queries per second", "warehouse", "planner3", "Exploration budget", "Drift");
+  await verifyPage("overview", "Queries per second", "warehouse", "planner3", "Exploration budget", "Drift", "Latest plan changes");
   // WEB6: the count of experiments omits probes, but their time does not.
   await verifyPage("overview", /\d experiments were allowed/, "The time spent includes probes");
 
@@ -69,7 +69,17 @@ test("shows traffic, plans, templates and costs", async (context) => {
   await page.getByRole("link", { name: "to_cancel" }).first().click();
   await verifyPage("failure", "No plan is recorded", "error 57014: canceling statement due to administrator request");
 
+  // WEB606 and WEB607: an error is found as the list shows it, and is readable on a narrow screen.
+  await page.setViewportSize({ width: 480, height: 800 });
   await page.getByRole("link", { name: "Queries", exact: true }).click();
+  await search.fill("error 57014: canceling statement due to administrator ");
+  await search.press("Enter");
+  await page.getByText(queryMarker).first().waitFor({ state: "detached" });
+  await verifyPage("narrow-failures", "to_cancel");
+  const messageBox = await page.getByText("error 57014").first().boundingBox();
+  assert.ok(messageBox.width > 300 && messageBox.x + messageBox.width <= 480, `the message is at ${JSON.stringify(messageBox)}`);
+  await page.setViewportSize({ width: 1360, height: 900 });
+
   await search.fill(queryMarker);
   await search.press("Enter");
   await page.getByText(queryMarker).last().click();
@@ -89,6 +99,8 @@ test("shows traffic, plans, templates and costs", async (context) => {
     assert.ok(Math.abs(totalMs / elapsedMs - 1) <= 0.011, `the parts ${parts} do not add up to ${elapsedMs} ms`);
   }
   await verifyTimes();
+  // WEB600 and WEB601: a wait for a backend has its name.
+  await verifyPage("plan", /^(Statements|Read index|Queue) of (sales|warehouse)$/, "Confirmation of rights", "Replication");
 
   // WEB300: QueryReportTest checks these fields after a real timeout.
   const json = await page.evaluate(async () => (await fetch(`${location.origin}/api/${location.hash.slice(1)}`)).json());

@@ -119,7 +119,15 @@ public final class NodeQueries implements AutoCloseable {
     QueryLog log = engine.getLog();
     return log.createRecords(
         log.listEntriesAfter(0).reversed().stream()
-            .filter(entry -> filter.matchesQuery(entry.user(), entry.text()))
+            .filter(
+                entry ->
+                    filter.matchesQuery(
+                        entry.user(),
+                        entry.text(),
+                        entry.completion().error() instanceof SqlState state
+                            ? state.getCode()
+                            : null,
+                        null))
             .limit(filter.limit())
             .toList());
   }

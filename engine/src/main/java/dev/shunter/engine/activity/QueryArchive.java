@@ -2,7 +2,6 @@ package dev.shunter.engine.activity;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Joiner;
 import com.google.common.collect.FluentIterable;
 import com.google.common.primitives.Bytes;
 import dev.shunter.core.error.SqlException;
@@ -134,10 +133,7 @@ final class QueryArchive {
         .filter(
             query ->
                 filter.matchesQuery(
-                    query.userName(),
-                    Joiner.on('\n')
-                        .skipNulls()
-                        .join(query.text(), query.errorCode(), query.errorMessage())))
+                    query.userName(), query.text(), query.errorCode(), query.errorMessage()))
         .limit(filter.limit());
   }
 

@@ -1,5 +1,6 @@
 package dev.shunter.engine.activity;
 
+import com.google.common.base.Strings;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -15,5 +16,18 @@ public record QueryFilter(@Nullable String userName, String text, int limit) {
     return (userName == null || userName.equals(queryUserName))
         && (text.isEmpty()
             || queryText.toLowerCase(Locale.ROOT).contains(text.toLowerCase(Locale.ROOT)));
+  }
+
+  /** Also searches the error, in the form {@code error CODE: message} that the console shows. */
+  boolean matchesQuery(
+      String queryUserName,
+      String queryText,
+      @Nullable String errorCode,
+      @Nullable String errorMessage) {
+    return matchesQuery(queryUserName, queryText)
+        || (errorCode != null
+            && matchesQuery(
+                queryUserName,
+                "error %s: %s".formatted(errorCode, Strings.nullToEmpty(errorMessage))));
   }
 }

@@ -137,7 +137,7 @@ public final class ModelViews {
                     time,
                     "class",
                     QueryLog.formatId(classKey),
-                    "the best-known plan became slower")));
+                    "the cost of the best-known plan rose")));
     events.sort(Comparator.comparing(DriftEvent::detectedAt).reversed());
     return events;
   }

@@ -20,11 +20,13 @@ import dev.shunter.pgcatalog.node.NodeViews;
 import dev.shunter.pgcatalog.node.NodeViews.BackendRow;
 import dev.shunter.pgcatalog.node.NodeViews.BudgetRow;
 import dev.shunter.server.monitoring.DriftHistory;
+import dev.shunter.server.monitoring.LearningHistory;
 import dev.shunter.server.monitoring.NodeMetrics;
 import dev.shunter.server.monitoring.TemplateHistory;
 import dev.shunter.server.monitoring.TrafficHistory;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,7 +55,8 @@ final class ConsoleApi {
       List<NodeLoad> loads,
       List<TrafficHistory.Sample> traffic,
       List<BudgetRow> budgets,
-      List<DriftHistory.Entry> drift) {}
+      List<DriftHistory.Entry> drift,
+      List<LearningHistory.TemplateChange> planChanges) {}
 
   private record QueryLists(
       int limit,
@@ -124,7 +127,7 @@ final class ConsoleApi {
   /** Returns the resource at {@code path}, which is relative to {@code /api/}, or null. */
   @Nullable Response findResource(
       String path, Map<String, String> parameters, Consumer<String> warningListener) {
-    String text = parameters.getOrDefault("text", "");
+    String text = parameters.getOrDefault("text", "").strip();
     Object resource =
         switch (path) {
           case "status" ->
@@ -139,7 +142,10 @@ final class ConsoleApi {
           case "costs" -> services.engine().listCosts();
           case "queries" ->
               listQueries(
-                  new QueryFilter(Strings.emptyToNull(parameters.get("user")), text, LIST_LENGTH),
+                  new QueryFilter(
+                      Strings.emptyToNull(parameters.getOrDefault("user", "").strip()),
+                      text,
+                      LIST_LENGTH),
                   warningListener);
           case String _
               when path.startsWith("queries/")
@@ -164,9 +170,16 @@ final class ConsoleApi {
     } catch (NumberFormatException | DateTimeParseException _) {
       return Response.createText(400, "pid must be an integer, and startedAt an ISO 8601 time.");
     }
-    return services.queries().cancelStatement(processId, startTime, warningListener)
-        ? Response.createText(200, "Cancelled.")
-        : Response.createText(404, "No planner is running that query.");
+    List<String> warnings = new ArrayList<>();
+    if (services
+        .queries()
+        .cancelStatement(processId, startTime, warningListener.andThen(warnings::add))) {
+      return Response.createText(200, "Cancelled.");
+    }
+    return warnings.isEmpty()
+        ? Response.createText(404, "No planner is running that query.")
+        : Response.createText(
+            503, "The query may still be running: " + String.join("; ", warnings) + ".");
   }
 
   private Overview createOverview(Consumer<String> warningListener) {
@@ -176,7 +189,8 @@ final class ConsoleApi {
         nodeLoads,
         TrafficHistory.mergeSamples(nodeLoads.stream().map(NodeLoad::traffic).toList()),
         NodeViews.listBudgets(services),
-        metrics.getDrift().listEntries());
+        metrics.getDrift().listEntries(),
+        metrics.getLearning().listLatestChanges(LIST_LENGTH));
   }
 
   /** A template among the first of one planner also gets its runs on the other planners. */

@@ -25,7 +25,8 @@ public final class DriftHistory {
   /**
    * An event with its figures, which are null if unknown.
    *
-   * @param oldValue a row count for a table, or the best plan's milliseconds for a class
+   * @param oldValue a row count for a table, or for a class the usual cost, in milliseconds, of the
+   *     plan that has drifted
    * @param templateId set for a class
    */
   public record Entry(
@@ -57,7 +58,7 @@ public final class DriftHistory {
               new Entry(
                   event,
                   isObserved ? findValue(previousModel, event) : null,
-                  isObserved ? findValue(model, event) : null,
+                  isObserved && !hasChangedPlan(model, event) ? findValue(model, event) : null,
                   history == null ? null : QueryLog.formatId(history.templateId())));
     }
     previousModel = model;
@@ -78,7 +79,14 @@ public final class DriftHistory {
       return table == null ? null : (double) table.epochRowCount();
     }
     PlanHistory history = findHistory(model, event);
-    return history == null ? null : Math.exp(history.getBestPlan().logElapsed()) / 1e6;
+    return history == null ? null : Math.exp(history.baseline().logCost()) / 1e6;
+  }
+
+  /** The new baseline is then that of another plan. */
+  private boolean hasChangedPlan(Model model, DriftEvent event) {
+    return findHistory(model, event) instanceof PlanHistory history
+        && findHistory(previousModel, event) instanceof PlanHistory previous
+        && history.changeCount() != previous.changeCount();
   }
 
   private static @Nullable PlanHistory findHistory(Model model, DriftEvent event) {

@@ -2,6 +2,7 @@ package dev.shunter.server.monitoring;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
 import dev.shunter.engine.report.QueryLog;
@@ -20,6 +21,9 @@ import java.util.function.Supplier;
 
 /** The histories of the most frequent templates, collected off the path of queries. */
 public final class LearningHistory {
+  /** The latest plan change of a template. */
+  public record TemplateChange(String templateId, String text, TemplateHistory.PlanChange change) {}
+
   private static final int TEMPLATE_LIMIT = 500;
 
   private final QueryLog log;
@@ -32,7 +36,10 @@ public final class LearningHistory {
     this.log = log;
   }
 
-  /** Adds the queries since the last call; curves get the successful ones of the learned policy. */
+  /**
+   * Adds the queries since the last call; curves get the answers and timeouts of the learned
+   * policy.
+   */
   synchronized void collectQueries(Supplier<Model> currentModel) {
     List<QueryLog.Entry> entries = log.listEntriesAfter(lastQueryId);
     List<QueryRecord> queries = log.createRecords(entries);
@@ -41,8 +48,9 @@ public final class LearningHistory {
     for (int index = 0; index < queries.size(); index++) {
       QueryRecord query = queries.get(index);
       lastQueryId = query.queryId();
-      if (query.observationId() != null
-          && query.errorCode() == null
+      if (!query.isExploration()
+          && (query.errorCode() == null
+              || query.errorCode().equals(SqlState.QUERY_CANCELED.getCode()))
           && query.policy().equals(Policy.LEARNED.toString())) {
         long epochTime =
             epochTimes.computeIfAbsent(
@@ -70,6 +78,21 @@ public final class LearningHistory {
   public List<TemplateHistory.Summary> listTemplates(List<String> templateIds) {
     return templates.getAllPresent(templateIds).values().stream()
         .map(TemplateHistory::summarize)
+        .toList();
+  }
+
+  /** Lists the {@code limit} templates whose plans have changed last, newest first. */
+  public List<TemplateChange> listLatestChanges(int limit) {
+    return templates.asMap().values().stream()
+        .map(TemplateHistory::summarize)
+        .filter(template -> !template.changes().isEmpty())
+        .map(
+            template ->
+                new TemplateChange(
+                    template.templateId(), template.text(), template.changes().getFirst()))
+        .sorted(
+            Comparator.comparing((TemplateChange template) -> template.change.time()).reversed())
+        .limit(limit)
         .toList();
   }
 

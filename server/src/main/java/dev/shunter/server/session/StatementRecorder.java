@@ -115,7 +115,7 @@ final class StatementRecorder {
         .archiveStatement(
             session.user.getAccountUser().name(),
             session.profile.getAccountId(),
-            text,
+            preparedText == null ? text : text + "\n" + preparedText,
             outcome.elapsedNanos(),
             rowCount,
             error,

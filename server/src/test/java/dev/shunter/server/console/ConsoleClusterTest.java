@@ -91,6 +91,22 @@ class ConsoleClusterTest {
                 .contains("node worker is unreachable"));
   }
 
+  /** WEB602. */
+  @Test
+  void doesNotDenyAQueryThatAnUnreachablePlannerMayRun() throws Exception {
+    worker.close();
+
+    var connection =
+        (HttpURLConnection) openResource("cancel?pid=1&startedAt=2026-01-01T00:00:00Z");
+    connection.setRequestMethod("POST");
+    connection.setRequestProperty("Shunter-Console", "1");
+
+    assertThat(connection.getResponseCode()).isEqualTo(503);
+    assertThat(connection.getErrorStream())
+        .asString(UTF_8)
+        .contains("may still be running", "worker");
+  }
+
   /** WEB110 and LIM15. The other planners may have removed the account meanwhile. */
   @Test
   void acceptsNoAccountWithoutAMajority() throws Exception {

@@ -103,6 +103,34 @@ class EarlyReadIndexTest {
         .containsExactly("f|0");
   }
 
+  /** WEB600. */
+  @Test
+  void namesTheBackendOfAReadIndexThatTheQueryWaitsFor() throws Exception {
+    var barrierEnd = new CompletableFuture<Boolean>();
+    store.barrierListener = _ -> barrierEnd.join();
+    var state =
+        CompletableFuture.supplyAsync(() -> catchState(reader, QUERY), Thread::startVirtualThread);
+    try {
+      waitUntil(
+          () ->
+              assertThat(
+                      runSql(
+                          owner,
+                          "SELECT awaited_backends FROM shunter.running_queries WHERE user_name = 'ana'"))
+                  .containsExactly("{store}"));
+    } finally {
+      barrierEnd.complete(true);
+    }
+
+    assertThat(state.get()).isNull();
+    assertThat(
+            runSql(
+                    owner,
+                    "SELECT times FROM shunter.local_queries WHERE user_name = 'ana' ORDER BY query_id")
+                .getLast())
+        .contains("read_index:store");
+  }
+
   private void runBeforeReadIndex(String command) {
     store.readIndexActions.add(() -> assertThat(catchState(owner, command)).isNull());
   }

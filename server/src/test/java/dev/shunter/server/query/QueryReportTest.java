@@ -1,5 +1,6 @@
 package dev.shunter.server.query;
 
+import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -142,6 +143,72 @@ class QueryReportTest {
             "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid()");
       }
     }
+  }
+
+  /** WEB600 and WEB601. The first two queries occupy both connections. */
+  @Test
+  void namesTheBackendOfAQueueAndOfAStatement() throws Exception {
+    backend.shouldStall = _ -> true;
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (String column : List.of("id", "parent", "id, parent")) {
+        Future<?> _ =
+            clients.submit(() -> runQuery("SELECT random(), " + column + " FROM store.a"));
+      }
+      try {
+        waitUntil(
+            () ->
+                assertThat(readResource("queries").get("running").findValues("queuedBackends"))
+                    .map(JsonNode::size)
+                    .hasSize(3)
+                    .containsOnly(0, 1));
+      } finally {
+        backend.resumeStatementsUnless(_ -> false);
+      }
+    }
+
+    assertThat(
+            runQuery(
+                """
+        SELECT times->'backend_queue:store' IS NOT NULL AND times->'statement:store' IS NOT NULL,
+          abs(elapsed_ms - (SELECT sum(value::float8) FROM json_each_text(times))) < 0.01
+        FROM shunter.queries WHERE text LIKE 'SELECT random%'"""))
+        .containsExactly("t|t", "t|t", "t|t");
+  }
+
+  @Test
+  void explainAnalyzeDividesTheElapsedTime() throws Exception {
+    assertThat(runQuery("EXPLAIN ANALYZE SELECT id FROM store.a"))
+        .anyMatch(
+            line ->
+                line.matches(
+                    "Elapsed: [0-9.]+ ms = .*planning .* statement:store .* commit [0-9.]+"));
+    assertThat(runQuery("EXPLAIN (ANALYZE, FORMAT JSON) SELECT id FROM store.a").getFirst())
+        .contains("statement:store");
+    assertThat(runQuery("EXPLAIN SELECT id FROM store.a"))
+        .noneMatch(line -> line.startsWith("Elapsed"));
+  }
+
+  /** WEB605 and WEB606. */
+  @Test
+  void findsAPreparedQueryThatHasOnlyTimedOut() throws Exception {
+    backend.shouldStall = _ -> true;
+    try (Connection connection = node.connect("admin")) {
+      assertThat(
+              catchState(
+                  connection,
+                  "PREPARE report AS SELECT parent FROM store.b",
+                  "SET statement_timeout = '2s'",
+                  "EXECUTE report"))
+          .isEqualTo("57014");
+    } finally {
+      backend.resumeStatementsUnless(_ -> false);
+    }
+
+    JsonNode lists = readResource("queries?user=admin%20&text=error%2057014");
+    assertThat(lists.at("/archived/0/text").asText()).contains("EXECUTE report", "FROM store.b");
+    String templateId = lists.requiredAt("/latest/0/templateId").asText();
+    waitUntil(
+        () -> assertThat(readResource("templates/" + templateId).get("histories")).hasSize(1));
   }
 
   private static double sumTimes(JsonNode detail, String... pointers) {

@@ -7,9 +7,9 @@ import dev.shunter.core.concurrent.QueryTimes;
 import dev.shunter.core.concurrent.QueryTimes.Activity;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.engine.execution.Attempt;
 import dev.shunter.engine.execution.DiscardedRuns;
 import dev.shunter.engine.execution.QueryRequest;
+import dev.shunter.engine.execution.RunLimits;
 import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.engine.probe.ResultSizeCheck;
 import dev.shunter.engine.report.QueryProgress;
@@ -265,8 +265,8 @@ final class QueryStateMachine {
             trace));
   }
 
-  private Attempt.Limits createLimits(QueryRequest request) {
-    return Attempt.Limits.createForQuery(request, admission, readIndexes, times);
+  private RunLimits createLimits(QueryRequest request) {
+    return RunLimits.createForQuery(request, admission, readIndexes, times);
   }
 
   private void discardRun() {

@@ -1,5 +1,7 @@
 package dev.shunter.executor;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.error.SqlException;
@@ -10,6 +12,7 @@ import dev.shunter.executor.runtime.WorkAccount;
 import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.segments.load.SegmentStore;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -39,26 +42,31 @@ public final class Execution implements AutoCloseable {
     resetLeases();
   }
 
+  /** As {@link #tryRun}, for an execution that reads no copy. */
+  public BatchSource run(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
+    checkState(request.tableSizes() == null, "a run on copies can be invalid");
+    return Objects.requireNonNull(tryRun(plan, controls));
+  }
+
   /**
    * Runs a plan and returns its complete result, which the caller closes and which outlives this
-   * execution. When it returns or throws, no statement is running any more. A run whose copies and
-   * statements show different states is repeated.
+   * execution. When it returns or throws, no statement is running any more.
    *
    * @param controls the control of each fragment, by fragment id
+   * @return null if copies and statements have shown different states. Another run may follow;
+   *     after two such runs, it reads no copy of that backend
    * @throws CapExceededException if a fragment exceeded a cap; another plan may then be run
    * @throws SqlException the first failure, the cancellation's reason, or 57014 at the deadline
    */
-  public BatchSource run(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
-    while (true) {
-      try {
-        if (copies.runAndValidate(() -> runUntilDeadline(plan, controls))
-            instanceof BatchSource result) {
-          return result;
-        }
-      } finally {
-        copies.finishRun();
+  public @Nullable BatchSource tryRun(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
+    try {
+      BatchSource result = copies.runAndValidate(() -> runUntilDeadline(plan, controls));
+      if (result == null) {
+        resetLeases();
       }
-      resetLeases();
+      return result;
+    } finally {
+      copies.finishRun();
     }
   }
 

@@ -1,9 +1,6 @@
 package dev.shunter.engine.execution;
 
-import dev.shunter.core.concurrent.CancellationToken;
-import dev.shunter.core.concurrent.QueryTimes;
 import dev.shunter.core.connector.PinnedSnapshot;
-import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.RetainedSnapshot;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
@@ -19,21 +16,13 @@ import dev.shunter.executor.Execution;
 import dev.shunter.executor.ExecutionStatistics;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.FragmentStatistics;
-import dev.shunter.executor.memory.QueryMemoryException;
 import dev.shunter.model.RowSample;
 import dev.shunter.planner.PlanningSubject;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.fallback.PlanSequence;
 import dev.shunter.planner.search.PhysicalPlan;
-import dev.shunter.planner.search.PlanAnnotation.Statement;
 import dev.shunter.planner.search.Policy;
-import dev.shunter.planner.search.PushdownLevel;
-import dev.shunter.planner.search.Restrictions;
 import dev.shunter.planner.staging.MeasuredRows;
-import dev.shunter.scheduler.queue.QueryAdmission;
-import dev.shunter.segments.read.ReadIndexes;
-import dev.shunter.sql.algebra.Laziness;
-import dev.shunter.sql.algebra.RejectedFilterException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,48 +40,6 @@ public final class Attempt implements AutoCloseable {
   private static final int MAXIMUM_ADAPTATION_COUNT = 6;
   private static final long SNAPSHOT_BACKOFF_NANOS = 2_000_000;
 
-  /** On whose behalf an attempt runs. */
-  public enum Kind {
-    QUERY,
-    /** Never changes its plan. It queues and shares statements as the incumbent does. */
-    EXPERIMENT
-  }
-
-  /**
-   * The limits of an attempt.
-   *
-   * @param rowCap the most rows that one statement of an experiment may move
-   * @param user whose share of the queues it takes; experiments share the empty name
-   * @param admission shared by all attempts of the query
-   */
-  public record Limits(
-      long deadlineNanos,
-      CancellationToken cancellation,
-      long rowCap,
-      Kind kind,
-      String user,
-      QueryAdmission admission,
-      ReadIndexes readIndexes,
-      QueryTimes times) {
-    public static Limits createForQuery(
-        QueryRequest request, QueryAdmission admission, ReadIndexes readIndexes, QueryTimes times) {
-      return new Limits(
-          request.deadlineNanos(),
-          request.cancellation(),
-          0,
-          Kind.QUERY,
-          request.user(),
-          admission,
-          readIndexes,
-          times);
-    }
-
-    public Limits withReadIndexes(ReadIndexes newReadIndexes) {
-      return new Limits(
-          deadlineNanos, cancellation, rowCap, kind, user, admission, newReadIndexes, times);
-    }
-  }
-
   public record RunningPlan(
       PhysicalPlan plan, ExecutablePlan executable, Execution execution, long startNanos) {
     /** Returns the measurements of this plan's run, which are empty before and after it. */
@@ -105,22 +52,22 @@ public final class Attempt implements AutoCloseable {
   private final PlanningSubject subject;
   private final EvaluationContext context;
   private final Policy policy;
-  private final Limits limits;
+  private final RunLimits limits;
   private final RunTrace trace;
+  private final AttemptRestrictions restrictions;
   private final List<RetryCause> history = new ArrayList<>(0);
   private final Map<String, RetainedSnapshot> retainedSnapshots = new HashMap<>();
   private final Map<String, RetainedSnapshot> pinnedSnapshots = new HashMap<>();
   private PhysicalPlan plan;
   private MeasuredRows measured;
   private volatile @Nullable RunningPlan running;
-  private Restrictions restrictions = Restrictions.NONE;
+
   private @Nullable PlanSequence sequence;
 
   /** Holds the snapshots, slots and finished results that the next plan may use. */
   private @Nullable Execution openExecution;
 
   private int adaptationCount;
-  private boolean hasDroppedViewFilters;
 
   public Attempt(
       PlanRunner runner,
@@ -128,7 +75,7 @@ public final class Attempt implements AutoCloseable {
       PhysicalPlan plan,
       EvaluationContext context,
       Policy policy,
-      Limits limits) {
+      RunLimits limits) {
     this.runner = runner;
     this.subject = subject;
     this.plan = plan;
@@ -136,6 +83,7 @@ public final class Attempt implements AutoCloseable {
     this.policy = policy;
     this.limits = limits;
     trace = new RunTrace(plan);
+    restrictions = new AttemptRestrictions(subject.query(), context.timeZone());
     measured = new MeasuredRows(subject, 0);
   }
 
@@ -156,7 +104,7 @@ public final class Attempt implements AutoCloseable {
   /** Makes the attempt follow the steps of {@code planSequence}, whose first plan it has. */
   public void setPlanSequence(PlanSequence planSequence) {
     sequence = planSequence;
-    restrictions = restrictions.withStalls(planSequence.getFirstStep().stalls());
+    restrictions.setStalls(planSequence.getFirstStep().stalls());
   }
 
   /**
@@ -200,7 +148,8 @@ public final class Attempt implements AutoCloseable {
     }
     if (history.isEmpty() && isStaged()) {
       admitPlan();
-      Start start = createStages().countInputs(new Start(plan, measured), restrictions);
+      Start start =
+          createStages().countInputs(new Start(plan, measured), restrictions.getCurrent());
       plan = start.plan();
       measured = start.measured();
     }
@@ -228,46 +177,34 @@ public final class Attempt implements AutoCloseable {
   }
 
   private @Nullable BatchSource runOrPrepareRetry() {
+    RetryCause cause;
     try {
-      return runPlan();
+      if (runPlan() instanceof BatchSource rows) {
+        return rows;
+      }
+      cause = new RetryCause.OutdatedCopy();
     } catch (CapExceededException exceeded) {
-      if (isPlanFixed()) {
+      if (limits.isExperiment()) {
         throw exceeded;
       }
       adaptationCount++;
-      prepareRetry(
+      cause =
           sequence != null && sequence.hasNextStep()
               ? new RetryCause.ReplacedStep()
-              : new RetryCause.WrongEstimate());
+              : new RetryCause.WrongEstimate();
+    } catch (SnapshotChangedException change) {
+      close();
+      pinnedSnapshots.remove(change.getBackend());
+      cause = new RetryCause.LostSnapshot(change, trace.getElapsedNanos());
     } catch (SqlException error) {
       close();
-      prepareRetry(diagnoseError(error));
-    }
-    return null;
-  }
-
-  /** Returns why another run may avoid {@code error}, or throws the attempt's error. */
-  private RetryCause diagnoseError(SqlException error) {
-    if (error instanceof SnapshotChangedException change) {
-      pinnedSnapshots.remove(change.getBackend());
-      return new RetryCause.LostSnapshot(change, trace.getElapsedNanos());
-    }
-    if (error instanceof PushdownRejectedException rejection) {
-      if (isPlanFixed()
-          || restrictions.getPushdownLevel(rejection.getBackend()) == PushdownLevel.SCANS) {
-        throw rejection;
+      if (limits.isExperiment()) {
+        throw error;
       }
-      return new RetryCause.RejectedPushdown(rejection.getBackend());
+      cause = restrictions.avoidError(error, plan);
     }
-    if (hasDroppedViewFilters && Laziness.mayDependOnRow(error.getState())) {
-      // The row may be one that the view's filter hides.
-      throw new RejectedFilterException();
-    }
-    Restrictions avoiding = isPlanFixed() ? restrictions : restrictPlans(error);
-    if (avoiding.equals(restrictions)) {
-      throw error;
-    }
-    return new RetryCause.FailedOperator(avoiding);
+    prepareRetry(cause);
+    return null;
   }
 
   private void prepareRetry(RetryCause cause) {
@@ -278,9 +215,8 @@ public final class Attempt implements AutoCloseable {
     switch (cause) {
       case RetryCause.LostSnapshot(var change, _) -> prepareSnapshotRetry(change);
       case RetryCause.ReplacedStep _ -> startNextStep(Objects.requireNonNull(sequence));
-      case RetryCause.RejectedPushdown(var backend) -> replan(lowerPushdownLevel(backend));
-      case RetryCause.FailedOperator(var avoiding) -> replan(avoiding);
-      default -> replan(restrictions);
+      case RetryCause.OutdatedCopy _ -> {}
+      default -> replan();
     }
   }
 
@@ -289,47 +225,8 @@ public final class Attempt implements AutoCloseable {
         planSequence.startNextStep(
             trace.createResult(RunResult.Status.CUT_OFF, subject.estimation().model()));
     retainedSnapshots.clear();
-    restrictions = restrictions.withStalls(step.stalls());
+    restrictions.setStalls(step.stalls());
     plan = step.plan();
-  }
-
-  /**
-   * Returns restrictions that exclude the parts of the plan which may have caused {@code error}.
-   */
-  private Restrictions restrictPlans(SqlException error) {
-    boolean hasLoop = !plan.getBatchedFragmentIds().isEmpty();
-    if (error instanceof QueryMemoryException) {
-      // Neither the tied rows of a loop nor the inputs of a statement can spill.
-      if (hasLoop && restrictions.allowsReductions()) {
-        return restrictions.withoutReductions();
-      }
-      boolean sendsRows =
-          plan.getStatements().stream()
-              .map(Statement::remote)
-              .anyMatch(
-                  remote ->
-                      !remote.tables().isEmpty()
-                          || remote.keySets().stream().anyMatch(keys -> !keys.isScalar()));
-      return sendsRows ? restrictions.withoutSentRows() : restrictions;
-    }
-    // A partial aggregate or a loop's sort key can overflow on rows that a later join removes.
-    return error.getState().canDependOnValue() && (hasLoop || plan.hasPartialAggregation())
-        ? restrictions.withoutReductions()
-        : restrictions;
-  }
-
-  private Restrictions lowerPushdownLevel(String backend) {
-    PushdownLevel level =
-        restrictions.withRejection(backend, plan, context.timeZone()).getPushdownLevel(backend);
-    if (level != PushdownLevel.SCANS && subject.query().filteringBackends().contains(backend)) {
-      level = PushdownLevel.VIEW_FILTERS;
-    }
-    if (level == PushdownLevel.VIEW_FILTERS && subject.query().viewFilters().isEmpty()) {
-      level = PushdownLevel.SCANS;
-    }
-    hasDroppedViewFilters |=
-        level == PushdownLevel.SCANS && !subject.query().viewFilters().isEmpty();
-    return restrictions.withPushdownLevel(backend, level);
   }
 
   /** A refusal must precede the counts of the inputs, and depend on the plan's own statements. */
@@ -351,7 +248,7 @@ public final class Attempt implements AutoCloseable {
     return openExecution;
   }
 
-  private BatchSource runPlan() {
+  private @Nullable BatchSource runPlan() {
     Execution execution = getOrOpenExecution();
     PlanRunner.CompiledPlan compiled = runner.compilePlan(plan);
     // Every run of a query starts here, whatever has discarded the previous one.
@@ -366,9 +263,11 @@ public final class Attempt implements AutoCloseable {
     String changedBackend = null;
     try (var _ =
         isStaged()
-            ? createStages().monitorRun(new Start(plan, measured), restrictions, current)
+            ? createStages()
+                .monitorRun(new Start(plan, measured), restrictions.getCurrent(), current)
             : null) {
-      rows = execution.run(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
+      rows =
+          execution.tryRun(compiled.executable(), fragmentId -> getControl(compiled, fragmentId));
     } catch (CapExceededException exceeded) {
       hasExceededCap = true;
       throw exceeded;
@@ -405,7 +304,7 @@ public final class Attempt implements AutoCloseable {
 
   private FragmentControl getControl(PlanRunner.CompiledPlan compiled, int fragmentId) {
     FragmentControl control = compiled.controls().getOrDefault(fragmentId, FragmentControl.DEFAULT);
-    if (isPlanFixed()) {
+    if (limits.isExperiment()) {
       return FragmentControls.replaceCaps(control, limits.rowCap());
     }
     if (!isAdaptive()) {
@@ -426,33 +325,27 @@ public final class Attempt implements AutoCloseable {
       return;
     }
     runner.getBackends().requestRefresh(change.getBackend(), subject.query().tables());
-    if (isPlanFixed() || restrictions.unstableBackends().contains(change.getBackend())) {
+    if (limits.isExperiment() || !restrictions.addUnstableBackend(change.getBackend())) {
       long delayNanos =
           ThreadLocalRandom.current()
               .nextLong(RetryPolicy.countConflicts(history) * SNAPSHOT_BACKOFF_NANOS);
       LockSupport.parkNanos(delayNanos);
       trace.addDelay(delayNanos);
     } else {
-      replan(restrictions.withUnstableBackend(change.getBackend()));
+      replan();
     }
   }
 
-  private void replan(Restrictions newRestrictions) {
-    restrictions = newRestrictions;
+  private void replan() {
     retainedSnapshots.clear();
-    plan = measured.subject().replan(policy, restrictions);
+    plan = measured.subject().replan(policy, restrictions.getCurrent());
   }
 
   private boolean isAdaptive() {
-    return !isPlanFixed()
+    return !limits.isExperiment()
         && (policy.kind() == Policy.Kind.LEARNED || policy.kind() == Policy.Kind.PRIOR)
         && adaptationCount < MAXIMUM_ADAPTATION_COUNT
-        && !hasSideEffects();
-  }
-
-  /** Such a plan gets neither copies nor caps, since not every effect can be undone. */
-  private boolean hasSideEffects() {
-    return runner.compilePlan(plan).hasSideEffects();
+        && !runner.compilePlan(plan).hasSideEffects();
   }
 
   private boolean isStaged() {
@@ -463,9 +356,5 @@ public final class Attempt implements AutoCloseable {
 
   private StagedExecution createStages() {
     return new StagedExecution(runner, context, limits, trace);
-  }
-
-  private boolean isPlanFixed() {
-    return limits.kind() != Kind.QUERY;
   }
 }

@@ -61,7 +61,7 @@ public final class LocalRunner {
    *
    * @throws dev.shunter.executor.local.LocalPlanException if that run would be abandoned
    */
-  public RunTrace predictRun(QueryRequest request, Decision decision, Attempt.Limits limits) {
+  public RunTrace predictRun(QueryRequest request, Decision decision, RunLimits limits) {
     RunTrace trace = new RunTrace(decision.plan());
     trace.setLocalPrediction(
         createExecution(
@@ -71,7 +71,7 @@ public final class LocalRunner {
   }
 
   void requestReadIndexes(
-      PlanningSubject subject, PhysicalPlan plan, QueryRequest query, Attempt.Limits limits) {
+      PlanningSubject subject, PhysicalPlan plan, QueryRequest query, RunLimits limits) {
     runner
         .getExecutor()
         .requestReadIndexes(
@@ -97,7 +97,7 @@ public final class LocalRunner {
       PhysicalPlan plan,
       EvaluationContext context,
       Policy policy,
-      Attempt.Limits limits) {
+      RunLimits limits) {
     return runner
         .getExecutor()
         .createLocalExecution(
@@ -107,7 +107,7 @@ public final class LocalRunner {
   }
 
   private ExecutionRequest createRequest(
-      PlanningSubject subject, EvaluationContext context, Attempt.Limits limits) {
+      PlanningSubject subject, EvaluationContext context, RunLimits limits) {
     return runner.createRequest(context, limits, Map.of(), subject.estimation()::findRowCount);
   }
 
@@ -122,9 +122,8 @@ public final class LocalRunner {
   }
 
   /** The cost is the mean of latency and work, so the usual work is at most twice the cost. */
-  private static long computeWorkLimit(
-      PlanningSubject subject, Policy policy, Attempt.Limits limits) {
-    if (policy.kind() == Policy.Kind.LOCAL || limits.kind() == Attempt.Kind.EXPERIMENT) {
+  private static long computeWorkLimit(PlanningSubject subject, Policy policy, RunLimits limits) {
+    if (policy.kind() == Policy.Kind.LOCAL || limits.isExperiment()) {
       return Long.MAX_VALUE;
     }
     double usualNanos =

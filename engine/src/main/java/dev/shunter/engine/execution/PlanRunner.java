@@ -90,7 +90,7 @@ public final class PlanRunner {
 
   /** Starts the barriers of a later attempt with {@code limits}, and reads no row. */
   public void requestReadIndexes(
-      PlanningSubject subject, PhysicalPlan plan, QueryRequest query, Attempt.Limits limits) {
+      PlanningSubject subject, PhysicalPlan plan, QueryRequest query, RunLimits limits) {
     if (plan.isLocal()) {
       localRunner.requestReadIndexes(subject, plan, query, limits);
     } else {
@@ -111,7 +111,7 @@ public final class PlanRunner {
 
   Execution createExecution(
       EvaluationContext context,
-      Attempt.Limits limits,
+      RunLimits limits,
       Map<String, RetainedSnapshot> retainedSnapshots,
       @Nullable ToDoubleFunction<Table> tableSizes) {
     return executor.createExecution(createRequest(context, limits, retainedSnapshots, tableSizes));
@@ -119,7 +119,7 @@ public final class PlanRunner {
 
   ExecutionRequest createRequest(
       EvaluationContext context,
-      Attempt.Limits limits,
+      RunLimits limits,
       Map<String, RetainedSnapshot> retainedSnapshots,
       @Nullable ToDoubleFunction<Table> tableSizes) {
     return new ExecutionRequest(

@@ -13,11 +13,11 @@ import java.util.concurrent.Executors;
  */
 final class QueryTasks implements AutoCloseable {
   private final QueryExecutor executor;
-  private final Attempt.Limits limits;
+  private final RunLimits limits;
   private final CancellationToken cancellation = new CancellationToken();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-  QueryTasks(QueryExecutor executor, Attempt.Limits limits) {
+  QueryTasks(QueryExecutor executor, RunLimits limits) {
     this.executor = executor;
     this.limits = limits;
   }

@@ -55,14 +55,13 @@ final class StagedExecution {
 
   private final PlanRunner runner;
   private final EvaluationContext context;
-  private final Attempt.Limits limits;
+  private final RunLimits limits;
   private final RunTrace trace;
 
   /** The plan to start, and the measurements behind it. */
   record Start(PhysicalPlan plan, MeasuredRows measured) {}
 
-  StagedExecution(
-      PlanRunner runner, EvaluationContext context, Attempt.Limits limits, RunTrace trace) {
+  StagedExecution(PlanRunner runner, EvaluationContext context, RunLimits limits, RunTrace trace) {
     this.runner = runner;
     this.context = context;
     this.limits = limits;
@@ -184,16 +183,10 @@ final class StagedExecution {
 
   private List<RowSample> runCounts(List<FilterCount> counts, long timeoutNanos) {
     long nowNanos = System.nanoTime();
-    Attempt.Limits countLimits =
-        new Attempt.Limits(
+    RunLimits countLimits =
+        limits.withDeadline(
             nowNanos + Math.min(timeoutNanos, limits.deadlineNanos() - nowNanos),
-            limits.cancellation(),
-            0,
-            Attempt.Kind.QUERY,
-            limits.user(),
-            limits.admission(),
-            new ReadIndexes(),
-            limits.times());
+            new ReadIndexes());
     List<RowSample> samples = new CopyOnWriteArrayList<>();
     List<Attempt> attempts = new ArrayList<>();
     try (QueryTasks tasks = new QueryTasks(runner.getExecutor(), countLimits)) {

@@ -7,8 +7,8 @@ import dev.shunter.core.function.EvaluationContext;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.Types;
 import dev.shunter.engine.execution.Attempt;
-import dev.shunter.engine.execution.ExperimentLimits;
 import dev.shunter.engine.execution.PlanRunner;
+import dev.shunter.engine.execution.RunLimits;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.search.Policy;
 import dev.shunter.sql.AnalysisContext;
@@ -128,7 +128,7 @@ public final class QueryReplay {
           query.bindParameters(values, new EvaluationContext(List.of(), zone, nowMicros, null));
       Decision decision = planner.apply(query.getTemplate(), context);
       var limits =
-          ExperimentLimits.createLimits(
+          RunLimits.createForExperiment(
               System.nanoTime() + QUERY_TIMEOUT.toNanos(), new CancellationToken(), ROW_CAP);
       new Attempt(runner, decision.subject(), decision.plan(), context, Policy.LEARNED, limits)
           .run()

@@ -2,7 +2,6 @@ package dev.shunter.engine.retry;
 
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.planner.search.Restrictions;
 
 /** Why a run did not answer its query, although another may. */
 public sealed interface RetryCause {
@@ -31,11 +30,14 @@ public sealed interface RetryCause {
   /** {@code attemptNanos} is the duration of all runs of the attempt so far. */
   record LostSnapshot(SnapshotChangedException error, long attemptNanos) implements RetryCause {}
 
+  /** The run has read copies that are damaged, or whose rows differ from its snapshot. */
+  record OutdatedCopy() implements RetryCause {}
+
   /** {@code backend} cannot evaluate a fragment, and will get a smaller one. */
   record RejectedPushdown(String backend) implements RetryCause {}
 
-  /** An operator may have caused the run's error, and {@code restrictions} exclude it. */
-  record FailedOperator(Restrictions restrictions) implements RetryCause {}
+  /** An operator may have caused the run's error, and the next plan will avoid it. */
+  record FailedOperator() implements RetryCause {}
 
   /** A fragment had far more or fewer rows than the plan expects. */
   record WrongEstimate() implements RetryCause {}

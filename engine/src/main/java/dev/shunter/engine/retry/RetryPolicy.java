@@ -7,6 +7,7 @@ import dev.shunter.engine.retry.RetryCause.ChangedView;
 import dev.shunter.engine.retry.RetryCause.FailedOperator;
 import dev.shunter.engine.retry.RetryCause.LostSnapshot;
 import dev.shunter.engine.retry.RetryCause.NewerModel;
+import dev.shunter.engine.retry.RetryCause.OutdatedCopy;
 import dev.shunter.engine.retry.RetryCause.ProcessPause;
 import dev.shunter.engine.retry.RetryCause.RejectedPushdown;
 import dev.shunter.engine.retry.RetryCause.ReplacedStep;
@@ -60,7 +61,8 @@ public final class RetryPolicy {
                       && countConflicts(history) < computeSnapshotRetryLimit(attemptNanos))
               ? Retry.RERUN
               : new Fail(error);
-      case RejectedPushdown _, FailedOperator _, WrongEstimate _, ReplacedStep _ -> Retry.RERUN;
+      case OutdatedCopy _, RejectedPushdown _, FailedOperator _, WrongEstimate _, ReplacedStep _ ->
+          Retry.RERUN;
     };
   }
 

@@ -6,14 +6,13 @@ import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.engine.execution.Attempt;
-import dev.shunter.engine.execution.ExperimentLimits;
 import dev.shunter.engine.execution.QueryRequest;
+import dev.shunter.engine.execution.RunLimits;
 import dev.shunter.engine.execution.RunTrace;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.experiment.Experiment;
 import dev.shunter.planner.experiment.ExperimentSampler;
-import dev.shunter.segments.read.ReadIndexes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -71,8 +70,9 @@ final class ExperimentRunner implements AutoCloseable {
     if (experiment == null) {
       return;
     }
-    try (var readIndexes = new ReadIndexes()) {
-      requestReadIndexes(request, decision, experiment, readIndexes);
+    var limits = RunLimits.createForExperiment(System.nanoTime(), new CancellationToken(), rowCap);
+    try (var _ = limits.readIndexes()) {
+      requestReadIndexes(request, decision, experiment, limits);
       Optional<Permit> permit =
           recorder
               .cluster()
@@ -81,8 +81,7 @@ final class ExperimentRunner implements AutoCloseable {
                   Duration.ofNanos(experiment.getReservationNanos()))
               .join();
       sampler.recordResponse(experiment, permit.isPresent(), System.nanoTime());
-      permit.ifPresent(
-          granted -> runExperiment(request, decision, experiment, granted, readIndexes));
+      permit.ifPresent(granted -> runExperiment(request, decision, experiment, granted, limits));
     }
   }
 
@@ -90,17 +89,11 @@ final class ExperimentRunner implements AutoCloseable {
    * The barriers run beside the request for a permit, as the rival's ran beside its first round.
    */
   private void requestReadIndexes(
-      QueryRequest request, Decision decision, Experiment experiment, ReadIndexes readIndexes) {
-    var limits =
-        ExperimentLimits.createLimits(request.deadlineNanos(), request.cancellation(), rowCap);
+      QueryRequest request, Decision decision, Experiment experiment, RunLimits limits) {
     try {
       recorder
           .runner()
-          .requestReadIndexes(
-              decision.subject(),
-              experiment.getPlan(),
-              request,
-              limits.withReadIndexes(readIndexes));
+          .requestReadIndexes(decision.subject(), experiment.getPlan(), request, limits);
     } catch (SqlException _) {
       // The experiment's run has the same error, and records it.
     }
@@ -111,15 +104,13 @@ final class ExperimentRunner implements AutoCloseable {
       Decision decision,
       Experiment experiment,
       Permit permit,
-      ReadIndexes readIndexes) {
-    var cancellation = new CancellationToken();
+      RunLimits requestLimits) {
+    CancellationToken cancellation = requestLimits.cancellation();
     long startNanos = System.nanoTime();
     var limits =
-        ExperimentLimits.createLimits(
-                startNanos + experiment.computeTimeout(permit.getDeadlineNanos() - startNanos),
-                cancellation,
-                rowCap)
-            .withReadIndexes(readIndexes);
+        requestLimits.withDeadline(
+            startNanos + experiment.computeTimeout(permit.getDeadlineNanos() - startNanos),
+            requestLimits.readIndexes());
     var attempt =
         new Attempt(
             recorder.runner(),
@@ -143,7 +134,7 @@ final class ExperimentRunner implements AutoCloseable {
     }
     cutOff.cancel(false);
     runningTokens.remove(cancellation);
-    RunResult result = recorder.recordAttempt(request, decision, attempt, limits.kind(), failure);
+    RunResult result = recorder.recordAttempt(request, decision, attempt, true, failure);
     RunTrace trace = attempt.getTrace();
     permit.release(RunTrace.sumBusyTime(List.of(trace)));
     recorder.appendObservation(request, trace, result.status(), experiment.listSamples(result));

@@ -168,8 +168,7 @@ public final class QueryRun implements AutoCloseable {
     if (!readsBackend(decision)) {
       return;
     }
-    RunResult result =
-        recorder.recordAttempt(request, decision, attempt, Attempt.Kind.QUERY, failure);
+    RunResult result = recorder.recordAttempt(request, decision, attempt, false, failure);
     samples = sequence.finishQuery(result);
     Status status = result.status();
     if (getTrace().getLastRun().local() instanceof LocalStatistics statistics

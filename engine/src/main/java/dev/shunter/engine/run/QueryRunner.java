@@ -1,9 +1,11 @@
 package dev.shunter.engine.run;
 
 import dev.shunter.cluster.ClusterNode;
+import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.engine.execution.Attempt;
 import dev.shunter.engine.execution.PlanRunner;
 import dev.shunter.engine.execution.QueryRequest;
+import dev.shunter.engine.execution.RunLimits;
 import dev.shunter.engine.report.BackendMetrics;
 import dev.shunter.engine.report.QueryLog;
 import dev.shunter.model.Model;
@@ -29,7 +31,7 @@ public final class QueryRunner implements AutoCloseable {
   }
 
   /** Returns the run of {@code decision}, which the caller drives and closes. */
-  public QueryRun startRun(QueryRequest request, Decision decision, Attempt.Limits limits) {
+  public QueryRun startRun(QueryRequest request, Decision decision, RunLimits limits) {
     boolean isLocal = decision.plan().isLocal();
     boolean isRepeatable =
         decision.queryClass() != null
@@ -61,8 +63,25 @@ public final class QueryRunner implements AutoCloseable {
         decision,
         sequence,
         attempt,
-        hasFallbacks ? monitor.registerQuery(sequence, attempt) : null,
+        hasFallbacks
+            ? monitor.registerQuery(sequence, attempt, check -> runCheck(request, check))
+            : null,
         isRepeatable && !request.isDiagnostic() ? experiments : null);
+  }
+
+  /** A class's queries share the search for a fallback, so the end of one must not cancel it. */
+  private void runCheck(QueryRequest request, Runnable check) {
+    recorder
+        .runner()
+        .getExecutor()
+        .runMetered(
+            request.user(),
+            new CancellationToken(),
+            System.nanoTime() + Long.MAX_VALUE,
+            () -> {
+              check.run();
+              return true;
+            });
   }
 
   private long findLongestRoundTrip(Decision decision) {

@@ -27,13 +27,13 @@ record RunRecorder(
       QueryRequest request,
       Decision decision,
       Attempt attempt,
-      Attempt.Kind kind,
+      boolean isExperiment,
       @Nullable Throwable failure) {
     log.addUsage(request.user(), attempt.getTrace());
     metrics.recordAttempt(attempt);
     return attempt
         .getTrace()
-        .createResult(classifyEnd(kind, failure), decision.subject().estimation().model());
+        .createResult(classifyEnd(isExperiment, failure), decision.subject().estimation().model());
   }
 
   /** Logs the observation of an attempt that answers no client. */
@@ -49,7 +49,7 @@ record RunRecorder(
     }
   }
 
-  private static Status classifyEnd(Attempt.Kind kind, @Nullable Throwable failure) {
+  private static Status classifyEnd(boolean isExperiment, @Nullable Throwable failure) {
     return switch (failure) {
       case null -> Status.COMPLETED;
       case CapExceededException _, SnapshotChangedException _ -> Status.PLAN_FAILED;
@@ -57,7 +57,7 @@ record RunRecorder(
           switch (error.getState()) {
             case QUERY_CANCELED -> Status.CUT_OFF;
             case FDW_UNABLE_TO_ESTABLISH_CONNECTION, INSUFFICIENT_RESOURCES -> Status.FAILED;
-            default -> kind == Attempt.Kind.EXPERIMENT ? Status.PLAN_FAILED : Status.FAILED;
+            default -> isExperiment ? Status.PLAN_FAILED : Status.FAILED;
           };
       default -> Status.FAILED;
     };

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,6 +40,8 @@ final class TimeoutMonitor implements AutoCloseable {
           FALLBACK_THREAD_COUNT,
           Thread.ofPlatform().name("fallback-timeouts-", 0).daemon().factory());
 
+  private final ExecutorService primaryChecker = Executors.newVirtualThreadPerTaskExecutor();
+
   private volatile long tickDelayNanos;
   private long intervalDelayNanos;
   private long intervalStartNanos = System.nanoTime();
@@ -48,11 +51,13 @@ final class TimeoutMonitor implements AutoCloseable {
   final class Registration implements AutoCloseable {
     private final PlanSequence sequence;
     private final Attempt attempt;
+    private final Executor meter;
     private volatile long checkNanos;
     private volatile boolean isChecking;
     private volatile boolean isFallbackRunning;
 
-    private Registration(PlanSequence sequence, Attempt attempt) {
+    private Registration(PlanSequence sequence, Attempt attempt, Executor meter) {
+      this.meter = meter;
       this.sequence = sequence;
       this.attempt = attempt;
       isFallbackRunning = sequence.isFallbackRunning();
@@ -113,8 +118,9 @@ final class TimeoutMonitor implements AutoCloseable {
             this::startDueChecks, TICK_NANOS, TICK_NANOS, TimeUnit.NANOSECONDS);
   }
 
-  Registration registerQuery(PlanSequence sequence, Attempt attempt) {
-    var registration = new Registration(sequence, attempt);
+  /** {@code meter} runs the checks that may search plans, on the calling thread. */
+  Registration registerQuery(PlanSequence sequence, Attempt attempt, Executor meter) {
+    var registration = new Registration(sequence, attempt, meter);
     registrations.add(registration);
     return registration;
   }
@@ -126,7 +132,8 @@ final class TimeoutMonitor implements AutoCloseable {
 
   @Override
   public void close() {
-    ticker.shutdownNow();
+    ticker.close();
+    primaryChecker.close();
     fallbackChecker.shutdownNow();
   }
 
@@ -140,7 +147,7 @@ final class TimeoutMonitor implements AutoCloseable {
         if (registration.isFallbackRunning) {
           fallbackChecker.execute(registration::checkTimeout);
         } else {
-          Thread.startVirtualThread(registration::checkTimeout);
+          primaryChecker.execute(() -> registration.meter.execute(registration::checkTimeout));
         }
       }
     }

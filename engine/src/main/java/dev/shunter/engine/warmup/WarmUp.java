@@ -16,8 +16,8 @@ import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.engine.ModelAdapter;
 import dev.shunter.engine.execution.Attempt;
-import dev.shunter.engine.execution.ExperimentLimits;
 import dev.shunter.engine.execution.PlanRunner;
+import dev.shunter.engine.execution.RunLimits;
 import dev.shunter.executor.CapExceededException;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.model.BoundedTable;
@@ -281,7 +281,7 @@ public final class WarmUp implements AutoCloseable {
     PlannedQuery query = planQuery(text);
     Decision decision = query.decision();
     var limits =
-        ExperimentLimits.createLimits(
+        RunLimits.createForExperiment(
             System.nanoTime() + timeout.toNanos(), new CancellationToken(), ROW_CAP);
     var attempt =
         new Attempt(

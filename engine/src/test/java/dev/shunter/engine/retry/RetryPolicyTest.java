@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.engine.retry.RetryPolicy.Fail;
 import dev.shunter.engine.retry.RetryPolicy.Retry;
-import dev.shunter.planner.search.Restrictions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +54,7 @@ class RetryPolicyTest {
             new RetryCause.LostSnapshot(SnapshotChangedException.createPreemption("sales"), 0),
                 Retry.RERUN,
             new RetryCause.RejectedPushdown("sales"), Retry.RERUN,
-            new RetryCause.FailedOperator(Restrictions.NONE), Retry.RERUN,
+            new RetryCause.FailedOperator(), Retry.RERUN,
             new RetryCause.WrongEstimate(), Retry.RERUN,
             new RetryCause.ReplacedStep(), Retry.RERUN);
     expectedActions.forEach(

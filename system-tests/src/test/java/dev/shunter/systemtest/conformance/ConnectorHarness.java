@@ -26,6 +26,7 @@ import dev.shunter.core.vector.Batch;
 import dev.shunter.core.vector.BatchSink;
 import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.Backend;
+import dev.shunter.executor.ExecutablePlan;
 import dev.shunter.executor.Execution;
 import dev.shunter.executor.ExecutionRequest;
 import dev.shunter.executor.ExecutionStatistics;
@@ -317,12 +318,20 @@ public final class ConnectorHarness implements AutoCloseable {
             .withCopies(_ -> 20_000);
     List<String> rows = new ArrayList<>();
     try (Execution execution = executor.createExecution(request);
-        BatchSource result = execution.run(executor.compile(plan), _ -> FragmentControl.DEFAULT)) {
+        BatchSource result = runUntilValid(execution, executor.compile(plan))) {
       LAST_STATISTICS.set(execution.getStatistics());
       result
           .readBatches()
           .forEachRemaining(batch -> formatRows(batch, plan.columns(), context.timeZone(), rows));
     }
     return rows;
+  }
+
+  private static BatchSource runUntilValid(Execution execution, ExecutablePlan plan) {
+    BatchSource result = null;
+    while (result == null) {
+      result = execution.tryRun(plan, _ -> FragmentControl.DEFAULT);
+    }
+    return result;
   }
 }

@@ -45,18 +45,20 @@ class RetryPolicyTest {
     RetryCause lostSnapshot = new RetryCause.LostSnapshot(conflict, 0);
     RetryCause changedDefinition = new RetryCause.ChangedDefinition(conflict);
     Map<RetryCause, Retry> expectedActions =
-        Map.of(
-            new RetryCause.ChangedView(), Retry.REANALYZE,
-            new RetryCause.UntriedForm(), Retry.REANALYZE,
-            new RetryCause.ProcessPause(), Retry.REANALYZE,
-            new RetryCause.NewerModel(), Retry.REANALYZE,
-            new RetryCause.AbandonedLocalPlan(true), Retry.REPLAN,
-            new RetryCause.LostSnapshot(SnapshotChangedException.createPreemption("sales"), 0),
-                Retry.RERUN,
-            new RetryCause.RejectedPushdown("sales"), Retry.RERUN,
-            new RetryCause.FailedOperator(), Retry.RERUN,
-            new RetryCause.WrongEstimate(), Retry.RERUN,
-            new RetryCause.ReplacedStep(), Retry.RERUN);
+        Map.ofEntries(
+            Map.entry(new RetryCause.ChangedView(), Retry.REANALYZE),
+            Map.entry(new RetryCause.UntriedForm(), Retry.REANALYZE),
+            Map.entry(new RetryCause.ProcessPause(), Retry.REANALYZE),
+            Map.entry(new RetryCause.NewerModel(), Retry.REANALYZE),
+            Map.entry(new RetryCause.AbandonedLocalPlan(true), Retry.REPLAN),
+            Map.entry(
+                new RetryCause.LostSnapshot(SnapshotChangedException.createPreemption("sales"), 0),
+                Retry.RERUN),
+            Map.entry(new RetryCause.RejectedPushdown("sales"), Retry.RERUN),
+            Map.entry(new RetryCause.FailedOperator(), Retry.RERUN),
+            Map.entry(new RetryCause.OutdatedCopy(), Retry.RERUN),
+            Map.entry(new RetryCause.WrongEstimate(), Retry.RERUN),
+            Map.entry(new RetryCause.ReplacedStep(), Retry.RERUN));
     expectedActions.forEach(
         (cause, expected) -> {
           assertThat(decideRetry(cause, nCopies(20, lostSnapshot))).isEqualTo(expected);

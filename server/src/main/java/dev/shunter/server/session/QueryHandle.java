@@ -24,6 +24,7 @@ import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
 import dev.shunter.sql.Statement;
+import dev.shunter.sql.StatementText;
 import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.PlanProperties;
 import dev.shunter.sql.analyzer.EnumTypes;
@@ -47,6 +48,9 @@ final class QueryHandle {
   private PreparedQuery query;
   private boolean isRepeatable;
 
+  /** Whether {@code text} is a COPY of a table, whose query depends on that table's definition. */
+  private boolean isTableCopy;
+
   /** The revision of views and accounts under which {@code query} last proved valid and granted. */
   private long analyzedViewRevision;
 
@@ -67,6 +71,14 @@ final class QueryHandle {
     literalContext = session.getEvaluationContext();
     searchPath = session.getSearchPath();
     requireGrants(query.getTemplate());
+  }
+
+  static QueryHandle createForTableCopy(
+      ClientSession session, String text, List<Type> declaredTypes) {
+    var copy = (Statement.CopyOut) session.analysis.analyzeStatement(new StatementText(text));
+    var handle = new QueryHandle(session, copy.query(), text, declaredTypes);
+    handle.isTableCopy = true;
+    return handle;
   }
 
   static List<ResultColumn> getExplainColumns(boolean isJson) {
@@ -277,7 +289,11 @@ final class QueryHandle {
     AnalysisContext context = session.createAnalysisContext(declaredTypes);
     PreparedQuery current;
     try {
-      current = session.getServices().analyzer().refreshQuery(query, context);
+      current =
+          session
+              .getServices()
+              .analyzer()
+              .refreshQuery(isTableCopy ? deriveTableQuery(context) : query, context);
     } catch (SqlException error) {
       throw session.analysis.addPermittedReason(error);
     }
@@ -312,6 +328,26 @@ final class QueryHandle {
     query = current;
     analyzedViewRevision = viewRevision;
     catalogVersion = context.catalog().getVersion();
+  }
+
+  private PreparedQuery deriveTableQuery(AnalysisContext context) {
+    var copy =
+        (Statement.CopyOut)
+            session.getServices().analyzer().analyze(new StatementText(text), context);
+    return copy.query().getText().getText().equals(query.getText().getText())
+        ? query
+        : copy.query();
+  }
+
+  /**
+   * Updates the query of a COPY, and returns whether its table now needs another than {@code
+   * executed}.
+   */
+  boolean hasOtherTableQuery(PreparedQuery executed) {
+    if (isTableCopy) {
+      updateQuery();
+    }
+    return isTableCopy && !query.getText().getText().equals(executed.getText().getText());
   }
 
   /** Evaluates the arguments of EXECUTE, which may be labels that the catalog still lacks. */

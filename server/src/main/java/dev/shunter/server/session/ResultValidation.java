@@ -12,6 +12,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.engine.QueryResult;
 import dev.shunter.engine.retry.RetryCause;
+import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.algebra.PlanProperties;
 import java.time.Duration;
@@ -60,7 +61,8 @@ final class ResultValidation {
   }
 
   @Nullable RetryCause validateResult(QueryResult result) {
-    QueryTemplate template = handle.getQuery().getTemplate();
+    PreparedQuery executed = handle.getQuery();
+    QueryTemplate template = executed.getTemplate();
     try {
       if (isWidened(template, result)) {
         return new RetryCause.ChangedDefinition(
@@ -77,6 +79,13 @@ final class ResultValidation {
       }
       handle.refreshQuery();
       return new RetryCause.ChangedDefinition(change);
+    }
+    if (handle.hasOtherTableQuery(executed)) {
+      return new RetryCause.ChangedDefinition(
+          new SqlException(
+                  SqlState.SERIALIZATION_FAILURE,
+                  "the table's columns changed during each run of the COPY")
+              .withHint("Run the command again."));
     }
     return mayRepeatForView
             && session.getViewRevision() != viewRevision

@@ -3,7 +3,6 @@ package dev.shunter.server.session;
 import dev.shunter.access.command.Passwords;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
-import dev.shunter.core.error.SqlState;
 import dev.shunter.core.type.Type;
 import dev.shunter.pgwire.CopyFormat;
 import dev.shunter.pgwire.PreparedStatement;
@@ -13,7 +12,6 @@ import dev.shunter.pgwire.StatementResult;
 import dev.shunter.pgwire.StatementResult.Command;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.Statement;
-import dev.shunter.sql.StatementText;
 import dev.shunter.sql.TableCommand;
 import java.util.List;
 import java.util.Objects;
@@ -239,7 +237,8 @@ final class SessionStatement implements PreparedStatement {
       Statement.CopyOut copy, List<@Nullable Object> parameters, CancellationToken token) {
     CopyOptions.createFormat(copy.options(), getQuery().getQuery().getTemplate().getOutputNames());
     StatementResult.Rows result =
-        copy.isTable() ? readTable(parameters, token) : getQuery().execute(parameters, token);
+        (copy.isTable() ? QueryHandle.createForTableCopy(session, text, declaredTypes) : getQuery())
+            .execute(parameters, token);
     try {
       List<String> columnNames = result.columns().stream().map(ResultColumn::name).toList();
       CopyFormat format = CopyOptions.createFormat(copy.options(), columnNames);
@@ -248,44 +247,6 @@ final class SessionStatement implements PreparedStatement {
       result.rows().close();
       throw error;
     }
-  }
-
-  /** The query of a table depends on its definition, which only that query's execution verifies. */
-  private StatementResult.Rows readTable(
-      List<@Nullable Object> parameters, CancellationToken token) {
-    PreparedQuery executed = analyzeTableQuery();
-    while (true) {
-      StatementResult.Rows result = null;
-      SqlException failure = null;
-      try {
-        result = new QueryHandle(session, executed, text, declaredTypes).execute(parameters, token);
-      } catch (SqlException error) {
-        if (error.getState() != SqlState.UNDEFINED_COLUMN) {
-          throw error;
-        }
-        failure = error;
-      }
-      boolean isCurrent = false;
-      try {
-        PreparedQuery current = analyzeTableQuery();
-        isCurrent = current.getText().getText().equals(executed.getText().getText());
-        executed = current;
-      } finally {
-        if (!isCurrent && result != null) {
-          result.rows().close();
-        }
-      }
-      if (isCurrent && failure != null) {
-        throw failure;
-      }
-      if (isCurrent) {
-        return Objects.requireNonNull(result);
-      }
-    }
-  }
-
-  private PreparedQuery analyzeTableQuery() {
-    return ((Statement.CopyOut) session.analysis.analyzeStatement(new StatementText(text))).query();
   }
 
   private StatementResult declareCursor(

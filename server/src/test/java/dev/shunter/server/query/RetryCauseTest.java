@@ -14,6 +14,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.planner.search.PushdownLevel;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** Each cause repeats a query as often as it may, and all runs have the statement's deadline. */
 class RetryCauseTest {
@@ -134,6 +136,22 @@ class RetryCauseTest {
     assertThat(runSql(connection, COUNT)).containsExactly("10");
     assertThat(sessionDeadlines).hasSizeGreaterThan(1);
     assertThat(Set.copyOf(sessionDeadlines)).hasSize(1);
+  }
+
+  @Test
+  void copiesAChangedTableWithItsNewColumns() throws Exception {
+    faults.add(() -> node.backend.hasAddedColumn = !node.backend.hasAddedColumn);
+    var output = new StringWriter();
+
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyOut("COPY sales.orders TO STDOUT", output);
+
+    assertThat(sessionDeadlines).hasSizeGreaterThan(1);
+    assertThat(Set.copyOf(sessionDeadlines)).hasSize(1);
+    assertThat(output.toString().replace('\t', '|').replace("\\N", "null").lines())
+        .containsExactlyElementsOf(runSql(connection, "TABLE sales.orders"));
   }
 
   @Test

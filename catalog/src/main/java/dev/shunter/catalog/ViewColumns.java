@@ -24,7 +24,10 @@ public final class ViewColumns {
   /** Analyzes a view, or throws the {@code SqlException} that a query of it would get. */
   public static List<TableColumn> deriveColumns(
       StatementAnalyzer analyzer, Catalog catalog, View view) {
-    QueryTemplate template = analyzeView(analyzer, catalog, view);
+    return listColumns(analyzeView(analyzer, catalog, view));
+  }
+
+  static List<TableColumn> listColumns(QueryTemplate template) {
     return IntStream.range(0, template.getOutputNames().size())
         .mapToObj(
             index ->

@@ -1,5 +1,6 @@
 package dev.shunter.pgcatalog;
 
+import dev.shunter.access.GrantCheck;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.catalog.CatalogSnapshot;
@@ -102,10 +103,18 @@ public interface SessionContext extends ObjectNameResolver, UserSession {
     return listed == null ? null : getCatalog().loadDefinition(listed);
   }
 
-  /** Returns no columns for a view that is invalid, or whose backend was never reachable. */
+  /** See {@link GrantCheck#hasHiddenRows}. */
+  boolean hasHiddenRows(QueryTemplate template);
+
+  /**
+   * Returns the columns as this user's queries get them, and none for a view that is invalid, or
+   * whose backend was never reachable.
+   */
   default List<TableColumn> listColumns(Relation relation) {
     try {
-      return requireColumns(relation);
+      return relation.view() instanceof View view
+          ? getServices().viewColumns().getColumns(getCatalog(), view, this::hasHiddenRows)
+          : requireColumns(relation);
     } catch (BackendUnavailableException _) {
       return List.of();
     }

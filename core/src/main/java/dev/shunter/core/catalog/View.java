@@ -76,11 +76,17 @@ public record View(
    * A relation that a definition names, with the columns that it had.
    *
    * @param tableId set for a {@link Table.Created} table
+   * @param inferredTypes by name, the type names of the inferred columns that could still widen;
+   *     null in a view that an earlier release stored
    */
   public record Dependency(
-      String schema, String name, List<String> columnNames, @Nullable String tableId) {
+      String schema,
+      String name,
+      List<String> columnNames,
+      @Nullable String tableId,
+      @Nullable Map<String, String> inferredTypes) {
     public Dependency(String schema, String name, List<String> columnNames) {
-      this(schema, name, columnNames, null);
+      this(schema, name, columnNames, null, null);
     }
 
     /** Part of a template's fingerprint, so it prints as in earlier releases. */

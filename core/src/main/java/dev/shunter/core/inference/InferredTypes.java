@@ -1,5 +1,6 @@
 package dev.shunter.core.inference;
 
+import dev.shunter.core.type.Type;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -30,7 +31,39 @@ public final class InferredTypes {
           "bytea", "uuid",
           "bytea[]", "uuid[]");
 
+  private static final Map<String, Type> WIDENING_TYPES =
+      Map.of(
+          UNKNOWN,
+          Type.JSONB,
+          EMPTY_LIST,
+          Type.createArray(Type.TEXT),
+          "bigint",
+          Type.BIGINT,
+          "bigint[]",
+          Type.createArray(Type.BIGINT),
+          "uuid",
+          Type.UUID,
+          "uuid[]",
+          Type.createArray(Type.UUID));
+
   private InferredTypes() {}
+
+  /** Returns the type names of the {@code columns} that a row can widen, by column name. */
+  public static Map<String, String> listWideningTypes(InferredColumns columns) {
+    Map<String, String> typeNames = new LinkedHashMap<>();
+    columns
+        .columns()
+        .forEach(column -> typeNames.put(column.name(), removeNullableSuffix(column.typeName())));
+    typeNames.values().retainAll(WIDENING_TYPES.keySet());
+    return typeNames;
+  }
+
+  /** Returns the type of {@code formerName} if it has widened to {@code currentName}, or null. */
+  public static @Nullable Type findFormerType(String formerName, String currentName) {
+    return removeNullableSuffix(widenType(formerName, currentName)).equals(formerName)
+        ? null
+        : WIDENING_TYPES.get(formerName);
+  }
 
   /** Returns the type that widens to {@code typeName}, or null if there is none. */
   public static @Nullable String findNarrowerName(String typeName) {

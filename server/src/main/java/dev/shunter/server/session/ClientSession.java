@@ -398,12 +398,12 @@ final class ClientSession implements Session, TableSession {
     CatalogSnapshot catalog = views.getCatalog();
     analyzedCatalog = catalog;
     return new AnalysisContext(
-        catalog,
-        values.getSearchPath(),
-        values.getTimeZone(),
-        parameterTypes,
-        template ->
-            GrantCheck.hasHiddenRows(user.getUser(), template, services.accounts().getUsers()));
+        catalog, values.getSearchPath(), values.getTimeZone(), parameterTypes, this::hasHiddenRows);
+  }
+
+  @Override
+  public boolean hasHiddenRows(QueryTemplate template) {
+    return GrantCheck.hasHiddenRows(user.getUser(), template, services.accounts().getUsers());
   }
 
   void recordResult(QueryResult result) {

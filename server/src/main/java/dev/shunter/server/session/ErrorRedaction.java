@@ -3,6 +3,7 @@ package dev.shunter.server.session;
 import dev.shunter.core.error.OpaqueTypeException;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.core.error.ViewTypeException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -38,7 +39,9 @@ final class ErrorRedaction {
             .findFirst()
             .orElse(null);
     SqlState state = error.getState();
-    if (error instanceof OpaqueTypeException || (backend == null && SAFE_STATES.contains(state))) {
+    if (error instanceof OpaqueTypeException
+        || error instanceof ViewTypeException
+        || (backend == null && SAFE_STATES.contains(state))) {
       return error;
     }
     String condition = state.name().toLowerCase(Locale.ROOT).replace('_', ' ');

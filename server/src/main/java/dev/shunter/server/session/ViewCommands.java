@@ -6,13 +6,17 @@ import dev.shunter.access.UserDirectory;
 import dev.shunter.access.view.SessionViews;
 import dev.shunter.catalog.Relation;
 import dev.shunter.catalog.ViewColumns;
+import dev.shunter.cluster.Protocol;
 import dev.shunter.core.catalog.LongColumnNames;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
+import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.EvaluationContext;
+import dev.shunter.core.inference.InferredColumns;
+import dev.shunter.core.inference.InferredTypes;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeDefinition.RelationRow;
 import dev.shunter.sql.QueryTemplate;
@@ -286,13 +290,16 @@ public final class ViewCommands {
   }
 
   private View.Dependency createDependency(RelationName name) {
+    Table table = session.getCatalog().findTable(name.schema(), name.name());
     return new View.Dependency(
         name.schema(),
         name.name(),
         listColumns(name).stream().map(TableColumn::name).toList(),
-        (session.getCatalog().findTable(name.schema(), name.name()) instanceof Table table
-                && table.handle() instanceof Table.Created created)
-            ? created.getId()
+        table != null && table.handle() instanceof Table.Created created ? created.getId() : null,
+        table != null
+                && InferredSchema.findColumns(table) instanceof InferredColumns columns
+                && session.getServices().catalogStore().supportsProtocol(Protocol.SAVED_TABLES)
+            ? InferredTypes.listWideningTypes(columns)
             : null);
   }
 

@@ -134,7 +134,7 @@ public final class ViewBarriers {
     return Plans.mapChildren(node, input -> removeBarriers(input, fallibleColumns, hasReduction));
   }
 
-  private static boolean hidesRows(PlanNode view) {
+  public static boolean hidesRows(PlanNode view) {
     return view instanceof Project project ? hidesRows(project.input()) : !(view instanceof Scan);
   }
 

@@ -250,7 +250,16 @@ public final class StatementAnalyzer {
                                   laziness)));
           return new PreparedQuery(template, text, fingerprint.slots(), environment, null);
         };
-    PreparedQuery query = preparer.apply(TemplateEnvironment.extractFrom(context, false));
+    PreparedQuery query;
+    try {
+      query = preparer.apply(TemplateEnvironment.extractFrom(context, false));
+    } catch (WidenedViewException failure) {
+      query = preparer.apply(TemplateEnvironment.extractFrom(context, true));
+      if (context.needsViewBarriers(query.getTemplate())) {
+        return query;
+      }
+      throw failure.error;
+    }
     return context.needsViewBarriers(query.getTemplate())
         ? preparer.apply(TemplateEnvironment.extractFrom(context, true))
         : query;

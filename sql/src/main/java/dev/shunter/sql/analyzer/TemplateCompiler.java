@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.shunter.core.catalog.RecordingCatalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
+import dev.shunter.core.error.SqlException;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.plan.PlanNode;
@@ -75,10 +76,17 @@ final class TemplateCompiler {
     }
     WriteBinder writeBinder =
         command instanceof Write write ? new WriteBinder(binding, write) : null;
-    BoundQuery bound =
-        writeBinder == null
-            ? new QueryBinder(binding).bindQuery((Query) command)
-            : writeBinder.bindQuery();
+    BoundQuery bound;
+    try {
+      bound =
+          writeBinder == null
+              ? new QueryBinder(binding).bindQuery((Query) command)
+              : writeBinder.bindQuery();
+    } catch (SqlException error) {
+      throw binding.hasWidenedColumn() && !environment.hasViewBarriers()
+          ? new WidenedViewException(error)
+          : error;
+    }
     PlanNode boundPlan =
         CollationResolver.resolveCollations(
             SettingChanges.applyToPlan(

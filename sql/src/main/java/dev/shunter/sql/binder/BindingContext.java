@@ -18,6 +18,7 @@ import dev.shunter.sql.algebra.CommonTables;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.PlanCopier;
 import dev.shunter.sql.algebra.PlanFactory;
+import dev.shunter.sql.algebra.ViewBarriers;
 import dev.shunter.sql.lexer.SqlErrors;
 import dev.shunter.sql.lexer.SqlLimit;
 import dev.shunter.sql.parameter.ParameterTable;
@@ -81,6 +82,10 @@ public final class BindingContext {
 
   private final Set<Column> unexpandedColumns = new HashSet<>(0);
   private boolean hasRowMarkers;
+  private int widenedColumnUseCount;
+
+  /** Null outside the views that get a barrier. */
+  private @Nullable Boolean keepsFixedTypes;
 
   public BindingContext(AnalysisContext analysis, PlanFactory factory, boolean hasViewBarriers) {
     this.hasViewBarriers = hasViewBarriers;
@@ -221,6 +226,40 @@ public final class BindingContext {
         && openViews.stream()
             .takeWhile(enclosing -> enclosing.creation() == null)
             .noneMatch(View::isSecurityBarrier);
+  }
+
+  /** Tests whether the statement reads a column that has widened since a view's creation. */
+  public boolean hasWidenedColumn() {
+    return widenedColumnUseCount > 0;
+  }
+
+  void recordWidenedColumn() {
+    widenedColumnUseCount++;
+  }
+
+  /** Tests whether the text being bound gets {@link FixedColumnTypes}. */
+  boolean keepsFixedTypes() {
+    return Boolean.TRUE.equals(keepsFixedTypes);
+  }
+
+  /** Binds a view that needs a barrier, with {@link FixedColumnTypes} if it hides rows. */
+  BoundQuery bindWithFixedTypes(Supplier<BoundQuery> binder) {
+    if (keepsFixedTypes != null) {
+      return binder.get();
+    }
+    int initialUseCount = widenedColumnUseCount;
+    keepsFixedTypes = true;
+    BoundQuery query = binder.get();
+    if (widenedColumnUseCount > initialUseCount && !ViewBarriers.hidesRows(query.input())) {
+      keepsFixedTypes = false;
+      query = binder.get();
+    }
+    keepsFixedTypes = null;
+    return query;
+  }
+
+  View getInnermostView() {
+    return openViews.getFirst();
   }
 
   boolean isViewOpen(View view) {

@@ -35,6 +35,7 @@ import dev.shunter.sql.syntax.FromItem.NamedRelation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -198,7 +199,7 @@ final class FromBinder {
     for (String schema : schemas) {
       Dependency dependency = creation == null ? null : creation.findDependency(schema, name);
       if ((creation == null || dependency != null)
-          && bindCatalogRelation(schema, relation) instanceof Source source) {
+          && bindCatalogRelation(schema, relation, dependency) instanceof Source source) {
         context.recordRelationUse(new RelationName(schema, name), source.fields());
         context.recordRowType(new RelationName(schema, name), source.fields());
         return dependency == null ? source : selectColumns(source, dependency);
@@ -221,14 +222,19 @@ final class FromBinder {
         : error;
   }
 
-  private @Nullable Source bindCatalogRelation(String schema, NamedRelation relation) {
+  private @Nullable Source bindCatalogRelation(
+      String schema, NamedRelation relation, @Nullable Dependency dependency) {
     Catalog catalog = context.getAnalysis().catalog();
     if (catalog.findView(schema, relation.name()) instanceof View view) {
       return bindView(view, relation.offset());
     }
     if (catalog.findTable(schema, relation.name()) instanceof Table table) {
       context.recordTable(table);
-      return bindTable(relation.isOnly() ? table.withoutChildren() : table);
+      Source source = bindTable(relation.isOnly() ? table.withoutChildren() : table);
+      return dependency == null
+          ? source
+          : FixedColumnTypes.restoreTypes(
+              context, source, table, context.getInnermostView(), dependency);
     }
     return null;
   }
@@ -249,7 +255,11 @@ final class FromBinder {
             dependency.columnNames(), source.fields().stream().map(field -> field.name()).toList())
         .forEach(
             (storedName, name) -> columnsByName.putIfAbsent(storedName, columnsByName.get(name)));
-    List<Table> tables = source.plan() instanceof Scan scan ? List.of(scan.table()) : List.of();
+    PlanNode input =
+        source.plan() instanceof PlanNode.Project conversions && context.keepsFixedTypes()
+            ? conversions.input()
+            : source.plan();
+    List<Table> tables = input instanceof Scan scan ? List.of(scan.table()) : List.of();
     List<Column> columns =
         dependency.columnNames().stream()
             .map(
@@ -292,14 +302,17 @@ final class FromBinder {
     context.recordView(view);
     String text = view.definition();
     try {
+      Supplier<BoundQuery> binder =
+          () ->
+              context.bindInView(
+                  view,
+                  () ->
+                      new QueryBinder(context)
+                          .bindQuery(
+                              QueryParser.parseWholeQuery(
+                                  text, Lexer.tokenize(text, 0, text.length()))));
       BoundQuery query =
-          context.bindInView(
-              view,
-              () ->
-                  new QueryBinder(context)
-                      .bindQuery(
-                          QueryParser.parseWholeQuery(
-                              text, Lexer.tokenize(text, 0, text.length()))));
+          context.needsViewBarrier(view) ? context.bindWithFixedTypes(binder) : binder.get();
       PlanNode definition = query.projectOutputs(context);
       PlanNode plan =
           context.needsViewBarrier(view) ? ViewBarriers.addBarrier(definition) : definition;

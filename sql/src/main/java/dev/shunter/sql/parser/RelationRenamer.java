@@ -71,7 +71,11 @@ public final class RelationRenamer {
                     each ->
                         new RelationName(each.schema(), each.name()).equals(oldName)
                             ? new View.Dependency(
-                                each.schema(), newName, each.columnNames(), each.tableId())
+                                each.schema(),
+                                newName,
+                                each.columnNames(),
+                                each.tableId(),
+                                each.inferredTypes())
                             : each)
                 .toList()));
   }

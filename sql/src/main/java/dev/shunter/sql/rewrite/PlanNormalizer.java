@@ -3,6 +3,7 @@ package dev.shunter.sql.rewrite;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.core.plan.Plans;
+import dev.shunter.sql.algebra.FixedViewType;
 import dev.shunter.sql.algebra.Laziness;
 import dev.shunter.sql.algebra.LazyEvaluation;
 import dev.shunter.sql.algebra.PlanExpressions;
@@ -74,6 +75,8 @@ public final class PlanNormalizer {
       return new PlanNormalizer(factory, hasFixedOffset, false, false)
           .createForms(plan, BarrierVerdicts.NONE);
     }
+    PlanNode unwrapped = PlanExpressions.mapAll(plan, FixedViewType::unwrapComparisons);
+    plan = unwrapped.equals(plan) ? plan : liftExpressions(unwrapped, factory);
     // A second run has no side effects, although its deferred constants count as volatile.
     boolean isSecondRun = factory.getLaziness().includes(Laziness.HIDDEN_ROWS);
     boolean canRunAgain = isSecondRun || !PlanProperties.hasSideEffects(plan);

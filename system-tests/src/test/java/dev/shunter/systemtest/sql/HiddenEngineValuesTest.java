@@ -13,7 +13,6 @@ import dev.shunter.sandbox.engine.MongoDbServer;
 import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.sandbox.engine.SeaweedFsServer;
 import dev.shunter.systemtest.support.SharedFixtures;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -317,7 +316,6 @@ class HiddenEngineValuesTest {
   }
 
   @Test
-  @KnownBug(id = "LIM14", symptom = "quotient after a hidden fraction")
   void keepsAViewsTypeIfAHiddenRowHasAFraction() throws SQLException {
     try (Connection viewer = ViewReader.openConnection(sandbox);
         Connection administrator = SharedFixtures.openConnection(sandbox, 0)) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which segments are held: those that save the most backend time per byte. Each backend has
- * at most one load of a whole table, and one short and one long load of regions, at a time. Does no
+ * at most one short and one long load of a whole table at a time, and the same of regions. Does no
  * I/O, and is not thread-safe.
  */
 final class LoadPlanner {
@@ -53,7 +53,6 @@ final class LoadPlanner {
 
   private static final int MAXIMUM_BATCH_REGION_COUNT = 32;
   private static final long MAXIMUM_BATCH_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long LONG_LOAD_NANOS = Duration.ofMillis(300).toNanos();
 
   /** Ranges bridge the time until a whole table is loaded only if that takes longer than this. */
   private static final long SHORT_LOAD_NANOS = Duration.ofSeconds(4).toNanos();
@@ -83,8 +82,10 @@ final class LoadPlanner {
       this(
           candidate.table().getBackend(),
           candidate.region().isWholeTable(),
-          !candidate.region().isWholeTable()
-              && candidate.loadNanos() + candidate.scanNanos() > LONG_LOAD_NANOS);
+          candidate.loadNanos() + candidate.scanNanos()
+              > (candidate.region().isWholeTable()
+                  ? SHORT_LOAD_NANOS
+                  : TableDemand.LONG_LOAD_NANOS));
     }
   }
 
@@ -235,11 +236,12 @@ final class LoadPlanner {
 
   private List<Candidate> listCandidates(Inventory inventory) {
     for (TableDemand table : tables.values()) {
-      table.setFreeByteCount(
+      table.setByteLimits(
           table.getCopy().getByteCount()
               + Math.min(
                   totalByteLimit - budget.getOtherByteCount() - inventory.getByteCount(),
-                  table.getBackend().getByteLimit() - inventory.getByteCount(table.getBackend())));
+                  table.getBackend().getByteLimit() - inventory.getByteCount(table.getBackend())),
+          (long) (HEADROOM_RATIO * getByteLimit(table.getBackend())));
     }
     return tables.values().stream()
         .flatMap(table -> table.listCandidates().stream())
@@ -288,14 +290,7 @@ final class LoadPlanner {
     return candidate.isObserved()
         && !candidate.table().getCopy().isPending()
         && !runningLoads.containsKey(new LoadKind(candidate))
-        && runningLoads.values().stream().noneMatch(planned -> mayReplace(planned, candidate));
-  }
-
-  /** A narrow range that is added after a wide one of the same rows would replace it. */
-  private static boolean mayReplace(PlannedLoad planned, Candidate candidate) {
-    return planned.table().equals(candidate.table())
-        && planned.rangedLoad() instanceof RangedLoad ranged
-        && ranged.getColumnIndex() == candidate.region().columnIndex();
+        && runningLoads.values().stream().noneMatch(planned -> planned.conflictsWith(candidate));
   }
 
   private List<Selection.Item> listItems(Inventory inventory, List<Candidate> candidates) {
@@ -359,11 +354,10 @@ final class LoadPlanner {
 
   /** Returns the running load of {@code candidate}, if that is a whole table. */
   private @Nullable PlannedLoad findWholeTableLoad(Candidate candidate) {
-    return candidate.region().isWholeTable()
-            && runningLoads.get(new LoadKind(candidate)) instanceof PlannedLoad planned
-            && planned.table().equals(candidate.table())
-        ? planned
-        : null;
+    return runningLoads.values().stream()
+        .filter(planned -> candidate.region().isWholeTable() && planned.conflictsWith(candidate))
+        .findAny()
+        .orElse(null);
   }
 
   private Selection.Item createItem(Candidate candidate, Selection.Group group) {
@@ -429,7 +423,7 @@ final class LoadPlanner {
     for (PlannedLoad planned : runningLoads.values()) {
       byteCount +=
           planned.rangedLoad() == null
-              ? planned.candidates().stream().mapToLong(Candidate::byteCount).sum()
+              ? planned.estimateByteCount()
               : planned.getMissingByteCount();
     }
     return byteCount;
@@ -455,17 +449,14 @@ final class LoadPlanner {
       planned
           .table()
           .recordOversizedLoad(
-              planned.candidates(),
-              2.0
-                  * planned.load().byteLimit()
-                  / planned.candidates().stream().mapToLong(Candidate::byteCount).sum());
+              planned.candidates(), 2.0 * planned.load().byteLimit() / planned.estimateByteCount());
     } else {
       planned
           .table()
           .recordFailedLoad(
               planned.candidates().getFirst().region().columnIndex(),
               planned.rangedLoad() == null ? nanos : Math.min(nanos, RangedLoad.TARGET_NANOS),
-              planned.candidates().getFirst().scanNanos() + sumLoadNanos(planned.candidates()));
+              planned.estimateNanos());
     }
   }
 
@@ -531,7 +522,7 @@ final class LoadPlanner {
                 getByteLimit(table.getBackend()),
                 MINIMUM_LOAD_BYTE_LIMIT
                     + SIZE_TOLERANCE * byteCount
-                    + (batch.getFirst().scanNanos() > LONG_LOAD_NANOS
+                    + (batch.getFirst().scanNanos() > TableDemand.LONG_LOAD_NANOS
                         ? (long) (HEADROOM_RATIO * totalByteLimit)
                         : 0)),
             System.nanoTime()

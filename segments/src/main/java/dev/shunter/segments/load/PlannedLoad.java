@@ -4,6 +4,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.segments.table.DropCause;
 import dev.shunter.segments.table.RangedLoad;
+import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.Segment;
 import dev.shunter.segments.table.SegmentLoad;
 import java.util.List;
@@ -37,6 +38,14 @@ record PlannedLoad(
     }
   }
 
+  /** Tests whether {@code candidate} would read the same rows again, or replace them. */
+  boolean conflictsWith(Candidate candidate) {
+    Region region = candidate.region();
+    return table.equals(candidate.table())
+        && ((rangedLoad != null && rangedLoad.getColumnIndex() == region.columnIndex())
+            || candidates.stream().anyMatch(each -> each.region().conflictsWith(region)));
+  }
+
   /** Drops what the ended load has added. */
   void dropSegments() {
     table.getCopy().dropSegments(load.segments(), DropCause.EVICTION);
@@ -47,6 +56,15 @@ record PlannedLoad(
 
   void cancelLoad(String reason) {
     load.progress().getCancellation().cancel(new SqlException(SqlState.QUERY_CANCELED, reason));
+  }
+
+  long estimateNanos() {
+    return candidates.getFirst().scanNanos()
+        + candidates.stream().mapToLong(Candidate::loadNanos).sum();
+  }
+
+  long estimateByteCount() {
+    return candidates.stream().mapToLong(Candidate::byteCount).sum();
   }
 
   /** Returns the estimated bytes that it has yet to add. */

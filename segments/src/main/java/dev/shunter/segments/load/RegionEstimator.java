@@ -82,8 +82,12 @@ final class RegionEstimator {
         / (timedRowCount + 4.0 * targetRowCount);
   }
 
-  /** Records the rows of a region, and returns whether the width of buckets has changed. */
-  boolean recordRowCount(Region region, double rowCount) {
+  /**
+   * Records the rows of a region, and returns whether the width of buckets has changed.
+   *
+   * @param bucketRowCount the rows that a bucket should have
+   */
+  boolean recordRowCount(Region region, double rowCount, double bucketRowCount) {
     if (region.low() == Long.MIN_VALUE
         || region.high() == Long.MAX_VALUE
         || (rowCount == 0 && (shift > 0 || hasMeasuredDensity()))) {
@@ -96,7 +100,7 @@ final class RegionEstimator {
     }
     int bestShift =
         Math.clamp(
-            Math.round(DoubleMath.log2(targetRowCount * keyCount / rangeRowCount)),
+            Math.round(DoubleMath.log2(bucketRowCount * keyCount / rangeRowCount)),
             0,
             Math.min(MAXIMUM_SHIFT, shift + MAXIMUM_SHIFT_INCREASE));
     boolean isChanged = Math.abs(bestShift - shift) >= MINIMUM_SHIFT_CHANGE;

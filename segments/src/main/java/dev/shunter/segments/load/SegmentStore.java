@@ -242,13 +242,15 @@ public final class SegmentStore {
         .atLevel(isDefect ? Level.WARN : nanos > LOGGED_LOAD_NANOS ? Level.INFO : Level.DEBUG)
         .setCause(isDefect ? failure : null)
         .log(
-            "The load of {} segments of {}, the first for {}, {} after {} ms",
+            "The load of {} segments of {}, the first for {}, {} after {} ms; the estimates were {} ms and {} bytes",
             planned.candidates().size(),
             planned.table().getCopy().getTable(),
             planned.candidates().getFirst().region(),
             failure instanceof SqlException error
                 ? "failed with " + error.getState()
                 : isDefect ? "failed" : "ended",
-            TimeUnit.NANOSECONDS.toMillis(nanos));
+            TimeUnit.NANOSECONDS.toMillis(nanos),
+            TimeUnit.NANOSECONDS.toMillis(planned.estimateNanos()),
+            planned.estimateByteCount());
   }
 }

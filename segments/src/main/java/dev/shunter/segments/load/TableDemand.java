@@ -1,8 +1,6 @@
 package dev.shunter.segments.load;
 
-import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.ChangeTracking;
-import dev.shunter.core.connector.UnloadedDuration;
 import dev.shunter.core.type.Type;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.file.FileStorage;
@@ -22,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The recent misses of one table, by the regions that would have served them. Not thread-safe. */
@@ -44,8 +41,13 @@ final class TableDemand {
 
   private static final int SUSTAINED_MISS_COUNT = 16;
 
-  /** A document store takes about this long to test a row. */
-  private static final double PRIOR_NANOS_PER_SCANNED_ROW = 400;
+  /**
+   * A load of ranges that takes longer delays those of other ranges, and is felt by the backend.
+   */
+  static final long LONG_LOAD_NANOS = Duration.ofMillis(300).toNanos();
+
+  /** The statements of one table's load, each of which keeps a core of the backend busy. */
+  private static final int RANGE_CONCURRENCY = 4;
 
   /** A larger table is loaded as ranges, of which the first has about half as many rows. */
   private static final int MAXIMUM_UNDIVIDED_ROW_COUNT = 1 << 19;
@@ -78,7 +80,7 @@ final class TableDemand {
   private final BackendCopies backend;
   private final TableCopy copy;
   private final int targetRowCount;
-  private final BitSet leadingColumns = new BitSet();
+  private final ScanCosts scanCosts;
   private final double[] columnNanos;
   private final Map<Region, Demand> demands = new HashMap<>();
   private final Map<Integer, RegionEstimator> estimators = new HashMap<>();
@@ -86,14 +88,12 @@ final class TableDemand {
   /** The sizes of evicted segments, and lower bounds from loads that exceeded their limit. */
   private final Map<Region, Long> knownByteCounts = new HashMap<>();
 
-  /** The duration of a statement that has no access path. */
-  private final UnloadedDuration scanDuration = new UnloadedDuration();
-
   /** The latest load of the whole table by ranges, which may be unfinished. */
   private @Nullable RangedLoad rangedLoad;
 
   private long observationStartNanos = System.nanoTime();
   private long freeByteCount;
+  private long scannedRangeByteLimit;
   private double totalNanos;
   private long missCount;
   private double tableRowCount = Double.NaN;
@@ -107,11 +107,8 @@ final class TableDemand {
     this.backend = backend;
     this.copy = copy;
     this.targetRowCount = targetRowCount;
-    Table table = copy.getTable();
-    columnNanos = new double[table.columns().size()];
-    Stream.concat(Stream.of(table.primaryKey()), table.accessPaths().stream())
-        .filter(path -> !path.isEmpty())
-        .forEach(path -> leadingColumns.set(path.getFirst()));
+    columnNanos = new double[copy.getTable().columns().size()];
+    scanCosts = new ScanCosts(copy);
   }
 
   BackendCopies getBackend() {
@@ -130,9 +127,13 @@ final class TableDemand {
     return tableRowCount;
   }
 
-  /** Sets what the table could take without displacing another. */
-  void setFreeByteCount(long byteCount) {
-    freeByteCount = byteCount;
+  /**
+   * @param newFreeByteCount what the table could take without displacing another
+   * @param newScannedRangeByteLimit the size to which a range may grow if its load scans the table
+   */
+  void setByteLimits(long newFreeByteCount, long newScannedRangeByteLimit) {
+    freeByteCount = newFreeByteCount;
+    scannedRangeByteLimit = newScannedRangeByteLimit;
   }
 
   /** Returns the time of the recent misses that no load has served since. */
@@ -151,9 +152,7 @@ final class TableDemand {
       return;
     }
     addDemand(Region.WHOLE_TABLE, miss.nanos());
-    if (miss.constraints().stream().noneMatch(each -> leadingColumns.get(each.columnIndex()))) {
-      scanDuration.addSample(miss.nanos());
-    }
+    scanCosts.recordMiss(miss);
     for (Constraint constraint : miss.constraints()) {
       int columnIndex = constraint.columnIndex();
       List<Region> regions =
@@ -181,6 +180,7 @@ final class TableDemand {
   /** Multiplies all recorded demand and benefit by {@code factor}. */
   void decayDemand(double factor) {
     totalNanos *= factor;
+    scanCosts.decayMisses(factor);
     estimators.values().forEach(estimator -> estimator.decayFailures(factor));
     Arrays.setAll(columnNanos, index -> factor * columnNanos[index]);
     for (Demand demand : demands.values()) {
@@ -227,8 +227,7 @@ final class TableDemand {
     }
     if (Double.isNaN(demand.sampledShare) && demand.missCount >= MINIMUM_MISS_COUNT) {
       demand.sampledShare =
-          RegionSampler.sampleShare(
-              copy, region, !region.isWholeTable() && leadingColumns.get(region.columnIndex()));
+          RegionSampler.sampleShare(copy, region, scanCosts.hasAccessPath(region.columnIndex()));
     }
     double rowCount = estimateRowCount(region, bytesPerRow);
     if (demand.sampledShare * tableRowCount > rowCount && !knownByteCounts.containsKey(region)) {
@@ -240,6 +239,10 @@ final class TableDemand {
         copy.getStatementDuration().getNanos()
             + (long) (Math.max(0, missingRowCount) * estimator.getNanosPerRow());
     long scanNanos = estimateScanNanos(region.columnIndex());
+    // The load of the whole table takes only a few such scans, and ends them all.
+    if (scanNanos > LONG_LOAD_NANOS && hasAmpleSpace()) {
+      return null;
+    }
     boolean isLasting =
         region.isWholeTable() && demand.missCount >= SUSTAINED_MISS_COUNT && hasAmpleSpace();
     int paybackRatio = isLasting ? AMPLE_PAYBACK_RATIO : Segment.PAYBACK_RATIO;
@@ -304,7 +307,9 @@ final class TableDemand {
         || (countResumedRows() == 0 && !hasCandidateColumns(rangedLoad, candidate))) {
       BitSet columns = selectColumns(candidate);
       columns.set(columnIndex);
-      rangedLoad = new RangedLoad(copy, columnIndex, columns, MAXIMUM_UNDIVIDED_ROW_COUNT / 2);
+      rangedLoad =
+          new RangedLoad(
+              copy, columnIndex, columns, MAXIMUM_UNDIVIDED_ROW_COUNT / 2, RANGE_CONCURRENCY);
     }
     return rangedLoad;
   }
@@ -322,6 +327,8 @@ final class TableDemand {
 
   void recordLoad(List<Candidate> candidates, List<Segment> segments, long nanos) {
     int columnIndex = segments.getFirst().getRegion().columnIndex();
+    long rowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
+    getEstimator(columnIndex).recordFixedDuration(rowCount, nanos);
     double valueCount = 0;
     double byteCount = 0;
     for (int index = 0; index < segments.size(); index++) {
@@ -347,11 +354,9 @@ final class TableDemand {
             region ->
                 !region.isWholeTable()
                     && !Collections.disjoint(segments, held.findConflicting(region)));
-    long rowCount = segments.stream().mapToLong(Segment::getRowCount).sum();
     if (rowCount >= segments.size() * (targetRowCount / 4L) && valueCount > 0) {
       bytesPerValue = (bytesPerValue + INDEX_OVERHEAD * byteCount / valueCount) / 2;
     }
-    getEstimator(columnIndex).recordFixedDuration(rowCount, nanos);
     if (rowCount >= targetRowCount / 2) {
       long fixedNanos = copy.getStatementDuration().getNanos() + estimateScanNanos(columnIndex);
       getEstimator(columnIndex).recordDuration(rowCount, Math.max(0, nanos - fixedNanos));
@@ -367,7 +372,8 @@ final class TableDemand {
       Region region = candidate.region();
       knownByteCounts.put(region, (long) (factor * candidate.byteCount()));
       RegionEstimator estimator = getEstimator(region.columnIndex());
-      if (!estimator.hasMeasuredDensity()) {
+      // One skewed key says nothing about the others.
+      if (!estimator.hasMeasuredDensity() || region.low() != region.high()) {
         recordRowCount(region, factor * estimator.estimateRowCount(region));
       }
     }
@@ -405,7 +411,8 @@ final class TableDemand {
   }
 
   private void recordRowCount(Region region, double rowCount) {
-    if (getEstimator(region.columnIndex()).recordRowCount(region, rowCount)) {
+    if (getEstimator(region.columnIndex())
+        .recordRowCount(region, rowCount, computeRangeRowCount(region.columnIndex()))) {
       demands.keySet().removeIf(other -> other.columnIndex() == region.columnIndex());
     }
   }
@@ -422,17 +429,23 @@ final class TableDemand {
     }
   }
 
-  /** Returns what a load on a column without an access path takes beyond a short statement. */
   private long estimateScanNanos(int columnIndex) {
-    if (columnIndex < 0 || leadingColumns.get(columnIndex)) {
-      return 0;
-    }
-    if (scanDuration.getNanos() > 0) {
-      return Math.max(0, scanDuration.getNanos() - copy.getStatementDuration().getNanos());
-    }
-    return Double.isNaN(tableRowCount)
-        ? Long.MAX_VALUE / 2
-        : (long) (tableRowCount * PRIOR_NANOS_PER_SCANNED_ROW);
+    return scanCosts.estimateScanNanos(columnIndex, tableRowCount, getFixedLoadNanos(columnIndex));
+  }
+
+  /**
+   * A scan costs the same for any number of rows, so a range has as many as take that long again,
+   * within its part of the budget.
+   */
+  double computeRangeRowCount(int columnIndex) {
+    long scanNanos = estimateScanNanos(columnIndex);
+    return scanNanos <= LONG_LOAD_NANOS
+        ? targetRowCount
+        : Math.max(
+            targetRowCount,
+            Math.min(
+                scanNanos / getEstimator(columnIndex).getNanosPerRow(),
+                scannedRangeByteLimit / estimateBytesPerRow(false)));
   }
 
   /** Returns the rows that an unfinished load of the whole table has added. */

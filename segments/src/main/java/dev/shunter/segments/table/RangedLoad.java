@@ -1,5 +1,6 @@
 package dev.shunter.segments.table;
 
+import com.google.common.base.Throwables;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -8,16 +9,28 @@ import dev.shunter.core.type.Type;
 import dev.shunter.segments.chunk.SearchKeys;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads a large table as ranges of one column, each in its own snapshot, and then joins them. A
- * range serves queries and follows the feed as soon as it is loaded, so a failed load resumes with
- * the missing ones. The highest keys come first, since they tend to be the most read.
+ * Loads a large table as ranges of one column, several at a time and each in its own snapshot, and
+ * then joins them. A range serves queries and follows the feed as soon as it is loaded, so a failed
+ * load resumes with the missing ones. The highest keys come first, since they tend to be the most
+ * read.
  *
  * <p>Only one thread at a time may load.
  */
@@ -29,13 +42,15 @@ public final class RangedLoad {
   public static final long TARGET_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final long RANGE_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
-  private static final int MAXIMUM_WIDTH_CHANGE = 4;
-
-  /** Outliers among the keys make ranges nearly empty, and new bounds exclude them. */
-  private static final int MAXIMUM_BOUNDS_COUNT = 4;
 
   /** A change can cost a range, if it moves a row into it without all its values. */
   private static final int MAXIMUM_LOSS_COUNT = 3;
+
+  /** On a virtual thread, each batch of rows would queue behind all runnable queries. */
+  private static final ThreadFactory THREADS =
+      Thread.ofPlatform().daemon().name("segment-load").factory();
+
+  private record Outcome(RangeCutter.Cut cut, long rowCount, long nanos) {}
 
   private final TableCopy copy;
   private final int columnIndex;
@@ -43,6 +58,7 @@ public final class RangedLoad {
   private final boolean isNullable;
   private final BitSet columns;
   private final int firstRowCount;
+  private final int concurrency;
 
   /** The loaded ranges, by their greatest key. */
   private final NavigableMap<Long, Segment> ranges = new ConcurrentSkipListMap<>();
@@ -53,8 +69,13 @@ public final class RangedLoad {
   /** The backend may have values that no range would select, so one statement is tried next. */
   private boolean hasFailedBounds;
 
-  /** {@code columns} must include {@code columnIndex}, and are never modified. */
-  public RangedLoad(TableCopy copy, int columnIndex, BitSet columns, int firstRowCount) {
+  /**
+   * @param columns include {@code columnIndex}, and are never modified
+   * @param concurrency the number of ranges that are read at a time
+   */
+  public RangedLoad(
+      TableCopy copy, int columnIndex, BitSet columns, int firstRowCount, int concurrency) {
+    this.concurrency = concurrency;
     this.copy = copy;
     this.columnIndex = columnIndex;
     this.columns = columns;
@@ -112,44 +133,62 @@ public final class RangedLoad {
     }
     Segment whole = load.segments().getFirst();
     List<Segment> loaded = listRanges();
-    if (findGap(loaded) != null || !copy.joinSegments(loaded, whole)) {
+    if (findGap(loaded, Set.of()) != null || !copy.joinSegments(loaded, whole)) {
       throw new SnapshotChangedException(copy.getTable().backend());
     }
     loaded.forEach(range -> whole.addBenefit(range.getBenefitNanos()));
     ranges.clear();
   }
 
+  /** After a failure, the running ranges end first, so that the next attempt has them. */
   private void loadRanges(SegmentLoad load, double tableRowCount) {
     ranges.values().removeIf(Segment::isDropped);
-    KeyBounds bounds = null;
-    double width = 0;
-    int boundsCount = 0;
+    RangeCutter cutter =
+        new RangeCutter(type, attemptRowCount, MAXIMUM_GROWTH * firstRowCount, concurrency);
+    Set<Region> runningRegions = new HashSet<>();
     int lossCount = 0;
-    boolean needsBounds = true;
-    while (findGap(List.copyOf(ranges.values())) instanceof Region gap) {
-      if (needsBounds && boundsCount++ < MAXIMUM_BOUNDS_COUNT) {
-        bounds = readBounds(gap, load);
-        double missingRowCount =
-            tableRowCount - ranges.values().stream().mapToLong(Segment::getRowCount).sum();
-        width =
-            bounds == null
-                ? 0
-                : ((double) bounds.maximum() - bounds.minimum() + 1)
-                    * attemptRowCount
-                    / Math.max(attemptRowCount, missingRowCount);
+    try (ExecutorService threads = Executors.newThreadPerTaskExecutor(THREADS)) {
+      CompletionService<Outcome> outcomes = new ExecutorCompletionService<>(threads);
+      while (true) {
+        while (runningRegions.size() < concurrency
+            && findGap(ranges.values(), runningRegions) instanceof Region gap) {
+          if (cutter.needsBounds()) {
+            cutter.setBounds(
+                readBounds(gap, load),
+                tableRowCount - ranges.values().stream().mapToLong(Segment::getRowCount).sum());
+          }
+          RangeCutter.Cut cut = cutter.cutRange(gap);
+          runningRegions.add(cut.region());
+          var _ = outcomes.submit(() -> loadCut(cut, load, tableRowCount));
+        }
+        if (runningRegions.isEmpty()) {
+          return;
+        }
+        Outcome outcome = takeOutcome(outcomes);
+        runningRegions.remove(outcome.cut.region());
+        cutter.recordRange(outcome.cut, outcome.rowCount, outcome.nanos);
+        if (ranges.values().removeIf(Segment::isDropped) && ++lossCount > MAXIMUM_LOSS_COUNT) {
+          // The store decides whether the table is still worth loading.
+          throw new SnapshotChangedException(copy.getTable().backend());
+        }
       }
-      long startNanos = System.nanoTime();
-      long rowCount = loadRange(cutRange(gap, bounds, width), load, tableRowCount).getRowCount();
-      double factor =
-          Math.min(
-              MAXIMUM_GROWTH * firstRowCount / (rowCount + 1.0),
-              TARGET_NANOS / (System.nanoTime() - startNanos + 1.0));
-      width *= Math.clamp(factor, 1.0 / MAXIMUM_WIDTH_CHANGE, MAXIMUM_WIDTH_CHANGE);
-      needsBounds = rowCount < attemptRowCount / (MAXIMUM_WIDTH_CHANGE * MAXIMUM_WIDTH_CHANGE);
-      if (ranges.values().removeIf(Segment::isDropped) && ++lossCount > MAXIMUM_LOSS_COUNT) {
-        // The store decides whether the table is still worth loading.
-        throw new SnapshotChangedException(copy.getTable().backend());
-      }
+    }
+  }
+
+  private Outcome loadCut(RangeCutter.Cut cut, SegmentLoad load, double tableRowCount) {
+    long startNanos = System.nanoTime();
+    long rowCount = loadRange(cut.region(), load, tableRowCount).getRowCount();
+    return new Outcome(cut, rowCount, System.nanoTime() - startNanos);
+  }
+
+  private static Outcome takeOutcome(CompletionService<Outcome> outcomes) {
+    try {
+      return outcomes.take().get();
+    } catch (ExecutionException failure) {
+      Throwables.throwIfUnchecked(Objects.requireNonNull(failure.getCause()));
+      throw new IllegalStateException(failure);
+    } catch (InterruptedException interruption) {
+      throw new IllegalStateException("the thread of a load was interrupted", interruption);
     }
   }
 
@@ -185,11 +224,14 @@ public final class RangedLoad {
     }
   }
 
-  /** Returns the highest region that none of {@code ascendingRanges} has. */
-  private @Nullable Region findGap(List<Segment> ascendingRanges) {
+  /** Returns the highest region that is neither loaded nor running. */
+  private @Nullable Region findGap(Collection<Segment> loaded, Set<Region> runningRegions) {
     long high = Long.MAX_VALUE;
-    for (Segment range : ascendingRanges.reversed()) {
-      Region region = range.getRegion();
+    for (Region region :
+        Stream.concat(loaded.stream().map(Segment::getRegion), runningRegions.stream())
+            .distinct()
+            .sorted(Comparator.comparingLong(Region::high).reversed())
+            .toList()) {
       if (region.high() < high) {
         return new Region(columnIndex, region.high() + 1, high);
       } else if (region.low() == Long.MIN_VALUE) {
@@ -198,19 +240,5 @@ public final class RangedLoad {
       high = region.low() - 1;
     }
     return new Region(columnIndex, Long.MIN_VALUE, high, null, isNullable);
-  }
-
-  /** Returns the highest part of {@code gap} that has about {@code width} possible keys. */
-  private Region cutRange(Region gap, @Nullable KeyBounds bounds, double width) {
-    if (bounds == null) {
-      return gap;
-    }
-    long top = Region.clampBound(Math.min(gap.high(), bounds.maximum()), type);
-    long low = Math.min(top, (long) (top - width + 1));
-    return low > Math.max(gap.low(), bounds.minimum())
-            && low == Region.clampBound(low, type)
-            && low <= gap.high()
-        ? new Region(columnIndex, low, gap.high())
-        : gap;
   }
 }

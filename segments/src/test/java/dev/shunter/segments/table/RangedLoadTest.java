@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -80,7 +81,7 @@ final class RangedLoadTest {
 
     @Override
     public StateSession openLoadSession(SessionOptions options, Table table) {
-      loadListener.accept(++loadCount);
+      loadListener.accept(countLoad());
       return openSession(options, List.of(table));
     }
 
@@ -108,7 +109,7 @@ final class RangedLoadTest {
   private final BoundedFeed feed = new BoundedFeed();
   private final BackendCopies copies = feed.createCopies();
   private final TableCopy copy = copies.findCopy(TABLE);
-  private final RangedLoad load = new RangedLoad(copy, PERIOD_INDEX, ALL_COLUMNS, 260);
+  private final RangedLoad load = new RangedLoad(copy, PERIOD_INDEX, ALL_COLUMNS, 260, 1);
   private volatile boolean canAggregate = true;
   private volatile SqlException boundsFailure;
   private volatile IntConsumer loadListener = _ -> {};
@@ -140,6 +141,46 @@ final class RangedLoadTest {
     assertThat(loadCount).isBetween(4, 12);
     assertThat(copy.getSegmentMap().getSegments()).hasSize(1);
     assertThat(readWholeTable()).isEqualTo(feed.rows);
+  }
+
+  @Test
+  void readsSeveralRangesAtATime() {
+    Phaser firstLoads = new Phaser(4);
+    loadListener =
+        number -> {
+          if (number <= 4) {
+            firstLoads.arriveAndAwaitAdvance();
+          }
+        };
+
+    new RangedLoad(copy, PERIOD_INDEX, ALL_COLUMNS, 260, 4)
+        .loadTable(createLoad(ALL_COLUMNS), ROW_COUNT);
+
+    assertThat(loadCount).isBetween(8, 40);
+    assertThat(readWholeTable()).isEqualTo(feed.rows);
+  }
+
+  @Test
+  void keepsTheRangesThatRanBesideAFailedOne() {
+    RangedLoad parallel = new RangedLoad(copy, PERIOD_INDEX, ALL_COLUMNS, 260, 4);
+    loadListener =
+        number -> {
+          if (number == 1) {
+            throw SqlException.createStatementTimeout();
+          }
+        };
+
+    assertThatThrownBy(() -> parallel.loadTable(createLoad(ALL_COLUMNS), ROW_COUNT))
+        .isInstanceOf(SqlException.class);
+    List<Segment> ranges = parallel.listRanges();
+    assertThat(ranges).hasSize(loadCount - 1).hasSizeGreaterThanOrEqualTo(3);
+    parallel.loadTable(createLoad(ALL_COLUMNS), ROW_COUNT);
+
+    assertThat(readWholeTable()).isEqualTo(feed.rows);
+    ranges.forEach(
+        range ->
+            assertThat(copy.getSegmentMap().findWholeTable().getChunks())
+                .containsAll(range.getChunks()));
   }
 
   @Test
@@ -277,6 +318,10 @@ final class RangedLoadTest {
 
     assertThat(loadCount).isGreaterThan(1);
     assertThat(readWholeTable()).isEqualTo(feed.rows);
+  }
+
+  private synchronized int countLoad() {
+    return ++loadCount;
   }
 
   private void loadTable(BitSet columns) {

@@ -139,14 +139,6 @@ final class RegionEstimator {
     return System.nanoTime() - resumptionNanos < 0;
   }
 
-  void pauseAfterWaste(long wastedNanos) {
-    resumptionNanos =
-        System.nanoTime()
-            + Math.max(
-                resumptionNanos - System.nanoTime(),
-                Math.min(LONGEST_PAUSE_NANOS, PAUSE_RATIO * wastedNanos));
-  }
-
   /** Pauses loads, for twice as long if the last pause ended recently. */
   void pauseAfterFailure(long wastedNanos) {
     long nowNanos = System.nanoTime();

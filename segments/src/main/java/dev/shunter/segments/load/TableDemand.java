@@ -81,6 +81,7 @@ final class TableDemand {
   private final TableCopy copy;
   private final int targetRowCount;
   private final ScanCosts scanCosts;
+  private final ResetPause resetPause = new ResetPause();
   private final double[] columnNanos;
   private final Map<Region, Demand> demands = new HashMap<>();
   private final Map<Integer, RegionEstimator> estimators = new HashMap<>();
@@ -98,10 +99,6 @@ final class TableDemand {
   private long missCount;
   private double tableRowCount = Double.NaN;
   private double bytesPerValue = PRIOR_BYTES_PER_VALUE;
-  private int resetCount;
-
-  /** The copy's saved time at which the loads since its last reset have paid. */
-  private long breakEvenNanos;
 
   TableDemand(BackendCopies backend, TableCopy copy, int targetRowCount) {
     this.backend = backend;
@@ -145,6 +142,7 @@ final class TableDemand {
     tableRowCount = miss.tableRowCount();
     totalNanos += miss.nanos();
     missCount++;
+    resetPause.recordMiss(miss.nanos());
     miss.columns().stream().forEach(index -> columnNanos[index] += miss.nanos());
     // Under load, many statements end after the load that would have served them.
     if (!miss.columns().stream().allMatch(this::isColumnLoaded)
@@ -204,7 +202,10 @@ final class TableDemand {
 
   /** Lists the regions whose recent misses justify their load. */
   List<Candidate> listCandidates() {
-    pauseAfterEarlyReset();
+    resetPause.updateResetCount(copy.getResetCount(), copy.getSavedNanos(), System.nanoTime());
+    if (resetPause.isPaused(System.nanoTime())) {
+      return List.of();
+    }
     List<Candidate> candidates = new ArrayList<>();
     double rangeBytesPerRow = estimateBytesPerRow(false);
     demands.forEach(
@@ -361,7 +362,7 @@ final class TableDemand {
       long fixedNanos = copy.getStatementDuration().getNanos() + estimateScanNanos(columnIndex);
       getEstimator(columnIndex).recordDuration(rowCount, Math.max(0, nanos - fixedNanos));
     }
-    breakEvenNanos = Math.max(breakEvenNanos, copy.getSavedNanos()) + nanos;
+    resetPause.recordLoad(nanos, copy.getSavedNanos());
   }
 
   /**
@@ -414,18 +415,6 @@ final class TableDemand {
     if (getEstimator(region.columnIndex())
         .recordRowCount(region, rowCount, computeRangeRowCount(region.columnIndex()))) {
       demands.keySet().removeIf(other -> other.columnIndex() == region.columnIndex());
-    }
-  }
-
-  /** A table that changes before its loads have paid is loaded only now and then. */
-  private void pauseAfterEarlyReset() {
-    if (resetCount != copy.getResetCount()) {
-      resetCount = copy.getResetCount();
-      long wastedNanos = breakEvenNanos - copy.getSavedNanos();
-      breakEvenNanos = 0;
-      if (wastedNanos > 0) {
-        estimators.values().forEach(estimator -> estimator.pauseAfterWaste(wastedNanos));
-      }
     }
   }
 

@@ -175,8 +175,12 @@ final class FragmentRun {
       try (statement) {
         long earlierNanos = counters.getBackendNanos();
         long earlierWaitNanos = counters.getSlotWaitNanos();
+        CopyReads copyReads = currentLease.findCopyReads();
+        if (copyReads != null) {
+          missedRead = copyReads.reportMissEarly(missedRead);
+        }
         statement.executeAll(arguments);
-        if (currentLease.findCopyReads() instanceof CopyReads copyReads) {
+        if (copyReads != null) {
           copyReads.recordStatement(
               localFragment.getScans(),
               missedRead,

@@ -4,8 +4,9 @@ import java.time.Duration;
 
 /**
  * Pauses the loads of a table whose copy was reset before they had paid. The pause ends once the
- * misses have cost what was wasted, and after each further such reset twice that. So one bulk change
- * delays little, and a table that keeps changing is loaded only now and then. Not thread-safe.
+ * misses have cost what was wasted, and after each further such reset twice that. So one bulk
+ * change delays little, and a table that keeps changing is loaded only now and then. Not
+ * thread-safe.
  */
 final class ResetPause {
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMinutes(10).toNanos();

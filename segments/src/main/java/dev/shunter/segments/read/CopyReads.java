@@ -150,6 +150,22 @@ public final class CopyReads {
   }
 
   /**
+   * Reports a miss before its statement waits for a slot, if earlier statements have shown its
+   * cost. An overloaded backend would otherwise delay the demand that relieves it, or lose it to
+   * timeouts.
+   *
+   * @return {@code missedRead} if {@link #recordStatement} must report it, and otherwise null
+   */
+  public @Nullable FragmentRead reportMissEarly(@Nullable FragmentRead missedRead) {
+    long nanos = missedRead == null ? 0 : missedRead.getFragment().getRecentStatementNanos();
+    if (missedRead == null || nanos == 0) {
+      return missedRead;
+    }
+    reportMiss(missedRead, nanos);
+    return null;
+  }
+
+  /**
    * Records the statement of a fragment.
    *
    * @param missedRead what {@link QueryReads#readFragment} has returned for it
@@ -159,9 +175,13 @@ public final class CopyReads {
     backend.recordSlotWait(slotWaitNanos);
     fragment.recordStatement(nanos);
     if (missedRead != null) {
-      backend.recordMiss();
-      missedRead.recordMisses(replica.getDemand(), nanos, readOptions.tableSizes());
+      reportMiss(missedRead, nanos);
     }
+  }
+
+  private void reportMiss(FragmentRead missedRead, long statementNanos) {
+    backend.recordMiss();
+    missedRead.recordMisses(replica.getDemand(), statementNanos, readOptions.tableSizes());
   }
 
   /**

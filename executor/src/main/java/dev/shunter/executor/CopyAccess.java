@@ -11,6 +11,10 @@ import java.util.function.Supplier;
 
 /** Runs the barriers and loads of a backend's copies in its queue, as upkeep. */
 record CopyAccess(Backend backend) implements BackendAccess {
+  /** A statement of a load keeps about half a core busy in the backend, and half in the planner. */
+  private static final int MAXIMUM_LOAD_CONCURRENCY =
+      Math.min(8, Runtime.getRuntime().availableProcessors());
+
   @Override
   public Connector getConnector() {
     return backend.getConnector();
@@ -30,6 +34,13 @@ record CopyAccess(Backend backend) implements BackendAccess {
   @Override
   public <T> T runLoad(long deadlineNanos, Supplier<T> action) {
     return runBarrier(deadlineNanos, deadlineNanos, action);
+  }
+
+  /** Leaves half of the connections to queries and barriers. */
+  @Override
+  public int getLoadConcurrency() {
+    return Math.clamp(
+        backend.getQueue().getLimits().connectionCount() / 2, 1, MAXIMUM_LOAD_CONCURRENCY);
   }
 
   @Override

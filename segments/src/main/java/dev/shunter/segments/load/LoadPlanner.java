@@ -329,7 +329,7 @@ final class LoadPlanner {
     for (Candidate candidate : candidates) {
       if (selected.contains(candidate)) {
         selected.addAll(candidate.replacedSegments());
-        if (candidate.region().isWholeTable() && candidate.loadNanos() > SHORT_LOAD_NANOS) {
+        if (candidate.region().isWholeTable() && isLongLoad(candidate)) {
           bridgedTables.add(candidate.table());
         }
       }
@@ -340,6 +340,13 @@ final class LoadPlanner {
                 bridgedTables.contains(candidate.table()) && !new LoadKind(candidate).isLong)
         .forEach(selected::add);
     return selected;
+  }
+
+  /** A busy backend takes many times the estimate, and needs the ranges most. */
+  private boolean isLongLoad(Candidate candidate) {
+    return candidate.loadNanos() > SHORT_LOAD_NANOS
+        || (findWholeTableLoad(candidate) instanceof PlannedLoad planned
+            && System.nanoTime() - planned.startNanos() > SHORT_LOAD_NANOS);
   }
 
   /** A long load would otherwise keep its memory from tables that have since become better. */
@@ -529,7 +536,8 @@ final class LoadPlanner {
                 + Math.max(SHORTEST_TIMEOUT_NANOS, TIMEOUT_RATIO * sumLoadNanos(batch))),
         rangedLoad,
         table.getTableRowCount(),
-        victims.stream().map(Inventory.Item::segment).collect(Collectors.toSet()));
+        victims.stream().map(Inventory.Item::segment).collect(Collectors.toSet()),
+        System.nanoTime());
   }
 
   private long getReservedByteCount() {

@@ -23,7 +23,8 @@ record PlannedLoad(
     SegmentLoad load,
     @Nullable RangedLoad rangedLoad,
     double tableRowCount,
-    Set<Segment> victims) {
+    Set<Segment> victims,
+    long startNanos) {
 
   /** Blocks until the segments are added, or throws. */
   void loadSegments() {

@@ -226,16 +226,16 @@ public final class SegmentStore {
   }
 
   private void runLoad(PlannedLoad planned) {
-    long startNanos = System.nanoTime();
     try {
       planned.loadSegments();
-      reportLoad(planned, System.nanoTime() - startNanos, null);
+      reportLoad(planned, null);
     } catch (RuntimeException | Error failure) {
-      reportLoad(planned, System.nanoTime() - startNanos, failure);
+      reportLoad(planned, failure);
     }
   }
 
-  private void reportLoad(PlannedLoad planned, long nanos, @Nullable Throwable failure) {
+  private void reportLoad(PlannedLoad planned, @Nullable Throwable failure) {
+    long nanos = System.nanoTime() - planned.startNanos();
     events.add(() -> planner.finishLoad(planned, nanos, failure));
     boolean isDefect = failure != null && !(failure instanceof SqlException);
     LOGGER

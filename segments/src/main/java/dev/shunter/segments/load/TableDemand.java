@@ -46,9 +46,6 @@ final class TableDemand {
    */
   static final long LONG_LOAD_NANOS = Duration.ofMillis(300).toNanos();
 
-  /** The statements of one table's load, each of which keeps a core of the backend busy. */
-  private static final int RANGE_CONCURRENCY = 4;
-
   /** A larger table is loaded as ranges, of which the first has about half as many rows. */
   private static final int MAXIMUM_UNDIVIDED_ROW_COUNT = 1 << 19;
 
@@ -308,9 +305,7 @@ final class TableDemand {
         || (countResumedRows() == 0 && !hasCandidateColumns(rangedLoad, candidate))) {
       BitSet columns = selectColumns(candidate);
       columns.set(columnIndex);
-      rangedLoad =
-          new RangedLoad(
-              copy, columnIndex, columns, MAXIMUM_UNDIVIDED_ROW_COUNT / 2, RANGE_CONCURRENCY);
+      rangedLoad = new RangedLoad(copy, columnIndex, columns, MAXIMUM_UNDIVIDED_ROW_COUNT / 2);
     }
     return rangedLoad;
   }

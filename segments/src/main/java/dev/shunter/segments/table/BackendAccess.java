@@ -31,6 +31,11 @@ public interface BackendAccess {
   /** As {@link #runBarrier}, for an action of any duration. */
   <T> T runLoad(long deadlineNanos, Supplier<T> action);
 
+  /** Returns how many statements the load of one table may run at present. */
+  default int getLoadConcurrency() {
+    return 1;
+  }
+
   default TaskScheduler getScheduler() {
     return SystemScheduler.INSTANCE;
   }

@@ -16,18 +16,16 @@ final class RangeCutter {
   private final Type type;
   private final double firstRowCount;
   private final double maximumRowCount;
-  private final int concurrency;
   private @Nullable KeyBounds bounds;
   private int boundsCount;
   private boolean needsBounds = true;
   private double firstWidth;
   private double width;
 
-  RangeCutter(Type type, double firstRowCount, double maximumRowCount, int concurrency) {
+  RangeCutter(Type type, double firstRowCount, double maximumRowCount) {
     this.type = type;
     this.firstRowCount = firstRowCount;
     this.maximumRowCount = maximumRowCount;
-    this.concurrency = concurrency;
   }
 
   boolean needsBounds() {
@@ -49,7 +47,7 @@ final class RangeCutter {
   }
 
   /** Returns the highest part of {@code gap}. */
-  Cut cutRange(Region gap) {
+  Cut cutRange(Region gap, int concurrency) {
     if (bounds == null) {
       return new Cut(gap, width, boundsCount);
     }

@@ -58,7 +58,6 @@ public final class RangedLoad {
   private final boolean isNullable;
   private final BitSet columns;
   private final int firstRowCount;
-  private final int concurrency;
 
   /** The loaded ranges, by their greatest key. */
   private final NavigableMap<Long, Segment> ranges = new ConcurrentSkipListMap<>();
@@ -69,13 +68,8 @@ public final class RangedLoad {
   /** The backend may have values that no range would select, so one statement is tried next. */
   private boolean hasFailedBounds;
 
-  /**
-   * @param columns include {@code columnIndex}, and are never modified
-   * @param concurrency the number of ranges that are read at a time
-   */
-  public RangedLoad(
-      TableCopy copy, int columnIndex, BitSet columns, int firstRowCount, int concurrency) {
-    this.concurrency = concurrency;
+  /** {@code columns} must include {@code columnIndex}, and are never modified. */
+  public RangedLoad(TableCopy copy, int columnIndex, BitSet columns, int firstRowCount) {
     this.copy = copy;
     this.columnIndex = columnIndex;
     this.columns = columns;
@@ -143,13 +137,13 @@ public final class RangedLoad {
   /** After a failure, the running ranges end first, so that the next attempt has them. */
   private void loadRanges(SegmentLoad load, double tableRowCount) {
     ranges.values().removeIf(Segment::isDropped);
-    RangeCutter cutter =
-        new RangeCutter(type, attemptRowCount, MAXIMUM_GROWTH * firstRowCount, concurrency);
+    RangeCutter cutter = new RangeCutter(type, attemptRowCount, MAXIMUM_GROWTH * firstRowCount);
     Set<Region> runningRegions = new HashSet<>();
     int lossCount = 0;
     try (ExecutorService threads = Executors.newThreadPerTaskExecutor(THREADS)) {
       CompletionService<Outcome> outcomes = new ExecutorCompletionService<>(threads);
       while (true) {
+        int concurrency = copy.backend.getLoadConcurrency();
         while (runningRegions.size() < concurrency
             && findGap(ranges.values(), runningRegions) instanceof Region gap) {
           if (cutter.needsBounds()) {
@@ -157,7 +151,7 @@ public final class RangedLoad {
                 readBounds(gap, load),
                 tableRowCount - ranges.values().stream().mapToLong(Segment::getRowCount).sum());
           }
-          RangeCutter.Cut cut = cutter.cutRange(gap);
+          RangeCutter.Cut cut = cutter.cutRange(gap, concurrency);
           runningRegions.add(cut.region());
           var _ = outcomes.submit(() -> loadCut(cut, load, tableRowCount));
         }

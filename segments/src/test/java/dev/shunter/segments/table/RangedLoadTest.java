@@ -72,6 +72,11 @@ final class RangedLoadTest {
   /** Also computes bounds, and reports each load to {@link #loadListener} before it starts. */
   private final class BoundedFeed extends MemoryFeed {
     @Override
+    public int getLoadConcurrency() {
+      return concurrency;
+    }
+
+    @Override
     public PreparedFragment prepareFragment(PlanNode fragment) {
       if (fragment instanceof PlanNode.Aggregate aggregate) {
         return canAggregate ? new BoundsFragment(aggregate) : null;
@@ -109,10 +114,11 @@ final class RangedLoadTest {
   private final BoundedFeed feed = new BoundedFeed();
   private final BackendCopies copies = feed.createCopies();
   private final TableCopy copy = copies.findCopy(TABLE);
-  private final RangedLoad load = new RangedLoad(copy, PERIOD_INDEX, ALL_COLUMNS, 260, 1);
+  private final RangedLoad load = new RangedLoad(copy, PERIOD_INDEX, ALL_COLUMNS, 260);
   private volatile boolean canAggregate = true;
   private volatile SqlException boundsFailure;
   private volatile IntConsumer loadListener = _ -> {};
+  private volatile int concurrency = 1;
   private int loadCount;
 
   RangedLoadTest() {
@@ -145,6 +151,7 @@ final class RangedLoadTest {
 
   @Test
   void readsSeveralRangesAtATime() {
+    concurrency = 4;
     Phaser firstLoads = new Phaser(4);
     loadListener =
         number -> {
@@ -153,8 +160,7 @@ final class RangedLoadTest {
           }
         };
 
-    new RangedLoad(copy, PERIOD_INDEX, ALL_COLUMNS, 260, 4)
-        .loadTable(createLoad(ALL_COLUMNS), ROW_COUNT);
+    loadTable(ALL_COLUMNS);
 
     assertThat(loadCount).isBetween(8, 40);
     assertThat(readWholeTable()).isEqualTo(feed.rows);
@@ -162,7 +168,7 @@ final class RangedLoadTest {
 
   @Test
   void keepsTheRangesThatRanBesideAFailedOne() {
-    RangedLoad parallel = new RangedLoad(copy, PERIOD_INDEX, ALL_COLUMNS, 260, 4);
+    concurrency = 4;
     loadListener =
         number -> {
           if (number == 1) {
@@ -170,11 +176,10 @@ final class RangedLoadTest {
           }
         };
 
-    assertThatThrownBy(() -> parallel.loadTable(createLoad(ALL_COLUMNS), ROW_COUNT))
-        .isInstanceOf(SqlException.class);
-    List<Segment> ranges = parallel.listRanges();
+    assertThatThrownBy(() -> loadTable(ALL_COLUMNS)).isInstanceOf(SqlException.class);
+    List<Segment> ranges = load.listRanges();
     assertThat(ranges).hasSize(loadCount - 1).hasSizeGreaterThanOrEqualTo(3);
-    parallel.loadTable(createLoad(ALL_COLUMNS), ROW_COUNT);
+    loadTable(ALL_COLUMNS);
 
     assertThat(readWholeTable()).isEqualTo(feed.rows);
     ranges.forEach(

@@ -71,6 +71,10 @@ public final class SegmentStore {
     planner = new LoadPlanner(storage);
   }
 
+  public FileStorage getStorage() {
+    return storage;
+  }
+
   public long getByteLimit() {
     return storage.getByteLimit();
   }

@@ -15,7 +15,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -30,8 +29,7 @@ final class SharedSelectionTest {
   private static final BitSet COLUMNS = BitSet.valueOf(new long[] {1});
 
   private static final class Planner {
-    final AtomicLong heapByteCount = new AtomicLong();
-    final SegmentStore store = new SegmentStore(BYTE_LIMIT, heapByteCount::set);
+    final SegmentStore store = new SegmentStore(BYTE_LIMIT, _ -> {});
     final BlockingQueue<BudgetClaim> claims = new LinkedBlockingQueue<>();
     final BackendCopies copies;
     final TableCopy copy;
@@ -89,7 +87,7 @@ final class SharedSelectionTest {
     second.recordMisses(Duration.ofMillis(100));
     second.waitForClaims(4);
     assertThat(second.copy.isEmpty()).isTrue();
-    assertThat(second.heapByteCount.get()).isGreaterThan(BYTE_LIMIT / 2);
+    assertThat(first.copy.isEmpty()).isFalse();
 
     second.recordMisses(Duration.ofSeconds(100));
     waitUntil(() -> first.copy.isEmpty() && !second.copy.isEmpty());

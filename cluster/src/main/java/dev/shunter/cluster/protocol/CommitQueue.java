@@ -24,10 +24,6 @@ public final class CommitQueue<M> {
     return requests.size();
   }
 
-  synchronized void markIdleIfEmpty() {
-    isConsumerIdle = requests.isEmpty();
-  }
-
   /** Removes one batch of requests. An empty result marks the consumer as idle. */
   synchronized List<CommitRequest<M>> takeRequests() {
     List<CommitRequest<M>> batch = new ArrayList<>();

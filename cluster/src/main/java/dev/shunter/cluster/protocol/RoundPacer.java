@@ -48,10 +48,6 @@ final class RoundPacer {
     lastTickNanos = nowNanos;
   }
 
-  boolean isPacing() {
-    return clusterRate > UNPACED_RATE;
-  }
-
   long getIntervalNanos() {
     double share = (clusterRate - UNPACED_RATE) / (FULLY_PACED_RATE - UNPACED_RATE);
     long fullIntervalNanos =

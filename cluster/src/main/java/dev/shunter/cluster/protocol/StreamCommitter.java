@@ -14,10 +14,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits this node's records without a leader: each round sends one batch, and ends when a
- * majority has fsynced it.
+ * majority has fsynced it. Rounds overlap, so a request waits only for the pacer's interval.
  *
  * <p>The same round reads and writes the version, as an ABD register does. The append carries the
  * version to report, and each acknowledgement the highest that its sender has seen. Only if one is
@@ -29,7 +30,9 @@ final class StreamCommitter<M> {
   private static final int TIMEOUT_TICKS = Ticks.convertMillis(TIMEOUT_SECONDS * 1000L);
 
   private static final int MAXIMUM_ROUND_COUNT = 8;
-  private static final long SLOW_ROUND_NANOS = Duration.ofMillis(3).toNanos();
+
+  /** The least time between the starts of two overlapping rounds. */
+  private static final long OVERLAP_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
 
   private final Peers peers;
   private final Environment environment;
@@ -39,8 +42,10 @@ final class StreamCommitter<M> {
   private final RoundRouter router;
   private final List<Unconfirmed<M>> unconfirmedGroups = new ArrayList<>();
   private final SequencedMap<Long, Round<M>> rounds = new LinkedHashMap<>();
-  private boolean isRoundScheduled;
-  private long earliestStartNanos;
+
+  /** Cancels the timer that ends the interval after the last round's start; null after it. */
+  private @Nullable Runnable cancelInterval;
+
   private long roundCount;
   private long nextSequence;
 
@@ -81,27 +86,15 @@ final class StreamCommitter<M> {
     this.environment = environment;
     this.queue = queue;
     this.versions = versions;
-    earliestStartNanos = environment.getNanoTime();
   }
 
   void startRound() {
-    if (isRoundScheduled || (!rounds.isEmpty() && !canOverlapRounds())) {
-      return;
-    }
     VersionedModel<M> model = versions.getActiveState().model();
     boolean needsWriteBack =
-        rounds.isEmpty()
-            && !unconfirmedGroups.isEmpty()
-            && unconfirmedGroups.getFirst().minimumVersion() <= model.version();
-    long nowNanos = environment.getNanoTime();
-    if (!needsWriteBack && earliestStartNanos - nowNanos > 0) {
-      isRoundScheduled = true;
-      environment.scheduleTask(
-          earliestStartNanos - nowNanos,
-          () -> {
-            isRoundScheduled = false;
-            startRound();
-          });
+        !unconfirmedGroups.isEmpty()
+            && unconfirmedGroups.getFirst().minimumVersion() <= model.version()
+            && rounds.values().stream().allMatch(round -> round.model.version() < model.version());
+    if (rounds.size() == MAXIMUM_ROUND_COUNT || (cancelInterval != null && !needsWriteBack)) {
       return;
     }
     List<CommitRequest<M>> requests = queue.takeRequests();
@@ -109,7 +102,7 @@ final class StreamCommitter<M> {
       return;
     }
     try {
-      sendRound(requests, model, nowNanos);
+      sendRound(requests, model);
     } catch (RuntimeException | Error e) {
       // The requests have left the queue, and may be in no round.
       RequestGroup.failRequests(requests, "node %s is recovering".formatted(peers.getLocalName()));
@@ -117,31 +110,35 @@ final class StreamCommitter<M> {
     }
   }
 
-  private void sendRound(List<CommitRequest<M>> requests, VersionedModel<M> model, long nowNanos) {
+  private void sendRound(List<CommitRequest<M>> requests, VersionedModel<M> model) {
     if (!versions.getActiveState().control().formats().isOldestProtocol()) {
       nextSequence = Math.max(nextSequence, BatchId.FIRST_RECORD_SEQUENCE);
     }
     var group =
         new RequestGroup<>(
             new BatchId(peers.getIncarnation(), nextSequence), requests, peers.getTickCount());
-    var round = new Round<>(roundCount++, group, model, nowNanos);
+    var round = new Round<>(roundCount++, group, model, environment.getNanoTime());
     rounds.put(round.number, round);
     if (!round.batch.records().isEmpty()) {
       nextSequence = group.id().getRecordNumber(round.batch.records().size() - 1).sequence() + 1;
     }
     pacer.countStatements(round.batch.statementCount());
     sendWithHedge(round);
-    if (!pacer.isPacing()) {
-      queue.markIdleIfEmpty();
-    }
+    endInterval();
+    cancelInterval =
+        environment.scheduleTask(
+            Math.max(OVERLAP_INTERVAL_NANOS, pacer.getIntervalNanos()),
+            () -> {
+              cancelInterval = null;
+              startRound();
+            });
   }
 
-  /** At low rates a request need not wait for a slow round, since batching would save little. */
-  private boolean canOverlapRounds() {
-    return !pacer.isPacing()
-        && rounds.size() < MAXIMUM_ROUND_COUNT
-        && environment.getNanoTime() - rounds.lastEntry().getValue().startNanos
-            >= Math.max(SLOW_ROUND_NANOS, pacer.getIntervalNanos());
+  private void endInterval() {
+    if (cancelInterval != null) {
+      cancelInterval.run();
+      cancelInterval = null;
+    }
   }
 
   private void sendWithHedge(Round<M> round) {
@@ -185,12 +182,14 @@ final class StreamCommitter<M> {
   private void finishRound(Round<M> finished) {
     rounds.remove(finished.number);
     finished.cancelHedge.run();
+    long elapsedNanos = environment.getNanoTime() - finished.startNanos;
     if (!finished.batch.records().isEmpty()) {
-      router.recordRound(finished.acknowledgers, environment.getNanoTime() - finished.startNanos);
+      router.recordRound(finished.acknowledgers, elapsedNanos);
     }
     // A single sequential client never finds other requests waiting, and so is never delayed.
-    if (finished.batch.statementCount() > 1 || queue.getSize() > 0) {
-      earliestStartNanos = finished.startNanos + pacer.getIntervalNanos();
+    boolean isSequential = finished.group.requests().size() <= 1 && queue.getSize() == 0;
+    if (rounds.isEmpty() && (isSequential || elapsedNanos >= pacer.getIntervalNanos())) {
+      endInterval();
     }
     if (!finished.group.requests().isEmpty()) {
       unconfirmedGroups.add(new Unconfirmed<>(finished.group, finished.highestFloor));

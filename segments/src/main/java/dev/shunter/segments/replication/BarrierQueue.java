@@ -7,6 +7,7 @@ import dev.shunter.core.connector.TableState;
 import dev.shunter.segments.table.BackendAccess;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.BarrierTimes;
+import dev.shunter.segments.table.TaskScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads barriers one at a time, each for all requests that waited at its start. Thread-safe. */
 final class BarrierQueue {
   static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-
-  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
 
   /** From one start to the next, while requests never cease. */
   private static final long SHORTEST_PERIOD_NANOS = Duration.ofMillis(5).toNanos();
@@ -164,7 +163,9 @@ final class BarrierQueue {
   }
 
   private void runReadings() {
+    TaskScheduler scheduler = backend.getScheduler();
     while (takeNextReading() instanceof Reading reading) {
+      long periodEndNanos = scheduler.getNanos() + SHORTEST_PERIOD_NANOS;
       long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
       try {
         reading.result.complete(
@@ -175,15 +176,9 @@ final class BarrierQueue {
         listener.handleFailedReading(reading.startOrder > 0 ? reading.scopes : Set.of(), failure);
         reading.result.completeExceptionally(failure);
       }
-      if (hasNextReading()) {
-        // Under load, barriers then take at most half of a connection's time instead of all.
-        long fastestNanos = times.getFastestNanos();
-        backend
-            .getScheduler()
-            .pauseTask(
-                Math.min(
-                    Math.max(fastestNanos, SHORTEST_PERIOD_NANOS - fastestNanos),
-                    LONGEST_PAUSE_NANOS));
+      long pauseNanos = periodEndNanos - scheduler.getNanos();
+      if (pauseNanos > 0 && hasNextReading()) {
+        scheduler.pauseTask(pauseNanos);
       }
     }
   }

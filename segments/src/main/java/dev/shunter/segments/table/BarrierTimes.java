@@ -50,11 +50,6 @@ public final class BarrierTimes {
             .build(_ -> new TableTimes(clock.getAsLong()));
   }
 
-  /** Returns the unloaded duration of the fastest table's barrier; 0 before the first. */
-  public long getFastestNanos() {
-    return fastestNanos;
-  }
-
   /** Scales the duration of work to an unloaded backend, by how much slower barriers are now. */
   long removeLoad(long nanos) {
     return (long) (nanos * Math.min(1, (1.0 + fastestNanos) / (1 + fastestRecentNanos)));

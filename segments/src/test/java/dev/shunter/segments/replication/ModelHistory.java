@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Every state of two tables of {@code (id, status, weight)}, with transactions across both. */
@@ -62,6 +63,25 @@ final class ModelHistory {
   /** Inserts, updates, moves or deletes the row {@code id} of {@code tables} in one transaction. */
   void writeRows(List<Table> tables, long id) {
     commitState(tables, (table, old) -> writeRow(table, old, id));
+  }
+
+  /** Inserts {@code rowCount} rows with new ids and a status that no other row has. */
+  void insertRows(Table table, int rowCount) {
+    List<List<Long>> rows =
+        LongStream.range(ID_COUNT, ID_COUNT + rowCount)
+            .mapToObj(id -> List.of(id, (long) STATUS_COUNT, random.nextLong()))
+            .toList();
+    commitState(
+        List.of(table),
+        (_, old) -> {
+          List<Part> parts = new ArrayList<>(old.parts);
+          addPart(table, parts, rows);
+          return new TableRows(
+              parts,
+              rows.stream().map(row -> new RowChange(null, List.copyOf(row))).toList(),
+              old.isRevoked,
+              old.arePartsDenied);
+        });
   }
 
   /** As {@link #writeRows}, but the feed never reports it. */

@@ -24,6 +24,7 @@ import dev.shunter.segments.table.TableCopy;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What queries wait for, and what they cost a backend. All times are simulated. */
 @Timeout(600)
@@ -285,6 +287,34 @@ final class ReplicationTest {
           .as("%s", call)
           .isLessThanOrEqualTo(fewCalls.count(call) * 6 / 5);
     }
+  }
+
+  /** A request waits for the rest of the running barrier, and then for its own. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 10, 20})
+  void waitsForOneAndAHalfBarriersUnderLoad(int delayMillis) {
+    runScenario(
+        Tracking.ROWS,
+        () -> {
+          backend.callListener = (_, _) -> scheduler.pauseTask(delayMillis * MILLISECOND);
+          publisher = cluster.startPublisher();
+          publisher.loadSegments(TABLE, List.of(Region.WHOLE_TABLE));
+          replica.connectPublisher(publisher);
+          long endNanos = scheduler.getNanos() + 10 * SECOND;
+          LongSummaryStatistics waits = new LongSummaryStatistics();
+          while (scheduler.getNanos() < endNanos) {
+            scheduler.startTask(
+                () -> {
+                  long startNanos = scheduler.getNanos();
+                  waitForRound(TABLE);
+                  waits.accept(scheduler.getNanos() - startNanos);
+                });
+            scheduler.pauseTask(MILLISECOND);
+          }
+
+          // The model's barrier takes 2 ms by itself, as does the round trip.
+          assertThat(waits.getAverage()).isLessThan((1.5 * (delayMillis + 2) + 3) * MILLISECOND);
+        });
   }
 
   @Test

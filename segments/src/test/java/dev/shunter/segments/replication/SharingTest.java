@@ -280,6 +280,24 @@ final class SharingTest {
   }
 
   @Test
+  void sendsALargeDeltaInPartsBeforeItsRound() {
+    runWithCopies(
+        3,
+        () -> {
+          Planner replica = getReplica();
+          long openedCount = replica.network.openedStreamCount;
+          cluster.backend.history.insertRows(TABLES.getFirst(), 30_000);
+          var lookup =
+              new ModelQuery.Lookup(TABLES.getFirst(), 1, ModelHistory.STATUS_COUNT, false);
+
+          assertThat(replica.startQuery(List.of(lookup), true).runQuery(SECOND, () -> {}))
+              .isEqualTo(Outcome.HIT);
+          assertThat(replica.backends.getFirst().getStatus().getByteCount()).isGreaterThan(240_000);
+          assertThat(replica.network.openedStreamCount).isEqualTo(openedCount);
+        });
+  }
+
+  @Test
   void disconnectsAReplicaWhoseSendQueueOverflows() {
     runWithCopies(
         3,

@@ -63,6 +63,7 @@ A partly superseded entry says which claims no longer hold.
 - [statement-merging](statement-merging.md): Sharing a statement between concurrent queries. *Partly superseded.*
 - [segments](segments.md): One store of copies, behind shared barriers. *Partly superseded* by [table-versions](table-versions.md).
 - [table-versions](table-versions.md): Immutable versions, a publisher and its replicas; why a busy backend lost its copies.
+- [shared-publisher](shared-publisher.md): One publisher per backend: its election, streams and failover.
 - [copy-files](copy-files.md): Copies in mapped files, their indexes and their faults.
 - [file-transfers](file-transfers.md): Pulling files between planners, warm restarts, and files that exceed the page cache.
 - [copy-selection](copy-selection.md): Which rows a small budget holds.

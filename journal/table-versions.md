@@ -25,8 +25,7 @@ The package `segments.replication` has two state machines. They share only messa
 5. Only two kinds of run are checked afterwards, by their reads' keys in `ChangeHistory`: one that also sent statements, and one that moved to a later round.
 6. A timeout, an overload or an outage drops nothing. A copy is dropped when no update has succeeded for a minute.
 
-`LocalChannel` connects each planner to its own publisher, by reference. Sharing one needs a transport, file pulls, an election, and a `ValueCodec`.
-**The last is not trivial:** positions, parts, lake partitions and table definitions are objects of one planner's connector, and PostgreSQL's and MongoDB's positions number their histories per process.
+`LocalChannel` connects a planner to its own publisher, by reference. [shared-publisher](shared-publisher.md) connects the others.
 
 ## Options
 

@@ -6,10 +6,8 @@ import dev.shunter.core.connector.TableState;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -18,8 +16,7 @@ import java.util.function.Supplier;
  */
 public abstract class ConnectorValues implements ValueCodec {
   private static final int POSITION_TAG = 0;
-  private static final int PARTS_TAG = 1;
-  private static final int VERSION_TAG = 2;
+  private static final int VERSION_TAG = 1;
 
   private final Supplier<? extends StateCodec> source;
 
@@ -36,13 +33,8 @@ public abstract class ConnectorValues implements ValueCodec {
         output.writeByte(POSITION_TAG);
         BoxedValues.writeValue(source.get().encodePosition(position), output);
       }
-      case TableState.Parts listed -> {
-        output.writeByte(PARTS_TAG);
-        output.writeInt(listed.parts().size());
-        for (Object part : listed.parts()) {
-          writePart(part, output);
-        }
-      }
+      case TableState.Parts _ ->
+          throw new IllegalArgumentException("state has parts, which are sent as edits");
       case TableState.Version(Object token) -> {
         output.writeByte(VERSION_TAG);
         BoxedValues.writeValue(token, output);
@@ -55,13 +47,6 @@ public abstract class ConnectorValues implements ValueCodec {
     int tag = input.readByte();
     return switch (tag) {
       case POSITION_TAG -> source.get().decodePosition((List<?>) readValue(input));
-      case PARTS_TAG -> {
-        Set<Object> parts = new HashSet<>();
-        for (int count = input.readInt(); count > 0; count--) {
-          parts.add(readPart(input));
-        }
-        yield new TableState.Parts(parts);
-      }
       case VERSION_TAG -> new TableState.Version(readValue(input));
       default -> throw new IOException("the state of " + table + " has the unknown tag " + tag);
     };

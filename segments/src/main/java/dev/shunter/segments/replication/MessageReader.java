@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class MessageReader {
 
   private final ValueCodec values;
   private final DataInput input;
+  private @Nullable Object previousLabel;
 
   public MessageReader(ValueCodec values, DataInput input) {
     this.values = values;
@@ -84,12 +86,26 @@ public final class MessageReader {
         table,
         readOptional(this::readName),
         readName(),
-        values.readState(table, input),
+        readStateEdit(table),
         readList(() -> new SegmentHeader(input.readLong(), readRegion(), readBits())),
         readSet(input::readLong),
         readMap(input::readLong, () -> readList(this::readEdit)),
         new RowImages(readList(this::readLongs), input.readBoolean()),
         new TableVersion.Durations(input.readLong(), input.readLong()));
+  }
+
+  private StateEdit readStateEdit(Table table) throws IOException {
+    return input.readBoolean()
+        ? new StateEdit.Replacement(values.readState(table, input))
+        : new StateEdit.PartChanges(
+            readMap(this::readLabel, this::readLabel), readSet(() -> values.readPart(input)));
+  }
+
+  private Object readLabel() throws IOException {
+    if (!input.readBoolean()) {
+      previousLabel = values.readPart(input);
+    }
+    return Objects.requireNonNull(previousLabel);
   }
 
   private ChunkEdit readEdit() throws IOException {
@@ -99,7 +115,7 @@ public final class MessageReader {
       case MASK -> new ChunkEdit.Mask(input.readInt(), readBits());
       case ADD -> {
         Chunk chunk = values.readChunk(input);
-        Object part = readOptional(() -> values.readPart(input));
+        Object part = readOptional(this::readLabel);
         BitSet deletedRows = readOptional(this::readBits);
         yield new ChunkEdit.Add(
             new VisibleRows(

@@ -1,7 +1,9 @@
 package dev.shunter.segments.replication;
 
 import com.google.common.primitives.Longs;
+import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.TableState;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
 import dev.shunter.segments.chunk.VisibleRows;
@@ -24,6 +26,7 @@ public final class MessageWriter {
 
   private final ValueCodec values;
   private final DataOutput output;
+  private @Nullable Object previousLabel;
 
   public MessageWriter(ValueCodec values, DataOutput output) {
     this.values = values;
@@ -85,11 +88,12 @@ public final class MessageWriter {
   }
 
   private void writeDelta(VersionDelta delta) throws IOException {
+    previousLabel = null;
     writeTag(MessageTag.VERSION_DELTA);
     values.writeTable(delta.table(), output);
     writeOptional(delta.base(), this::writeName);
     writeName(delta.name());
-    values.writeState(delta.table(), delta.state(), output);
+    writeStateEdit(delta.table(), delta.state());
     writeAll(delta.addedSegments(), this::writeSegment);
     writeAll(delta.droppedSegmentIds(), output::writeLong);
     writeMap(
@@ -98,6 +102,32 @@ public final class MessageWriter {
     output.writeBoolean(delta.changes().isNet());
     output.writeLong(delta.durations().statementNanos());
     output.writeLong(delta.durations().barrierNanos());
+  }
+
+  private void writeStateEdit(Table table, StateEdit edit) throws IOException {
+    output.writeBoolean(edit instanceof StateEdit.Replacement);
+    switch (edit) {
+      case StateEdit.Replacement(TableState state) -> values.writeState(table, state, output);
+      case StateEdit.PartChanges changes -> {
+        writeAll(
+            changes.labelsByAddedPart().entrySet(),
+            entry -> {
+              writeLabel(entry.getKey());
+              writeLabel(entry.getValue());
+            });
+        writeAll(changes.removedParts(), part -> values.writePart(part, output));
+      }
+    }
+  }
+
+  /** Most labels equal their part, or the label of the previous chunk. */
+  private void writeLabel(Object label) throws IOException {
+    boolean isRepeated = label.equals(previousLabel);
+    output.writeBoolean(isRepeated);
+    if (!isRepeated) {
+      values.writePart(label, output);
+      previousLabel = label;
+    }
   }
 
   private void writeSegment(SegmentHeader segment) throws IOException {
@@ -121,7 +151,7 @@ public final class MessageWriter {
       case ChunkEdit.Add(VisibleRows rows) -> {
         writeTag(MessageTag.ADD);
         values.writeChunk(rows.chunk(), output);
-        writeOptional(rows.part(), part -> values.writePart(part, output));
+        writeOptional(rows.part(), this::writeLabel);
         writeOptional(rows.deletedRows(), this::writeBits);
       }
     }

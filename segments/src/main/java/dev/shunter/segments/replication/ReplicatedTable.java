@@ -21,7 +21,7 @@ final class ReplicatedTable {
 
   ReplicatedTable(VersionDelta firstDelta) {
     version = firstDelta.applyTo(null);
-    updateAges(firstDelta);
+    updateAges(firstDelta, version.state());
   }
 
   TableVersion getVersion() {
@@ -37,7 +37,7 @@ final class ReplicatedTable {
         history.addNetInterval(from, to);
       }
     }
-    updateAges(delta);
+    updateAges(delta, next.state());
     version = next;
   }
 
@@ -80,14 +80,13 @@ final class ReplicatedTable {
             read.getConstraints(), from, Comparators.max(readPosition, position));
   }
 
-  private void updateAges(VersionDelta delta) {
+  private void updateAges(VersionDelta delta, TableState state) {
     delta.droppedSegmentIds().forEach(agesBySegmentId::remove);
     for (Long id : delta.editsBySegmentId().keySet()) {
       agesBySegmentId.compute(
           id,
           (_, age) ->
-              new SegmentAge(
-                  age == null ? delta.state() : age.firstState, delta.name().sequence()));
+              new SegmentAge(age == null ? state : age.firstState, delta.name().sequence()));
     }
   }
 }

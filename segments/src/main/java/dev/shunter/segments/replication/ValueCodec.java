@@ -18,7 +18,7 @@ public interface ValueCodec {
 
   Table readTable(DataInput input) throws IOException;
 
-  /** The state is that of a whole table, and is compared with those of the reader's sessions. */
+  /** The state is a position or a version, and is compared with those of the reader's sessions. */
   void writeState(Table table, TableState state, DataOutput output) throws IOException;
 
   TableState readState(Table table, DataInput input) throws IOException;

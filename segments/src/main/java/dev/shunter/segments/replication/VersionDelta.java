@@ -31,7 +31,7 @@ public record VersionDelta(
     Table table,
     @Nullable VersionName base,
     VersionName name,
-    TableState state,
+    StateEdit state,
     List<SegmentHeader> addedSegments,
     Set<Long> droppedSegmentIds,
     Map<Long, List<ChunkEdit>> editsBySegmentId,
@@ -40,7 +40,7 @@ public record VersionDelta(
     implements PublisherMessage {
 
   @SuppressWarnings("ReferenceEquality")
-  static VersionDelta computeDelta(
+  public static VersionDelta computeDelta(
       @Nullable TableVersion previous, TableVersion next, RowImages changes) {
     Long2ObjectMap<ChunkList> previousChunks =
         previous == null ? new Long2ObjectOpenHashMap<>(0) : previous.chunksBySegmentId();
@@ -62,7 +62,7 @@ public record VersionDelta(
         next.table(),
         previous == null ? null : previous.name(),
         next.name(),
-        next.state(),
+        StateEdit.computeEdit(previous, next),
         addedSegments,
         previous == null || previous.layout() == next.layout()
             ? Set.of()
@@ -78,7 +78,7 @@ public record VersionDelta(
    *
    * @throws IllegalStateException if that is not the {@link #base}
    */
-  TableVersion applyTo(@Nullable TableVersion previous) {
+  public TableVersion applyTo(@Nullable TableVersion previous) {
     VersionName previousName = previous == null ? null : previous.name();
     if (!Objects.equals(base, previousName)) {
       throw new IllegalStateException(
@@ -97,7 +97,20 @@ public record VersionDelta(
             chunks.put(
                 (long) id,
                 ChunkEdit.applyEdits(chunks.getOrDefault((long) id, ChunkList.EMPTY), edits)));
-    return new TableVersion(table, name, state, computeLayout(previous), chunks, durations);
+    Map<Object, Object> labelsByPart =
+        state instanceof StateEdit.PartChanges parts
+            ? parts.applyTo(previous == null ? Map.of() : previous.labelsByPart())
+            : Map.of();
+    return new TableVersion(
+        table,
+        name,
+        state instanceof StateEdit.Replacement(TableState replacement)
+            ? replacement
+            : new TableState.Parts(labelsByPart.keySet()),
+        labelsByPart,
+        computeLayout(previous),
+        chunks,
+        durations);
   }
 
   private RegionMap<SegmentHeader> computeLayout(@Nullable TableVersion previous) {

@@ -7,6 +7,7 @@ import dev.shunter.core.connector.TableState;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and times the barriers of one backend. Thread-safe. */
@@ -36,13 +37,17 @@ public final class Barriers {
 
   /** Reads the state of one table without delaying queries; null if it cannot be copied now. */
   @Nullable TableState readState(Table table) {
-    CopySource.Scope scope = new CopySource.Scope(table, null);
+    return readStates(Set.of(table)).get(new CopySource.Scope(table, null));
+  }
+
+  /** Reads one barrier of whole tables without delaying queries. */
+  public Map<CopySource.Scope, TableState> readStates(Set<Table> tables) {
+    Set<CopySource.Scope> scopes =
+        tables.stream().map(table -> new CopySource.Scope(table, null)).collect(Collectors.toSet());
     long deadlineNanos = System.nanoTime() + BACKGROUND_TIMEOUT_NANOS;
-    return backend
-        .runBarrier(
-            table.hashCode(),
-            deadlineNanos,
-            () -> readStates(BarrierRequest.createJoint(Set.of(scope), deadlineNanos)))
-        .get(scope);
+    return backend.runBarrier(
+        tables.hashCode(),
+        deadlineNanos,
+        () -> readStates(BarrierRequest.createJoint(scopes, deadlineNanos)));
   }
 }

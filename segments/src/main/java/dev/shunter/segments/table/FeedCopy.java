@@ -2,6 +2,7 @@ package dev.shunter.segments.table;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.BackgroundMeter;
+import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.connector.BackendUnavailableException;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.CopySource;
@@ -48,7 +49,22 @@ final class FeedCopy extends TableCopy {
     // Starts the feed, which must cover the load's position.
     readCurrentState();
     TableState.Position position = requirePosition(new SegmentReader(this, load).readSnapshot());
-    List<Segment> segments = load.segments();
+    catchUpSegments(load.segments(), position, load.progress().getCancellation());
+  }
+
+  /** Only positions of this planner's feed are published, so that replicas can order them. */
+  @Override
+  void adoptSegments(List<Segment> adopted, TableVersion origin) {
+    if (origin.state() instanceof TableState.Position position) {
+      catchUpSegments(adopted, position, new CancellationToken());
+    }
+  }
+
+  /** Brings segments that show {@code start} to the copy's state, and adds them. */
+  private void catchUpSegments(
+      List<Segment> newSegments, TableState.Position start, CancellationToken cancellation) {
+    List<Segment> segments = newSegments;
+    TableState.Position position = start;
     for (int attempt = 1; ; attempt++) {
       try {
         // A load without a snapshot is right only from a position after its end.
@@ -58,7 +74,7 @@ final class FeedCopy extends TableCopy {
         addNewSegments(segments, end);
         return;
       } catch (SqlException failure) {
-        load.progress().getCancellation().throwIfCancelled();
+        cancellation.throwIfCancelled();
         if (!isBusy(failure) || attempt == MAXIMUM_ATTEMPT_COUNT) {
           throw failure;
         }

@@ -100,11 +100,31 @@ final class PartCopy extends TableCopy {
     updateLock.runExclusively(() -> addLoadedSegments(load, loadedRows));
   }
 
+  @Override
+  void adoptSegments(List<Segment> adopted, TableVersion origin) {
+    updateLock.runExclusively(
+        () -> {
+          if (isEmpty() && origin.state() instanceof TableState.Parts parts) {
+            replaceSegments(adopted, parts, origin.labelsByPart());
+          }
+        });
+  }
+
+  @Override
+  Map<Object, Object> getLabelsByPart() {
+    return labelsByPart;
+  }
+
+  private synchronized void replaceSegments(
+      List<Segment> segments, TableState.Parts parts, Map<Object, Object> labels) {
+    labelsByPart = labels;
+    replaceSegments(segments, parts);
+  }
+
   private void addLoadedSegments(SegmentLoad load, PartRows rows) {
     if (load.hasWholeTable() || isEmpty()) {
       // They replace all segments, so they keep their own state and labels. A refresh catches up.
-      labelsByPart = rows.labelsByPart;
-      replaceSegments(load.segments(), rows.state);
+      replaceSegments(load.segments(), rows.state, rows.labelsByPart);
       return;
     }
     if (getSegmentMap().findWholeTable() != null) {
@@ -148,8 +168,10 @@ final class PartCopy extends TableCopy {
     PartRows rows =
         readLatestParts(
             load, labelsByPart, target != null && target.isWholeTable() ? target : null);
-    commitState(oldState, rows.state, rows.chunks, List.of(), RowImages.NONE);
-    labelsByPart = rows.labelsByPart;
+    synchronized (this) {
+      labelsByPart = rows.labelsByPart;
+      commitState(oldState, rows.state, rows.chunks, List.of(), RowImages.NONE);
+    }
     // Benefits count a backend's unloaded time, so a busy one would make upkeep outweigh them.
     double nanosPerByte =
         barriers.getTimes().removeLoad(backend.getScheduler().getNanos() - startNanos)

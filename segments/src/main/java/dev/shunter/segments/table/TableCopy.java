@@ -10,8 +10,10 @@ import dev.shunter.segments.chunk.Chunk;
 import dev.shunter.segments.chunk.ChunkBuilder;
 import dev.shunter.segments.chunk.ChunkList;
 import dev.shunter.segments.chunk.VisibleRows;
+import dev.shunter.segments.file.FileStorage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +90,35 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
    * @throws SqlException if they could not be read, or not be brought to the copy's state
    */
   public abstract void loadSegments(SegmentLoad load);
+
+  /**
+   * Adds the segments of a version that another publisher or process has produced, unless it is
+   * tracked in another way. No round can use them before they are proven or brought up to date.
+   *
+   * @throws SqlException if the changes since its state are unknown, or could not be read
+   */
+  public void adoptVersion(TableVersion adopted, FileStorage storage) {
+    List<Segment> adoptedSegments = new ArrayList<>();
+    try {
+      for (SegmentHeader header : adopted.layout().getSegments()) {
+        Segment segment = new Segment(header.region(), header.columns(), storage);
+        adoptedSegments.add(segment);
+        segment.setChunks(adopted.chunksBySegmentId().get(header.id()));
+      }
+      statementDuration.addSample(adopted.durations().statementNanos());
+      adoptSegments(adoptedSegments, adopted);
+    } finally {
+      discardUnlessHeld(adoptedSegments);
+    }
+  }
+
+  /** {@code adopted} have the rows of the segments of {@code origin}. */
+  abstract void adoptSegments(List<Segment> adopted, TableVersion origin);
+
+  /** Is called under the monitor. */
+  Map<Object, Object> getLabelsByPart() {
+    return Map.of();
+  }
 
   /** Records that a query has sent a statement, since the table's barrier takes longer. */
   public void recordAvoidedBarrier() {}
@@ -307,6 +338,7 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
                 table,
                 new VersionName(incarnation, ++sequence),
                 Objects.requireNonNull(state),
+                getLabelsByPart(),
                 layout,
                 chunks,
                 new TableVersion.Durations(statementDuration.getNanos(), getBarrierNanos()));

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * reference pins its chunks and their files.
  *
  * @param table without column verification
+ * @param labelsByPart the value that the chunks of each part of {@code state} have as their {@link
+ *     dev.shunter.segments.chunk.VisibleRows#part}; never modified
  * @param layout never empty
  * @param chunksBySegmentId never modified. A segment keeps its list instance until a change
  *     concerns one of its rows, however briefly
@@ -23,6 +26,7 @@ public record TableVersion(
     Table table,
     VersionName name,
     TableState state,
+    Map<Object, Object> labelsByPart,
     RegionMap<SegmentHeader> layout,
     Long2ObjectMap<ChunkList> chunksBySegmentId,
     Durations durations) {

@@ -5,6 +5,7 @@ import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -62,6 +63,14 @@ final class VersionCopy extends TableCopy {
       advanceTo(loadedState);
       startAt(loadedState);
       addSegments(load.segments(), Objects.requireNonNull(findState()));
+    }
+  }
+
+  @Override
+  synchronized void adoptSegments(List<Segment> adopted, TableVersion origin) {
+    if (isEmpty() && origin.state() instanceof TableState.Version version) {
+      barrierNanos = origin.durations().barrierNanos();
+      replaceSegments(adopted, version);
     }
   }
 

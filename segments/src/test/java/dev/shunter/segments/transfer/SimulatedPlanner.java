@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The files of a planner that publishes or replicates one segment of {@link TestFiles#TABLE}. */
@@ -48,6 +49,7 @@ final class SimulatedPlanner {
                 TestFiles.TABLE,
                 new VersionName(0, 0),
                 new TableState.Parts(Set.of()),
+                Map.of(),
                 new RegionMap<>(
                     List.of(new SegmentHeader(0, Region.WHOLE_TABLE, TestFiles.COLUMNS))),
                 Long2ObjectMaps.singleton(0, chunks),

@@ -12,12 +12,14 @@ import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.segments.file.FileStorage;
 import dev.shunter.segments.replication.TableKey;
 import dev.shunter.segments.table.RangedLoad;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.Segment;
 import dev.shunter.segments.table.SegmentLoad;
 import dev.shunter.segments.table.TableCopy;
+import dev.shunter.segments.table.TableVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -83,6 +85,9 @@ abstract class CopyConformance {
 
   /** The rows that queries select, after each commit that has started. */
   private final List<SortedMap<Long, Item>> history = new CopyOnWriteArrayList<>();
+
+  /** No store refers to a copy that a test has filled itself. */
+  private final List<TableCopy> retainedCopies = new ArrayList<>();
 
   private volatile int acknowledgedCount;
   ConnectorHarness harness;
@@ -222,6 +227,76 @@ abstract class CopyConformance {
         assertThat(PeerStates.sendBarrier(harness, peer).isShownBy(earlier)).isFalse();
       }
     }
+  }
+
+  @Test
+  final void adoptsTheCopyOfAnotherPlannerWithoutALoad() throws Exception {
+    Query query = new Query("id BETWEEN 0 AND " + (HOT_ID_COUNT - 1), _ -> true);
+    try (ConnectorHarness standby = harness.createPeer()) {
+      TableCopy copy = followFeed(standby);
+      loadWholeTable();
+      commitRandomWrites();
+      harness.readRowsFromCopies(query.getText());
+      TableVersion version =
+          PeerStates.sendVersion(findCopy(harness).findVersion(), harness, standby);
+      harness.getCopies().setByteLimit(0);
+      harness.getCopies().stopFeed();
+      commitRandomWrites();
+
+      copy.adoptVersion(version, FileStorage.IN_MEMORY);
+      Segment adopted = copy.getSegmentMap().findWholeTable();
+      adopted.addBenefit(Long.MAX_VALUE / 2);
+      for (int count = 0; count < 5; count++) {
+        assertThat(standby.readRowsFromCopies(query.getText()))
+            .isEqualTo(query.evaluateOn(history.getLast()));
+        commitRandomWrites();
+      }
+      assertThat(copy.getSegmentMap().findWholeTable()).isSameAs(adopted);
+    }
+  }
+
+  @Test
+  final void adoptsNoOutdatedRowsAcrossAGapOfTheFeed() throws Exception {
+    loadWholeTable();
+    try (ConnectorHarness standby = harness.createPeer()) {
+      TableVersion version =
+          PeerStates.sendVersion(findCopy(harness).findVersion(), harness, standby);
+      Item old = history.getLast().get(1L);
+      commitWrites(List.of(new Write(old, new Item(old.id, old.owner, -1, old.note))));
+      TableCopy copy = followFeed(standby);
+      try {
+        copy.adoptVersion(version, FileStorage.IN_MEMORY);
+      } catch (SnapshotChangedException _) {
+        assertThat(copy.isEmpty()).isTrue();
+      }
+      assertThat(standby.readRowsFromCopies("SELECT amount FROM item WHERE id = 1"))
+          .containsExactly("-1");
+    }
+  }
+
+  private void loadWholeTable() {
+    TableCopy copy = findCopy(harness);
+    Segment segment = new Segment(Region.WHOLE_TABLE, selectAllColumns(copy));
+    segment.addBenefit(Long.MAX_VALUE / 2);
+    copy.loadSegments(createLoad(segment));
+  }
+
+  /** Returns the empty copy of {@code standby}, once it is tracked as the harness's. */
+  private TableCopy followFeed(ConnectorHarness standby) throws Exception {
+    standby.getCopies().setByteLimit(WHOLE_TABLE_BYTE_LIMIT);
+    Class<?> expected = findCopy(harness).getTracking().getClass();
+    waitUntil(
+        "the standby tracks the table",
+        TIMEOUT,
+        () -> expected.isInstance(standby.getCopies().findTracking(standby.getTable("item"))));
+    standby.getCopies().getBarriers().readStates(Set.of(standby.getTable("item")));
+    return findCopy(standby);
+  }
+
+  private TableCopy findCopy(ConnectorHarness planner) {
+    TableCopy copy = planner.getCopies().findCopy(planner.getTable("item"));
+    retainedCopies.add(copy);
+    return copy;
   }
 
   @Test

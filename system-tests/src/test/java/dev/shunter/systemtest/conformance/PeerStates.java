@@ -1,5 +1,6 @@
 package dev.shunter.systemtest.conformance;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import dev.shunter.core.catalog.Table;
@@ -9,17 +10,26 @@ import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.segments.chunk.Chunk;
 import dev.shunter.segments.replication.ConnectorValues;
+import dev.shunter.segments.replication.MessageReader;
+import dev.shunter.segments.replication.MessageWriter;
+import dev.shunter.segments.replication.VersionDelta;
+import dev.shunter.segments.table.RegionMap;
+import dev.shunter.segments.table.RowImages;
+import dev.shunter.segments.table.TableVersion;
+import dev.shunter.segments.table.VersionName;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Passes states of the table {@code item} between the connectors of two planners. */
 final class PeerStates {
   /** Encodes a chunk as its index in a list that both planners share. */
-  static final class Codec extends ConnectorValues {
+  private static final class Codec extends ConnectorValues {
     private final ConnectorHarness harness;
     private final List<Chunk> chunks;
 
@@ -63,10 +73,31 @@ final class PeerStates {
             .findCopySource()
             .readBarrier(Set.of(scope), computeDeadlineNanos())
             .get(scope);
+    TableVersion version =
+        new TableVersion(
+            scope.table(),
+            new VersionName(0, 0),
+            state,
+            state instanceof TableState.Parts parts
+                ? Maps.toMap(Set.<Object>copyOf(parts.parts()), part -> part)
+                : Map.of(),
+            new RegionMap<>(List.of()),
+            Long2ObjectMaps.emptyMap(),
+            new TableVersion.Durations(0, 0));
+    return sendVersion(version, sender, receiver).state();
+  }
+
+  /** Returns a version of {@code sender} as {@code receiver} decodes it. */
+  static TableVersion sendVersion(
+      TableVersion version, ConnectorHarness sender, ConnectorHarness receiver) throws IOException {
+    List<Chunk> chunks = new ArrayList<>();
     ByteArrayDataOutput output = ByteStreams.newDataOutput();
-    new Codec(sender, new ArrayList<>()).writeState(scope.table(), state, output);
-    return new Codec(receiver, List.of())
-        .readState(receiver.getTable("item"), ByteStreams.newDataInput(output.toByteArray()));
+    new MessageWriter(new Codec(sender, chunks), output)
+        .writeMessage(VersionDelta.computeDelta(null, version, RowImages.NONE));
+    MessageReader reader =
+        new MessageReader(
+            new Codec(receiver, chunks), ByteStreams.newDataInput(output.toByteArray()));
+    return ((VersionDelta) reader.readPublisherMessage()).applyTo(null);
   }
 
   /** Returns null if the session omits the table. */

@@ -168,6 +168,7 @@ public final class PlannerNode implements AutoCloseable {
     services.cluster().waitUntilReady(Comparators.max(warmUpTimeout, READINESS_TIMEOUT));
     services.backends().loadInferredSchemas();
     services.accounts().importFoundingFileAsLeader();
+    services.backends().waitForCopies();
     if (Instant.now().isBefore(warmUpDeadline)) {
       services
           .engine()

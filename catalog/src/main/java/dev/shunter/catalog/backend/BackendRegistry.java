@@ -180,6 +180,13 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
     hostCheck = newHostCheck;
   }
 
+  /** See {@link SharedCopies#waitForCopies}. */
+  public void waitForCopies() throws InterruptedException {
+    if (sharedCopies != null) {
+      sharedCopies.waitForCopies();
+    }
+  }
+
   void setSharedCopies(SharedCopies newSharedCopies) {
     sharedCopies = newSharedCopies;
   }

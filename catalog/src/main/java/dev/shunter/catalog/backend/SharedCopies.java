@@ -2,6 +2,7 @@ package dev.shunter.catalog.backend;
 
 import dev.shunter.cluster.ClusterNode;
 import dev.shunter.cluster.Protocol;
+import dev.shunter.cluster.runtime.Polling;
 import dev.shunter.configuration.BackendConfiguration;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.PeriodicTask;
@@ -21,13 +22,20 @@ import dev.shunter.segments.sharing.SharedBackend;
 import dev.shunter.segments.table.SystemScheduler;
 import dev.shunter.segments.table.TableVersion;
 import dev.shunter.segments.transfer.FileExchange;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a planner's {@link CopySharing} on its cluster, for its configured backends. */
 public final class SharedCopies implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SharedCopies.class);
+  private static final Duration VERSION_TIMEOUT = Duration.ofSeconds(10);
+
   private final ClusterNode<?> cluster;
   private final BackendRegistry registry;
   private final FileStorage storage;
@@ -35,6 +43,7 @@ public final class SharedCopies implements AutoCloseable {
   private final CopySharing sharing;
   private final PeriodicTask ticker = new PeriodicTask("copy-sharing");
   private boolean isShared;
+  private final AtomicLong tickCount = new AtomicLong();
 
   /** Must precede the registry's first configuration. */
   public SharedCopies(
@@ -57,6 +66,17 @@ public final class SharedCopies implements AutoCloseable {
     sharing = new CopySharing(network, announcements, new PlannerServices(store, files));
     registry.setSharedCopies(this);
     ticker.start(CopySharing.TICK, this::runTick);
+  }
+
+  /** Blocks, for a bounded time, until this planner has the copies that its peers have. */
+  public void waitForCopies() throws InterruptedException {
+    // The running tick may have started before the cluster was known.
+    long firstTickCount = tickCount.get() + 2;
+    Polling.waitUntil(
+        () -> tickCount.get() >= firstTickCount && !sharing.isCatchingUp(), VERSION_TIMEOUT);
+    if (!files.waitForFiles()) {
+      LOGGER.warn("This planner starts before it has all files of the copies");
+    }
   }
 
   @Override
@@ -85,6 +105,7 @@ public final class SharedCopies implements AutoCloseable {
     Membership membership =
         cluster.findConnectionRefusal().isEmpty() ? Membership.ELIGIBLE : Membership.INELIGIBLE;
     sharing.runTick(listBackends(), isShared ? membership : Membership.ALONE, System.nanoTime());
+    tickCount.incrementAndGet();
   }
 
   private List<SharedBackend> listBackends() {

@@ -35,6 +35,7 @@ public final class CopySharing {
   private final Announcements announcements;
   private final CopyServices services;
   private volatile List<SharedBackend> backends = List.of();
+  private boolean isElectorateIncomplete;
 
   public CopySharing(PeerNetwork network, Announcements announcements, CopyServices services) {
     this.network = network;
@@ -57,6 +58,7 @@ public final class CopySharing {
         membership == Membership.ALONE
             ? null
             : announcements.createElectorate(network.listPeers(), nowNanos);
+    isElectorateIncomplete = electorate != null && electorate.isIncomplete;
     Map<String, Role> roles = new HashMap<>();
     boolean mayMove = true;
     for (SharedBackend backend : configured) {
@@ -69,6 +71,11 @@ public final class CopySharing {
     if (electorate != null) {
       announcements.announceRoles(roles, nowNanos);
     }
+  }
+
+  /** Tests whether, as of the latest tick, peers may have versions that this planner will get. */
+  public synchronized boolean isCatchingUp() {
+    return isElectorateIncomplete || backends.stream().anyMatch(SharedBackend::isCatchingUp);
   }
 
   /** Reads a stream's {@link Frame#HELLO}, and passes the rest to the backend's publisher. */

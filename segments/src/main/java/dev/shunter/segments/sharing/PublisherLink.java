@@ -50,6 +50,11 @@ final class PublisherLink {
     return isServed;
   }
 
+  /** Tests whether a working publisher has yet to send the first version of a table. */
+  boolean isCatchingUp() {
+    return isServed && stream != null && !stream.hasAllTables();
+  }
+
   /** Follows the planner {@code name} from now on, or none. */
   void setPublisher(@Nullable String name) {
     if (stream != null) {

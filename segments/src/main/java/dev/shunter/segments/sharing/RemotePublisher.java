@@ -86,6 +86,11 @@ final class RemotePublisher implements Consumer<ReplicaMessage>, PeerStream.Rece
     return phase;
   }
 
+  /** Tests whether the replica has received a version of each of the publisher's tables. */
+  boolean hasAllTables() {
+    return phase == Phase.SYNCHRONIZED && skippedTables.isEmpty();
+  }
+
   boolean isClosed() {
     return isClosed;
   }

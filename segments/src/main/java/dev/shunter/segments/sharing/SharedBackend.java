@@ -86,6 +86,10 @@ public final class SharedBackend {
         replica.listVersions());
   }
 
+  synchronized boolean isCatchingUp() {
+    return link.isCatchingUp();
+  }
+
   String getGroup() {
     return context.group();
   }

@@ -187,11 +187,11 @@ public interface CopySource extends StateCodec {
   record KeyRange(int columnIndex, long low, long high) {}
 
   /**
-   * Returns a range that contains every row of {@code part}, or null if none is known. Queries
-   * outside of it do not wait while the part is loaded. Does no I/O.
+   * Returns, for each column where it is known, a range with all values of {@code part}. A query
+   * that excludes one of them does not wait while the part is loaded. Does no I/O.
    */
-  default @Nullable KeyRange findKeyRange(Table table, Object part) {
-    return null;
+  default List<KeyRange> findKeyRanges(Table table, Object part) {
+    return List.of();
   }
 
   /**

@@ -65,7 +65,7 @@ public final class CopyReads {
   private final ReadOptions readOptions;
   private final AtomicLong waitNanos = new AtomicLong();
   private final ReadScopes scopes;
-  private final RightsChecks rightsChecks;
+  private volatile RightsChecks rightsChecks;
   private final List<Entry> entries = new ArrayList<>(4);
   private final List<ReadTicket> tickets = new ArrayList<>(1);
   private final Set<FragmentScans> pendingFragments = new HashSet<>(0);
@@ -90,11 +90,12 @@ public final class CopyReads {
     this.isMultiStatement = isMultiStatement;
     this.readOptions = readOptions;
     scheduler = backend.getAccess().getScheduler();
-    rightsChecks = new RightsChecks(replica);
     if (readOptions.readIndexes().takeRequest(replica) instanceof ReadIndexes.Request request) {
       scopes = request.scopes();
       tickets.add(request.ticket());
+      rightsChecks = request.rightsChecks();
     } else {
+      rightsChecks = new RightsChecks(replica);
       scopes = new ReadScopes(backend);
     }
   }
@@ -249,7 +250,8 @@ public final class CopyReads {
     if (!tickets.isEmpty() && tickets.getLast().getScopes().size() == scopes.getScopes().size()) {
       readOptions
           .readIndexes()
-          .addRequest(replica, new ReadIndexes.Request(scopes, tickets.removeLast()));
+          .addRequest(replica, new ReadIndexes.Request(scopes, tickets.removeLast(), rightsChecks));
+      rightsChecks = new RightsChecks(replica);
     }
   }
 
@@ -440,8 +442,17 @@ public final class CopyReads {
   private void addPlannedScopes(EvaluationContext context) {
     if (!hasPlannedScopes) {
       hasPlannedScopes = true;
-      visitPlannedScans(
-          (scan, fragment) -> scopes.addPlannedScan(scan, fragment.hasAllParameters(), context));
+      visitPlannedScans((scan, fragment) -> addPlannedScan(scan, fragment, context));
+    }
+  }
+
+  private void addPlannedScan(
+      FilteredScan scan, PlannedFragment fragment, EvaluationContext context) {
+    if (scopes.addPlannedScan(scan, fragment.hasAllParameters(), context)
+        && fragment.hasAllParameters()
+        && !fragment.scans().isLimitedScan()
+        && hasPartRights()) {
+      rightsChecks.addPlannedScan(scan, fragment.scans().getScans().size() == 1, context);
     }
   }
 

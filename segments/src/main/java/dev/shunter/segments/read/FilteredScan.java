@@ -37,6 +37,7 @@ final class FilteredScan {
   private final boolean discoversFields;
   private final boolean isResidualRepeatable;
   private volatile boolean isNarrowed;
+  private volatile int usedPartCount = 1;
 
   /** {@code correlatedIndexes} are the parameters that lateral joins within the fragment set. */
   FilteredScan(
@@ -82,6 +83,17 @@ final class FilteredScan {
     // A write would invalidate the cache line in all other queries' cores.
     if (isNarrowed != newIsNarrowed) {
       isNarrowed = newIsNarrowed;
+    }
+  }
+
+  /** Returns how many parts with rights of their own the latest execution has read; at least 1. */
+  int getUsedPartCount() {
+    return usedPartCount;
+  }
+
+  void setUsedPartCount(int count) {
+    if (usedPartCount != count) {
+      usedPartCount = count;
     }
   }
 

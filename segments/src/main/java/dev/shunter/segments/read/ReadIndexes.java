@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadIndexes implements AutoCloseable {
   /** {@code ticket} is for all of {@code scopes}. */
-  record Request(ReadScopes scopes, ReadTicket ticket) {}
+  record Request(ReadScopes scopes, ReadTicket ticket, RightsChecks rightsChecks) {}
 
   private final Map<Replica, Request> requests = new HashMap<>(4);
 
@@ -28,7 +28,11 @@ public final class ReadIndexes implements AutoCloseable {
   /** Ends the requests that no run has taken. Further ones may be added. */
   @Override
   public void close() {
-    requests.forEach((replica, request) -> replica.cancelTicket(request.ticket));
+    requests.forEach(
+        (replica, request) -> {
+          replica.cancelTicket(request.ticket);
+          request.rightsChecks.cancelChecks();
+        });
     requests.clear();
   }
 }

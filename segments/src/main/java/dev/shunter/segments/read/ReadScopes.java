@@ -27,10 +27,10 @@ final class ReadScopes {
     return scopes;
   }
 
-  /** Adds the scope of a scan that has not started. */
-  void addPlannedScan(FilteredScan scan, boolean hasAllParameters, EvaluationContext context) {
+  /** Adds the scope of a scan that has not started. Returns false if it has one already. */
+  boolean addPlannedScan(FilteredScan scan, boolean hasAllParameters, EvaluationContext context) {
     if (scopesByScan.containsKey(scan)) {
-      return;
+      return false;
     }
     if (hasAllParameters) {
       fixedScans.add(scan);
@@ -39,6 +39,7 @@ final class ReadScopes {
       // Where keys narrow a barrier, a second one costs less than one of the whole table.
       addScope(scan, null);
     }
+    return true;
   }
 
   /**

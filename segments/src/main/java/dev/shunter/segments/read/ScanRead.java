@@ -71,7 +71,7 @@ public final class ScanRead {
       return this;
     }
     if (usedParts instanceof Set<Object> parts) {
-      parts.addAll(collectParts());
+      parts.addAll(collectParts(read));
     }
     return new ScanRead(
         scan, read, scan.addCorrelatedConstraints(read.constraints(), context), true);
@@ -120,14 +120,14 @@ public final class ScanRead {
    * {@link #produceRows} add the part of each chunk.
    */
   void recordUsedParts(Set<Object> parts) {
-    Set<Object> excludedParts = collectParts();
+    Set<Object> excludedParts = collectParts(read);
     chunks.get().forEach(selected -> excludedParts.remove(selected.selection.getRows().part()));
     parts.addAll(excludedParts);
     usedParts = parts;
   }
 
   /** Returns, in a new set, the parts of the chunks whose bounds permit a match. */
-  Set<Object> collectParts() {
+  static Set<Object> collectParts(TableRead read) {
     return read.listChunks().stream()
         .map(VisibleRows::part)
         .filter(Objects::nonNull)

@@ -7,8 +7,9 @@ import java.util.List;
 /** What a round says about one scope. */
 public sealed interface Answer {
   /**
-   * The table's latest version in the stream has the scope's rows, except in {@code pendingRanges},
-   * as they were at an instant after the barrier's start.
+   * The table's latest version in the stream has the scope's rows, except in its {@link
+   * dev.shunter.segments.table.PendingRanges}, as they were at an instant after the barrier's
+   * start.
    */
   sealed interface Versioned extends Answer {
     VersionName version();

@@ -2,6 +2,7 @@ package dev.shunter.segments.replication;
 
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.segments.chunk.Constraint;
+import dev.shunter.segments.table.PendingRanges;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.TableVersion;
 import java.util.List;
@@ -20,16 +21,7 @@ public record PinnedRound(Map<CopySource.Scope, Pin> pins) {
   public record Pin(TableVersion version, List<Region> pendingRanges) {
     /** Tests whether a row within {@code constraints} can lie in a pending range. */
     public boolean isPending(List<Constraint> constraints) {
-      for (Region range : pendingRanges) {
-        if (constraints.stream()
-            .noneMatch(
-                constraint ->
-                    constraint.columnIndex() == range.columnIndex()
-                        && !constraint.keys().overlapsRange(range.low(), range.high()))) {
-          return true;
-        }
-      }
-      return false;
+      return PendingRanges.mayOverlap(pendingRanges, constraints);
     }
   }
 }

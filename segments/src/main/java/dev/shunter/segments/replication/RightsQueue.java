@@ -31,7 +31,12 @@ import org.slf4j.LoggerFactory;
 final class RightsQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(RightsQueue.class);
   private static final long TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
-  private static final long SHORTEST_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
+
+  /** Most checks run beside a barrier, which takes longer. */
+  private static final long SHORTEST_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** Fewer than twice this many parts are read concurrently, and so take as long as one. */
+  private static final int SMALLEST_SIZE_CLASS = 8;
 
   private record Flow(Table table, int sizeClass) {}
 
@@ -63,7 +68,10 @@ final class RightsQueue {
 
   synchronized void addRequest(
       Consumer<PublisherMessage> replica, ReplicaMessage.RightsCheck check) {
-    Flow flow = new Flow(check.table(), Integer.highestOneBit(check.parts().size()));
+    Flow flow =
+        new Flow(
+            check.table(),
+            Math.max(SMALLEST_SIZE_CLASS, Integer.highestOneBit(check.parts().size())));
     Round round = nextRounds.computeIfAbsent(flow, Round::new);
     Requester requester = new Requester(replica, check.requestId());
     round.requesters.add(requester);

@@ -75,16 +75,11 @@ final class PartCopy extends TableCopy {
     if (!(from instanceof TableState.Parts held && target instanceof TableState.Parts listed)) {
       return super.listPendingRanges(from, target);
     }
-    return Sets.symmetricDifference(held.parts(), listed.parts()).stream()
-        .filter(part -> listed.parts().contains(part) || listed.isInScope().test(part))
-        .map(part -> backend.getCopySource().findKeyRange(getTable(), part))
-        .map(
-            range ->
-                range == null
-                    ? Region.WHOLE_TABLE
-                    : new Region(range.columnIndex(), range.low(), range.high()))
-        .distinct()
-        .toList();
+    return PendingRanges.combineParts(
+        Sets.symmetricDifference(held.parts(), listed.parts()).stream()
+            .filter(part -> listed.parts().contains(part) || listed.isInScope().test(part))
+            .map(part -> backend.getCopySource().findKeyRanges(getTable(), part))
+            .toList());
   }
 
   @Override

@@ -261,9 +261,9 @@ final class ModelBackend implements BackendAccess, Connector, CopySource, PartRi
   }
 
   @Override
-  public KeyRange findKeyRange(Table table, Object part) {
+  public List<KeyRange> findKeyRanges(Table table, Object part) {
     long firstId = ((ModelHistory.Part) part).partition() * ModelHistory.PARTITION_WIDTH;
-    return new KeyRange(0, firstId, firstId + ModelHistory.PARTITION_WIDTH - 1);
+    return List.of(new KeyRange(0, firstId, firstId + ModelHistory.PARTITION_WIDTH - 1));
   }
 
   @Override

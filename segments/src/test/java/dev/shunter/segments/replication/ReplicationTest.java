@@ -236,6 +236,33 @@ final class ReplicationTest {
   }
 
   @Test
+  void checksTheRightsBesideTheBarrier() {
+    runScenario(
+        Tracking.FILES,
+        () -> {
+          ModelQuery query = replica.startQuery(List.of(lookUp(TABLE, 1)), true);
+          var _ = query.requestReadIndex();
+          scheduler.pauseTask(SECOND);
+          long startNanos = scheduler.getNanos();
+
+          assertThat(query.runQuery(SECOND, () -> {})).isEqualTo(Outcome.HIT);
+          assertThat(scheduler.getNanos()).isEqualTo(startNanos);
+        });
+  }
+
+  @Test
+  void checksOnePartForAReadThatExcludesAll() {
+    runScenario(
+        Tracking.FILES,
+        () -> {
+          assertThat(runLookup(TABLE, 1000, SECOND)).isEqualTo(Outcome.HIT);
+          backend.history.setRights(TABLE, false, true);
+
+          assertThat(runLookup(TABLE, 1000, SECOND)).isNotEqualTo(Outcome.HIT);
+        });
+  }
+
+  @Test
   void sendsDemandToThePublisher() {
     runScenario(
         Tracking.ROWS,
@@ -280,8 +307,8 @@ final class ReplicationTest {
     Multiset<Call> manyCalls = countCalls(tracking, 48);
 
     assertThat(fewCalls.count(Call.BARRIER)).isPositive();
-    // A round every 5 ms for each of the sizes 1, 2, 4 and 8 parts.
-    assertThat(manyCalls.count(Call.RIGHTS)).isLessThanOrEqualTo(4 * 400);
+    // A round every 10 ms for 2 s.
+    assertThat(manyCalls.count(Call.RIGHTS)).isLessThanOrEqualTo(200 + 5);
     for (Call call : List.of(Call.BARRIER, Call.UPDATE)) {
       assertThat(manyCalls.count(call))
           .as("%s", call)

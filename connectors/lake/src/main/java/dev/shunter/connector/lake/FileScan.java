@@ -125,6 +125,11 @@ final class FileScan {
     return getSource(column).getFileRange();
   }
 
+  /** As {@link #getFileRange}, for a column that the predicate does not read. */
+  ValueRange readFileRange(Column column) {
+    return createSource(column).getFileRange();
+  }
+
   /** Tests whether this scan reads the listed version, as opposed to a copy of a changing file. */
   boolean readsListedVersion() {
     return file.getObject().equals(dataFile.object());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.shunter.connector.lake.snapshot.LakeSnapshot;
 import dev.shunter.connector.lake.snapshot.ListingKey;
@@ -147,26 +148,24 @@ final class LakeCopySource implements CopySource, PartRights {
     LakeSnapshot origin =
         new LakeSnapshot(resources.backendName(), resources.listings(), Set.of(), readScope);
     Map<Scope, TableState> states = new ConcurrentHashMap<>();
-    Map<Table, Boolean> isReadableByTable = new ConcurrentHashMap<>();
     try {
       readScope.runTasks(
           groups.size(),
           MAXIMUM_THREAD_COUNT,
-          index ->
-              readStates(groups.get(index), origin, readScope)
-                  .forEach(
-                      (scope, state) -> {
-                        states.put(scope, state);
-                        if (!state.parts().isEmpty()
-                            && isReadableByTable.putIfAbsent(scope.table(), true) == null) {
-                          isReadableByTable.put(
-                              scope.table(), tableStates.canReadFile(state, readScope));
-                        }
-                      }));
+          index -> {
+            Set<Scope> group = groups.get(index);
+            Map<Scope, TableState.Parts> listed = readStates(group, origin, readScope);
+            if (group.equals(jointScopes)) {
+              states.putAll(Maps.filterValues(listed, state -> canReadFile(state, readScope)));
+            } else {
+              // Each run checks at least one file, so its barrier need not wait for another.
+              request.earlyStates().accept(Map.copyOf(listed));
+              states.putAll(listed);
+            }
+          });
     } finally {
       readScope.abortRequests();
     }
-    states.keySet().removeIf(scope -> !isReadableByTable.getOrDefault(scope.table(), true));
     return states;
   }
 
@@ -204,8 +203,17 @@ final class LakeCopySource implements CopySource, PartRights {
   }
 
   @Override
+  public List<KeyRange> findKeyRanges(Table table, Object part) {
+    return FileBounds.findKeyRanges(resources, table, (FilePart) part);
+  }
+
+  @Override
   public String describeFeed() {
     return "Changes are detected by listing a table's files, or its Delta Lake or Iceberg log.";
+  }
+
+  private boolean canReadFile(TableState.Parts state, ReadScope readScope) {
+    return state.parts().isEmpty() || tableStates.canReadFile(state, readScope);
   }
 
   /** Reads the states that {@code scopes} had at one instant. */

@@ -10,10 +10,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Sets;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.CancellationToken;
+import dev.shunter.core.connector.BarrierRequest;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.CopySource;
+import dev.shunter.core.connector.CopySource.KeyRange;
 import dev.shunter.core.connector.FragmentArguments;
 import dev.shunter.core.connector.PartRights;
 import dev.shunter.core.connector.SnapshotChangedException;
+import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.core.connector.StateSession;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
@@ -26,8 +30,10 @@ import dev.shunter.core.vector.ValueDecoder;
 import dev.shunter.core.vector.ValueEncoder;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +102,41 @@ final class FileTrackingTest extends MockS3Suite {
   private boolean canReadParts(Set<?> parts, long earliestNanos, CancellationToken cancellation) {
     return ((PartRights) connector.findCopySource())
         .canReadParts(parts, earliestNanos, TableMirror.createDeadline(), cancellation);
+  }
+
+  @Test
+  void boundsANewFileBeforeItIsLoaded() throws Exception {
+    String query =
+        "SELECT range AS v, 'x' AS name, DATE '1970-01-01' + range::INT AS day, make_timestamp(range) AS time, NULL::INT AS unset FROM range(%d, %d)";
+    writeQuery(directory.resolve("u/1.parquet"), query.formatted(0, 10));
+    Table table = createScan(connector, "u").table();
+    writeQuery(directory.resolve("u/2.parquet"), query.formatted(20, 30));
+
+    assertThat(new TableMirror(connector, "u").readState(null).parts())
+        .extracting(part -> connector.findCopySource().findKeyRanges(table, part))
+        .contains(
+            List.of(new KeyRange(0, 20, 29), new KeyRange(2, 20, 29), new KeyRange(3, 20, 29)));
+  }
+
+  @Test
+  void answersOneScopeByOneListing() {
+    CopySource.Scope scope = new CopySource.Scope(createScan(connector, "t").table(), null);
+    TableState state = new TableMirror(connector, "t").readState(null);
+    server.takeReadLengths();
+    Map<CopySource.Scope, TableState> earlyStates = new ConcurrentHashMap<>();
+
+    connector
+        .findCopySource()
+        .readBarrier(
+            new BarrierRequest(
+                Set.of(scope),
+                Set.of(),
+                TableMirror.createDeadline(),
+                SpareConnections.NONE,
+                earlyStates::putAll));
+
+    assertThat(earlyStates).containsExactly(Map.entry(scope, state));
+    assertThat(server.takeReadLengths()).isEmpty();
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
+import org.jspecify.annotations.Nullable;
 
 /** The parsed footers and page indexes of files, keyed by version and bounded in size. */
 public final class FooterCache {
@@ -26,6 +27,10 @@ public final class FooterCache {
 
   public boolean containsFile(StoredObject object) {
     return files.getIfPresent(object) != null;
+  }
+
+  public @Nullable ParquetFile findCachedFile(StoredObject object) {
+    return files.getIfPresent(object);
   }
 
   /** Tests whether the footer of {@code object} would stay cached after a revocation. */

@@ -28,6 +28,7 @@
     <module>cluster</module>
     <module>connectors/sql-common</module>
     <module>connectors/postgresql</module>
+    <module>connectors/mysql</module>
     <module>connectors/standin</module>
     <module>connectors/clickhouse</module>
     <module>connectors/mongodb</module>
@@ -122,6 +123,11 @@
         <groupId>org.postgresql</groupId>
         <artifactId>postgresql</artifactId>
         <version>42.7.15</version>
+      </dependency>
+      <dependency>
+        <groupId>org.mariadb.jdbc</groupId>
+        <artifactId>mariadb-java-client</artifactId>
+        <version>3.5.7</version>
       </dependency>
       <dependency>
         <groupId>org.mongodb</groupId>

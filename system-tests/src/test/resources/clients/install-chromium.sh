@@ -3,7 +3,7 @@
 # Needs no root privileges. Creates the launcher $1/chromium.
 set -euo pipefail
 directory=$1
-bash "$(dirname "$0")/unpack-debian.sh" "$directory" chromium chromium-common fonts-dejavu-core
+bash "$(dirname "$0")/../../../../../sandbox/src/main/resources/unpack-debian.sh" "$directory" chromium chromium-common fonts-dejavu-core
 
 echo "<fontconfig><dir>$directory/root/usr/share/fonts</dir></fontconfig>" >"$directory/fonts.conf"
 libraries=$(find "$directory/root" -name 'lib*.so*' -printf '%h\n' | sort -u | paste -s -d :)

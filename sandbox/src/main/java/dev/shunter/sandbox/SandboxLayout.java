@@ -10,6 +10,7 @@ import dev.shunter.sandbox.engine.ClickHouseServer;
 import dev.shunter.sandbox.engine.DuckDbStandinServer;
 import dev.shunter.sandbox.engine.ManagedServer;
 import dev.shunter.sandbox.engine.MongoDbServer;
+import dev.shunter.sandbox.engine.MySqlServer;
 import dev.shunter.sandbox.engine.Neo4jServer;
 import dev.shunter.sandbox.engine.PostgresServer;
 import dev.shunter.sandbox.engine.S3StandinServer;
@@ -279,7 +280,9 @@ final class SandboxLayout {
     }
     return switch (kind) {
       case ROW_STORE ->
-          new PostgresServer(address, schema, !specification.areChangeFeedsDisabled());
+          specification.engines() == Engines.REAL
+              ? new PostgresServer(address, schema, !specification.areChangeFeedsDisabled())
+              : new MySqlServer(address, schema, specification.engines() == Engines.MARIADB);
       case WAREHOUSE -> new ClickHouseServer(address, schema);
       case DOCUMENT_STORE -> new MongoDbServer(address, schema);
       case GRAPH_STORE -> new Neo4jServer(address, schema, !specification.areChangeFeedsDisabled());

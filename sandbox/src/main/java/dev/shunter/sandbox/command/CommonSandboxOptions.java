@@ -21,7 +21,7 @@ public class CommonSandboxOptions {
   @Option(
       names = "--engines",
       showDefaultValue = Visibility.ALWAYS,
-      paramLabel = "standin|real",
+      paramLabel = "standin|real|mysql|mariadb",
       description = "The backends.")
   public Engines engines = Engines.STANDIN;
 

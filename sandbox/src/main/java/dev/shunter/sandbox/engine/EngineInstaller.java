@@ -64,6 +64,35 @@ public final class EngineInstaller {
         .resolve("mongod");
   }
 
+  /** Returns the base directory of MySQL. */
+  public Path installMySql() {
+    String version = VersionedEngine.MYSQL.getSelectedVersion();
+    return installCondaPackage(
+            VersionedEngine.MYSQL.formatInstallationName(version), "mysql-server", version)
+        .resolveSibling("");
+  }
+
+  /** Returns the base directory of the distribution's MariaDB, which conda-forge lacks. */
+  public Path installMariaDb() {
+    return installDebianPackages("mariadb-server-core", "mariadb-client-core");
+  }
+
+  /** Returns the unpacked /usr of the packages, whose lib has links to all their libraries. */
+  public Path installDebianPackages(String... packages) {
+    return installOnce(
+            "debian-" + packages[0],
+            target ->
+                Commands.runCommand(
+                    Commands.createCommand(
+                        "bash",
+                        "-c",
+                        LocalFiles.readResource("/unpack-debian.sh"),
+                        "unpack-debian.sh",
+                        target,
+                        List.of(packages))))
+        .resolve("root/usr");
+  }
+
   /** Returns the weed executable. */
   public Path installSeaweedFs() {
     return installCondaPackage("seaweedfs-" + SEAWEEDFS_VERSION, "seaweedfs", SEAWEEDFS_VERSION)

@@ -9,6 +9,7 @@ import java.util.Locale;
  */
 public enum VersionedEngine {
   POSTGRESQL,
+  MYSQL,
   MONGODB,
   NEO4J;
 

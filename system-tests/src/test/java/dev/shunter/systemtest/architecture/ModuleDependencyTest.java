@@ -48,7 +48,10 @@ class ModuleDependencyTest {
       case "pg-catalog" ->
           isAllowed("engine", dependency) || Set.of("access", "engine").contains(dependency);
       case "tables" -> isAllowed("pg-catalog", dependency) || dependency.equals("pg-catalog");
-      case "connectors/postgresql", "connectors/clickhouse", "connectors/neo4j" ->
+      case "connectors/postgresql",
+          "connectors/clickhouse",
+          "connectors/neo4j",
+          "connectors/mysql" ->
           Set.of("core", "connector-sql-common").contains(dependency);
       case "connectors/standin" ->
           Set.of("core", "connector-sql-common", "connector-postgresql").contains(dependency);

@@ -45,6 +45,9 @@ class DistributionTest {
         SharedFixtures.getStandinSandbox().getCluster().planners().getFirst();
     String password = URI.create(standby.psqlUrl()).getUserInfo().split(":")[1];
     Path launcher = unpackArchive();
+    assertThat(launcher.resolveSibling("../lib/mariadb-java-client-LICENSE.txt"))
+        .content()
+        .contains("GNU LESSER GENERAL PUBLIC LICENSE");
     int port = PortAllocator.allocateRange(2);
     Path configuration = writeConfiguration(port);
     runProgram(

@@ -2,6 +2,7 @@ package dev.shunter.systemtest.conformance;
 
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.engine.ClickHouseServer;
 import dev.shunter.sandbox.engine.ServerAddress;
@@ -51,7 +52,7 @@ abstract class ClickHouseClusterFixture {
       servers.add(
           new ClickHouseServer(
               new ServerAddress("server" + index, directory, HOST, basePort + index),
-              ConformanceData.getDataset(BackendKind.WAREHOUSE).schema()));
+              ConformanceData.getFor(Engines.REAL).getDataset(BackendKind.WAREHOUSE).schema()));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.SessionOptions;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.sandbox.Engines;
 import dev.shunter.systemtest.conformance.ConnectorHarness.BoundFragment;
 import dev.shunter.systemtest.support.Queries;
 import dev.shunter.systemtest.support.SharedFixtures;
@@ -360,7 +361,8 @@ final class ClickHouseSnapshotTest extends ClickHouseFixture {
     try (Connection connection = openPlannerConnection()) {
       assertThat(String.join(Outcome.SEPARATOR, Queries.readRows(connection, query).getFirst()))
           .isEqualTo(
-              ConformanceData.getExpectedOutcome(
+              ConformanceData.getFor(Engines.REAL)
+                  .getExpectedOutcome(
                       query.replace("store.series", "generate_series(0, 99999) n"), "UTC")
                   .rows()
                   .getFirst());

@@ -2,6 +2,7 @@ package dev.shunter.systemtest.conformance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.ReferenceDatabase;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.data.Dataset;
@@ -27,19 +28,29 @@ final class ConformanceData {
   static final String BACKEND = "store";
   static final long NUMBER_COUNT = 100_000;
 
-  private static final Path DIRECTORY = writeFiles();
-  private static final ReferenceDatabase REFERENCE =
-      ReferenceDatabase.start(
-          SharedFixtures.createDirectory("conformance-reference"),
-          getDataset(BackendKind.ROW_STORE));
-  private static final Map<List<String>, Outcome> EXPECTED_OUTCOMES = new HashMap<>();
-  private static final Connection CONNECTION =
-      Tasks.callStep("connect to the reference", REFERENCE::openConnection);
+  private static final Map<Boolean, ConformanceData> INSTANCES = new HashMap<>();
 
-  private ConformanceData() {}
+  private final Path directory;
+  private final Connection connection;
+  private final Map<List<String>, Outcome> expectedOutcomes = new HashMap<>();
 
-  static Dataset getDataset(BackendKind kind) {
-    return new Dataset(parseSchema(kind), DIRECTORY);
+  private ConformanceData(boolean hasOnlyFiniteDoubles) {
+    directory = writeFiles(hasOnlyFiniteDoubles);
+    ReferenceDatabase reference =
+        ReferenceDatabase.start(
+            SharedFixtures.createDirectory("conformance-reference"),
+            getDataset(BackendKind.ROW_STORE));
+    connection = Tasks.callStep("connect to the reference", reference::openConnection);
+  }
+
+  /** Returns the data that {@code engines} can store. MySQL has no NaN, infinities or -0. */
+  static synchronized ConformanceData getFor(Engines engines) {
+    return INSTANCES.computeIfAbsent(
+        engines == Engines.MYSQL || engines == Engines.MARIADB, ConformanceData::new);
+  }
+
+  Dataset getDataset(BackendKind kind) {
+    return new Dataset(parseSchema(kind), directory);
   }
 
   /** Creates a dataset that adds one row to the table {@code entries}. */
@@ -58,12 +69,12 @@ final class ConformanceData {
   }
 
   /** Returns what the reference answers to {@code query} in a session with this time zone. */
-  static synchronized Outcome getExpectedOutcome(String query, String timeZone) {
-    return EXPECTED_OUTCOMES.computeIfAbsent(
+  synchronized Outcome getExpectedOutcome(String query, String timeZone) {
+    return expectedOutcomes.computeIfAbsent(
         List.of(query, timeZone),
         _ ->
             Outcome.queryReference(
-                CONNECTION,
+                connection,
                 "SET search_path = %s; SET TIME ZONE '%s'".formatted(BACKEND, timeZone),
                 query));
   }
@@ -82,11 +93,19 @@ final class ConformanceData {
             .formatted(BACKEND, kind.getDescription(), readResource("tables.sql")));
   }
 
-  private static Path writeFiles() {
+  private static Path writeFiles(boolean hasOnlyFiniteDoubles) {
     Dataset dataset =
         new Dataset(
             parseSchema(BackendKind.ROW_STORE), SharedFixtures.createDirectory("conformance-data"));
-    String[] queries = readResource("rows.sql").split(";\n", -1);
+    String script = readResource("rows.sql");
+    if (hasOnlyFiniteDoubles) {
+      script =
+          script
+              .replace("'-0.0'", "'0.25'")
+              .replace("'NaN'", "'5e-324'")
+              .replace("Infinity'", "1.7976931348623157e308'");
+    }
+    String[] queries = script.split(";\n", -1);
     try (DuckDBConnection duckDb = DuckDb.openInMemory()) {
       for (int index = 0; index < dataset.getTables().size(); index++) {
         DuckDb.writeParquet(

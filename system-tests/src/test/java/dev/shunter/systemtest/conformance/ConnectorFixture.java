@@ -34,7 +34,7 @@ abstract class ConnectorFixture {
 
   @BeforeAll
   void startBackend() {
-    Dataset dataset = ConformanceData.getDataset(kind);
+    Dataset dataset = ConformanceData.getFor(engines).getDataset(kind);
     sandbox =
         Sandbox.up(
             SandboxOptions.createBuilder(SharedFixtures.createDirectory("conformance"))

@@ -51,20 +51,7 @@ final class PostgresPoolerTest {
   @BeforeAll
   static void startServers() throws SQLException {
     server = new PostgresFixture();
-    Path root =
-        EngineInstaller.createDefault()
-            .installOnce(
-                "pgbouncer",
-                target ->
-                    Commands.runCommand(
-                        Commands.createCommand(
-                            "bash",
-                            LocalFiles.getHomeDirectory()
-                                .resolve(
-                                    "system-tests/src/test/resources/clients/unpack-debian.sh"),
-                            target,
-                            "pgbouncer")))
-            .resolve("root");
+    Path prefix = EngineInstaller.createDefault().installDebianPackages("pgbouncer");
     Path directory = SharedFixtures.createDirectory("pgbouncer");
     poolerPort = PortAllocator.allocateRange(1);
     Path configuration =
@@ -93,9 +80,8 @@ final class PostgresPoolerTest {
     pooler.launch(
         Commands.createCommand(
             "env",
-            "LD_LIBRARY_PATH=%1$s/x86_64-linux-gnu:%1$s/aarch64-linux-gnu"
-                .formatted(root.resolve("usr/lib")),
-            root.resolve("usr/sbin/pgbouncer"),
+            "LD_LIBRARY_PATH=" + prefix.resolve("lib"),
+            prefix.resolve("sbin/pgbouncer"),
             configuration));
     pooler.waitUntilReady(() -> connectToPooler().close());
     server.executeStatement("CREATE VIEW sleeper AS SELECT 1 AS id FROM pg_sleep(60)");

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.shunter.connector.postgresql.wire.TransactionHeartbeat;
+import dev.shunter.connector.sql.network.TransactionHeartbeat;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.vector.Batch;

@@ -175,7 +175,7 @@ abstract class SemanticsConformance extends ConnectorFixture {
     String query =
         "SELECT sample_id, s.* FROM links JOIN (SELECT * FROM " + source + ") s ON id = sample_id";
     assertThat(new Outcome(joinedRows, null).sortRows())
-        .isEqualTo(ConformanceData.getExpectedOutcome(query, "UTC").sortRows());
+        .isEqualTo(ConformanceData.getFor(engines).getExpectedOutcome(query, "UTC").sortRows());
   }
 
   void checkCases(Stream<ConformanceCase> cases, String timeZone) {
@@ -189,7 +189,7 @@ abstract class SemanticsConformance extends ConnectorFixture {
 
   private String findFailure(ConformanceCase testCase, String timeZone) {
     String query = testCase.query();
-    Outcome expected = ConformanceData.getExpectedOutcome(query, timeZone);
+    Outcome expected = ConformanceData.getFor(engines).getExpectedOutcome(query, timeZone);
     String difference =
         findDifference(testCase, harness.runUnpushed(query, ZoneId.of(timeZone)), expected);
     if (difference != null) {

@@ -7,6 +7,7 @@ import dev.shunter.core.conversion.TextCodec;
 import dev.shunter.core.conversion.ValueOrdering;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.type.Type;
+import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
 import dev.shunter.sandbox.data.BackendKind;
 import dev.shunter.sandbox.engine.BackendServer;
@@ -64,6 +65,10 @@ abstract class PushedValueSuite {
       BackendServer server, String name, Type type, Map<Integer, Sample> samplesById)
       throws Exception;
 
+  Engines getEngines() {
+    return Engines.REAL;
+  }
+
   static List<Map<String, String>> declareColumns(String valueType) {
     return List.of(Map.of("name", "id", "type", "integer"), Map.of("name", "v", "type", valueType));
   }
@@ -72,7 +77,8 @@ abstract class PushedValueSuite {
   final void pushedExpressionsHaveTheReferenceOutcome() throws Exception {
     List<Probe> probes = createProbes();
     List<SampleTable> tables = createTables(probes);
-    try (Sandbox sandbox = Sandbox.up(EmptyBackend.createOptions(kind).build());
+    try (Sandbox sandbox =
+            Sandbox.up(EmptyBackend.createOptions(kind).engines(getEngines()).build());
         ConnectorHarness harness = loadTables(sandbox, tables)) {
       LongAdder pushedCount = new LongAdder();
       List<String> mismatches =

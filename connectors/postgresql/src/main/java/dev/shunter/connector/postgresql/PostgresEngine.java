@@ -1,8 +1,8 @@
 package dev.shunter.connector.postgresql;
 
 import dev.shunter.connector.postgresql.wire.ServerErrorException;
-import dev.shunter.connector.postgresql.wire.TransactionHeartbeat;
 import dev.shunter.connector.postgresql.wire.WireEngine;
+import dev.shunter.connector.sql.network.TransactionHeartbeat;
 import dev.shunter.core.connector.PushdownRejectedException;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.error.SqlException;

@@ -43,6 +43,13 @@ record ExpressionTranslator(SqlDialect dialect, Map<Column, SqlExpression> colum
     return selectedColumns.stream().map(this::getColumn).toList();
   }
 
+  /** Translates a conjunct of WHERE, ON or HAVING, where NULL is equivalent to false. */
+  String translateCondition(Expression conjunct) {
+    String text = translateExpression(conjunct).text();
+    String indexCondition = dialect.findIndexCondition(conjunct, this::translateExpression);
+    return indexCondition == null ? text : "(" + indexCondition + " AND " + text + ")";
+  }
+
   SqlExpression translateExpression(Expression expression) {
     SqlExpression translated =
         switch (expression) {

@@ -31,6 +31,7 @@ record JoinTranslator(SqlDialect dialect, Supplier<String> aliasSupplier) {
 
   SelectBlock translateJoin(Join join, SelectBlock leftInput, SelectBlock rightInput) {
     JoinKind kind = join.kind();
+    requireSupport(kind != JoinKind.FULL || dialect.isFullJoinSupported(), "a full join");
     boolean isOuter = kind == JoinKind.LEFT || kind == JoinKind.FULL;
     boolean isSubquery = !isOuter && kind != JoinKind.INNER && dialect.isCorrelationSupported();
     if (isOuter) {
@@ -56,7 +57,7 @@ record JoinTranslator(SqlDialect dialect, Supplier<String> aliasSupplier) {
         keys.add(key);
         dialect.checkJoinKey(translator.translateExpression(key.left()));
       }
-      conditions.add(translator.translateExpression(conjunct).text());
+      conditions.add(translator.translateCondition(conjunct));
     }
     dialect.checkConjunctCount(conditions.size());
     boolean isKeyRequired =
@@ -141,6 +142,11 @@ record JoinTranslator(SqlDialect dialect, Supplier<String> aliasSupplier) {
     columns.replaceAll((_, value) -> dialect.prepareNullPadding(value));
     block.hasComputedColumns |= !columns.equals(block.columns);
     block.columns = columns;
+    if (block.limit.isEmpty() && !columns.values().stream().allMatch(dialect::isPaddedWhenMerged)) {
+      // A limit makes the engine materialize the subquery.
+      block.limit = " LIMIT " + Long.MAX_VALUE;
+      block.hasComputedColumns = true;
+    }
   }
 
   private static void appendJoin(

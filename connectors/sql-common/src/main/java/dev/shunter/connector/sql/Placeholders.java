@@ -14,6 +14,7 @@ public final class Placeholders {
   private static final char MARKER = 0;
 
   private final List<Binding> bindings = new ArrayList<>();
+  private final List<String> literals = new ArrayList<>();
   private final Map<Object, String> markersByKey = new HashMap<>();
 
   /**
@@ -29,6 +30,12 @@ public final class Placeholders {
         });
   }
 
+  /** Returns a marker for a long literal, which is copied once the statement is complete. */
+  public String addLiteral(String text) {
+    literals.add(text);
+    return MARKER + Integer.toString(-literals.size()) + MARKER;
+  }
+
   /** Replaces the markers of {@code text} with {@code $n}, and appends their bindings in order. */
   String numberMarkers(String text, List<Binding> usedBindings) {
     int[] numbers = new int[bindings.size()];
@@ -37,11 +44,16 @@ public final class Placeholders {
     for (int open = text.indexOf(MARKER); open >= 0; open = text.indexOf(MARKER, start)) {
       int close = text.indexOf(MARKER, open + 1);
       int index = Integer.parseInt(text, open + 1, close, 10);
-      if (numbers[index] == 0) {
-        usedBindings.add(bindings.get(index));
-        numbers[index] = usedBindings.size();
+      numbered.append(text, start, open);
+      if (index < 0) {
+        numbered.append(literals.get(-index - 1));
+      } else {
+        if (numbers[index] == 0) {
+          usedBindings.add(bindings.get(index));
+          numbers[index] = usedBindings.size();
+        }
+        numbered.append('$').append(numbers[index]);
       }
-      numbered.append(text, start, open).append('$').append(numbers[index]);
       start = close + 1;
     }
     return numbered.append(text, start, text.length()).toString();

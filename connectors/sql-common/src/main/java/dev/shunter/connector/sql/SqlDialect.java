@@ -145,6 +145,11 @@ public abstract class SqlDialect {
     return value;
   }
 
+  /** Tests whether an outer join replaces {@code value} with NULL also in a merged subquery. */
+  protected boolean isPaddedWhenMerged(SqlExpression value) {
+    return true;
+  }
+
   protected String formatSortKey(SqlExpression key, boolean isDescending, boolean isNullsFirst) {
     return formatOrdering(key.text(), isDescending, isNullsFirst);
   }
@@ -168,6 +173,24 @@ public abstract class SqlDialect {
    * anti joins use the engine's own join kinds.
    */
   protected boolean isCorrelationSupported() {
+    return true;
+  }
+
+  /**
+   * Returns a condition that an index can serve, and that is true wherever {@code conjunct} is; or
+   * null if the translation of {@code conjunct} needs none.
+   */
+  protected @Nullable String findIndexCondition(
+      Expression conjunct, Function<Expression, SqlExpression> translator) {
+    return null;
+  }
+
+  /** Tests whether HAVING can repeat the expression of a group key. */
+  protected boolean isHavingSupported() {
+    return true;
+  }
+
+  protected boolean isFullJoinSupported() {
     return true;
   }
 

@@ -171,14 +171,15 @@ public final class StatementGenerator {
 
   /** Applies the conjuncts that cannot fail first, and then the others in their order. */
   private SelectBlock applyFilter(SelectBlock input, Expression predicate) {
-    SelectBlock block = nestIfAfter(input, Stage.GROUPED);
+    SelectBlock block =
+        nestIfAfter(input, dialect.isHavingSupported() ? Stage.GROUPED : Stage.FILTERED);
     List<Expression> fallibleConjuncts = new ArrayList<>();
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
       if (block.isFallible(conjunct)) {
         fallibleConjuncts.add(conjunct);
       } else {
         (block.stage == Stage.GROUPED ? block.groupConditions : block.conditions)
-            .add(block.getTranslator().translateExpression(conjunct).text());
+            .add(block.getTranslator().translateCondition(conjunct));
       }
     }
     if (fallibleConjuncts.isEmpty()) {

@@ -2,6 +2,7 @@ package dev.shunter.connector.postgresql.wire;
 
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.connector.sql.network.TransactionHeartbeat;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.connector.BackendSession;
 import dev.shunter.core.connector.FragmentArguments;
@@ -351,7 +352,7 @@ public final class WireSession implements BackendSession {
     }
     connection.sendPipeline();
     if (isBeginning && engine.isPostgres()) {
-      member.heartbeat = new TransactionHeartbeat(connection, options.deadlineNanos());
+      member.heartbeat = new TransactionHeartbeat(connection::sendSyncIf, options.deadlineNanos());
     }
     connection.readResults();
   }

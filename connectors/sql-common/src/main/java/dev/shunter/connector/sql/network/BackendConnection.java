@@ -7,6 +7,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /** A connection that is used by one thread at a time, and that any thread may close. */
 public abstract class BackendConnection implements AutoCloseable {
@@ -52,6 +53,11 @@ public abstract class BackendConnection implements AutoCloseable {
   /** Closes an idle connection, without blocking. */
   protected void closeGracefully() {
     close();
+  }
+
+  /** Has {@code listener} receive the byte count of each read. Call it before the first. */
+  protected final void setReadListener(IntConsumer listener) {
+    monitoredSocket.setReadListener(listener);
   }
 
   protected final long getCreationNanos() {

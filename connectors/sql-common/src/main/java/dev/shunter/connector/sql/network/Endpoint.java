@@ -83,13 +83,20 @@ public final class Endpoint {
     if (tlsFactory == null) {
       return socket;
     }
-    SSLSocket secured = (SSLSocket) tlsFactory.createSocket(socket, host, port, true);
+    SSLSocket secured = createTlsSocket(socket);
+    secured.startHandshake();
+    return secured;
+  }
+
+  /** Layers TLS over a connected socket, without starting the handshake. TLS must be on. */
+  public SSLSocket createTlsSocket(Socket socket) throws IOException {
+    SSLSocket secured =
+        (SSLSocket) Objects.requireNonNull(tlsFactory).createSocket(socket, host, port, true);
     if (mode == Mode.VERIFY_FULL) {
       SSLParameters parameters = secured.getSSLParameters();
       parameters.setEndpointIdentificationAlgorithm("HTTPS");
       secured.setSSLParameters(parameters);
     }
-    secured.startHandshake();
     return secured;
   }
 

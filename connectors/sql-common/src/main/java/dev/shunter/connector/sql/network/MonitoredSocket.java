@@ -4,12 +4,19 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.util.function.IntConsumer;
 
 /** A socket that records when it last received bytes. */
 final class MonitoredSocket extends Socket {
   private volatile long lastReceiveNanos = System.nanoTime();
   private volatile long readStartNanos;
   private volatile boolean isReading;
+  private IntConsumer readListener = _ -> {};
+
+  /** Has {@code listener} receive the byte count of each read, on the reading thread. */
+  void setReadListener(IntConsumer listener) {
+    readListener = listener;
+  }
 
   /** Returns for how long the current read has blocked, or 0 if there is none. */
   long getBlockedNanos() {
@@ -28,13 +35,15 @@ final class MonitoredSocket extends Socket {
       public int read(byte[] bytes, int offset, int length) throws IOException {
         readStartNanos = System.nanoTime();
         isReading = true;
+        int byteCount;
         try {
-          int byteCount = in.read(bytes, offset, length);
+          byteCount = in.read(bytes, offset, length);
           lastReceiveNanos = System.nanoTime();
-          return byteCount;
         } finally {
           isReading = false;
         }
+        readListener.accept(byteCount);
+        return byteCount;
       }
     };
   }

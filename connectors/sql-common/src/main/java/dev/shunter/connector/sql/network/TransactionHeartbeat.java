@@ -1,9 +1,10 @@
-package dev.shunter.connector.postgresql.wire;
+package dev.shunter.connector.sql.network;
 
 import dev.shunter.core.concurrent.Timeouts;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +13,19 @@ import org.jspecify.annotations.Nullable;
  * although the planner may process the result for much longer. Thread-safe.
  */
 public final class TransactionHeartbeat {
-  /** The upper bound of the server's {@code idle_in_transaction_session_timeout}. */
+  /** The upper bound of the server's timeout for an idle transaction. */
   public static final int IDLE_TIMEOUT_MILLIS = 10_000;
 
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private final WireConnection connection;
+  /** Sends a message that leaves the results of the connection's user unchanged. */
+  @FunctionalInterface
+  public interface Sender {
+    /** Tests {@code condition} and sends, without a request of the user in between. */
+    void sendIf(BooleanSupplier condition) throws IOException;
+  }
+
+  private final Sender sender;
   private final long deadlineNanos;
   private long lastSendNanos = System.nanoTime();
   private boolean wasLate;
@@ -25,14 +33,14 @@ public final class TransactionHeartbeat {
   private @Nullable Future<?> timer;
 
   /** Sends heartbeats until {@code deadlineNanos}, {@link #stop} or the end of the connection. */
-  TransactionHeartbeat(WireConnection connection, long deadlineNanos) {
-    this.connection = connection;
+  public TransactionHeartbeat(Sender sender, long deadlineNanos) {
+    this.sender = sender;
     this.deadlineNanos = deadlineNanos;
     scheduleHeartbeat();
   }
 
   /** No heartbeat follows a pipeline that is sent after this call. */
-  synchronized void stop() {
+  public synchronized void stop() {
     isStopped = true;
     if (timer != null) {
       timer.cancel(false);
@@ -40,7 +48,7 @@ public final class TransactionHeartbeat {
   }
 
   /** Tests whether this process was silent for so long that the server's timer may have expired. */
-  synchronized boolean wasLate() {
+  public synchronized boolean wasLate() {
     long silenceNanos = System.nanoTime() - lastSendNanos;
     return wasLate
         || silenceNanos > TimeUnit.MILLISECONDS.toNanos(IDLE_TIMEOUT_MILLIS) - INTERVAL_NANOS;
@@ -60,7 +68,7 @@ public final class TransactionHeartbeat {
 
   private void sendHeartbeat() {
     try {
-      connection.sendSyncIf(() -> !isStopped);
+      sender.sendIf(() -> !isStopped);
       scheduleHeartbeat();
     } catch (IOException _) {
       // The connection's user gets the failure at its next read or write.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Unpacks the Debian packages $2..., and the libraries that this machine lacks, into $1/root.
-# Needs no root privileges.
+# Links all libraries into $1/root/usr/lib. Needs no root privileges.
 set -euo pipefail
 directory=$1
 mkdir -p "$directory"/apt/{lists,archives}/partial
@@ -12,3 +12,5 @@ for package in "$directory"/apt/archives/*.deb; do
   dpkg-deb --extract "$package" "$directory/root"
 done
 rm -r "$directory/apt"
+mkdir -p "$directory/root/usr/lib"
+find "$directory/root" -path '*-linux-gnu/*.so*' -exec ln -sf {} "$directory/root/usr/lib" ';'

@@ -86,6 +86,7 @@ A partly superseded entry says which claims no longer hold.
 - [access-in-sql](access-in-sql.md): Users, roles and grants in SQL, `SET ROLE`, and team limits.
 - [access-control](access-control.md): Users, grants and the configuration files. *Partly superseded.*
 - [created-views](created-views.md): Storing `CREATE VIEW` in the Raft log, and what a view fixes.
+- [known-issue-review](known-issue-review.md): Which known wrong answers and leaks were fixed, and why the others stay.
 - [native-queries](native-queries.md): Queries in a backend's own language, and why they cannot write.
 - [created-tables](created-tables.md): Temporary and saved tables.
 - [saved-table-races](saved-table-races.md): Races around saved tables, and copies of a cluster.

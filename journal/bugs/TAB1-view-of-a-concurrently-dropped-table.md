@@ -9,4 +9,4 @@ So whoever may create in the schema can supply the input of the view's filter.
 `SessionViews.checkConflicts` compares only the views that a transaction depends on, and `TableCommit` only the tables that it changes.
 A view now records the ids of the saved tables that it names, and the commit checks both directions in the catalog's transaction.
 
-The TAB1 of the [known issues](../../docs/known-issues.md) is another bug with the same id.
+The TAB1 of [the review of known issues](../known-issue-review.md) is another bug with the same id.

@@ -9,4 +9,4 @@ Queries were not delayed, and a change of grants took up to 2.3 s.
 
 The fix is to commit a planner's waiting transactions as one entry.
 
-The TAB2 of the [known issues](../../docs/known-issues.md) is another bug with the same id.
+The TAB2 of [the review of known issues](../known-issue-review.md) is another bug with the same id.

@@ -151,6 +151,11 @@ public final class SessionTables {
     rights.addOwner(owner);
   }
 
+  /** Makes the commit run the first {@code check} of each {@code key}, on its latest catalog. */
+  public void addCommitCheck(String key, Runnable check) {
+    rights.addCheck(key, _ -> check.run());
+  }
+
   /** Makes the commit fail if another transaction drops or renames {@code table} before it. */
   public void requireTableAtCommit(Table table) {
     if (table.handle() instanceof TableHandle(TableDefinition definition, _)

@@ -114,10 +114,10 @@ public final class SessionAccounts {
 
   /**
    * Adds the edits to {@code transaction}, which has all other changes, unless an author has lost
-   * the needed right. Then revokes the grants on {@code droppedTables}.
+   * the needed right. Then revokes the grants on {@code droppedRelations}.
    */
-  public void writeChanges(List<RelationName> droppedTables, CatalogTransaction transaction) {
-    GrantRemoval removal = new GrantRemoval(droppedTables);
+  public void writeChanges(List<RelationName> droppedRelations, CatalogTransaction transaction) {
+    GrantRemoval removal = new GrantRemoval(droppedRelations);
     if (edits.isEmpty()) {
       if (removal.hasGrantees(transaction)) {
         writerSource.get().writeEdits(List.of(removal), transaction);

@@ -188,6 +188,13 @@ public final class SessionViews {
     restoreState(new State(changes, expectedViews, droppedViews, byteCount, seenViews.size()));
   }
 
+  /** Throws 40001 if another session has dropped or renamed the view {@code name}. */
+  public void requireView(RelationName name) {
+    if (!hasUncommittedChange(name) && !store.getSnapshot().views().containsKey(name)) {
+      throw createConflictError(name);
+    }
+  }
+
   public static boolean isTemporary(RelationName name) {
     return name.schema().equals(View.TEMPORARY_SCHEMA);
   }

@@ -6,8 +6,10 @@ import dev.shunter.access.view.SessionViews;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.View;
 import dev.shunter.pgwire.StatementResult;
 import dev.shunter.sql.AccountStatement;
+import dev.shunter.sql.RelationName;
 import dev.shunter.sql.Statement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,10 +69,14 @@ record AccountCommands(ClientSession session, AccountStatement command) implemen
 
   /** A grant stores a name, which another table can have by the time of the commit. */
   private void recordTarget(Relation relation) {
-    if (command instanceof AccountStatement.ChangePrivileges change
-        && change.isGrant()
-        && relation.table() instanceof Table table) {
+    if (!(command instanceof AccountStatement.ChangePrivileges change && change.isGrant())) {
+      return;
+    }
+    if (relation.table() instanceof Table table) {
       session.getTables().requireTableAtCommit(table);
+    } else if (relation.view() instanceof View view && view.creation() != null) {
+      RelationName name = new RelationName(view.schema(), view.name());
+      session.getTables().addCommitCheck("grant " + name, () -> session.views.requireView(name));
     }
   }
 }

@@ -14,8 +14,8 @@ import dev.shunter.tables.SessionTables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -334,16 +334,19 @@ final class Transaction {
           views.getState().changes(),
           transaction -> {
             views.writeChanges(transaction);
-            accounts.writeChanges(listDroppedTables(), transaction);
+            accounts.writeChanges(listDroppedRelations(), transaction);
           });
       views.finishCommit();
     }
   }
 
-  /** A table that a view replaces within the transaction passes its grants on. */
-  private List<RelationName> listDroppedTables() {
-    return tables.listDroppedNames().stream()
-        .filter(name -> views.getState().changes().getOrDefault(name, Optional.empty()).isEmpty())
+  /**
+   * A relation that another one replaces within the transaction, or had hidden, keeps its grants.
+   */
+  private List<RelationName> listDroppedRelations() {
+    return Stream.concat(
+            tables.listDroppedNames().stream(), views.getState().droppedViews().stream())
+        .filter(name -> views.getCatalog().findListedRelation(name.schema(), name.name()) == null)
         .toList();
   }
 

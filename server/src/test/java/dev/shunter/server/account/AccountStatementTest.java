@@ -220,12 +220,10 @@ class AccountStatementTest extends AuditedNodeFixture {
   }
 
   @Test
-  void revokesTheGrantOfADroppedView() throws Exception {
-    runSql(
-        admin,
-        "CREATE VIEW team.one AS SELECT 1",
-        "GRANT SELECT ON team.one TO ana",
-        "DROP VIEW team.one");
+  void revokesTheGrantOfAnAbsentView() throws Exception {
+    node.writeUsers(
+        TestNode.BASE_USERS.replace("roles: [analysts]", "roles: [analysts], grants: [team.one]"));
+    node.importUsers();
     assertThat(catchState(admin, "REVOKE SELECT ON team.other FROM ana")).isEqualTo("42P01");
     runSql(admin, "REVOKE SELECT ON team.one FROM ana", "CREATE VIEW team.one AS SELECT 2");
     try (Connection ana = node.connect("ana")) {

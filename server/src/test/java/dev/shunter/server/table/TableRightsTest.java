@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
-import dev.shunter.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -301,7 +300,6 @@ class TableRightsTest {
   }
 
   @Test
-  @KnownBug(id = "TAB1", symptom = "the grant on the dropped view")
   void passesNoGrantOfAViewToALaterTable() throws SQLException {
     try (Connection bob = createBob()) {
       runSql(ana, "CREATE VIEW former AS SELECT 1");
@@ -311,6 +309,30 @@ class TableRightsTest {
       assertThat(catchState(bob, "TABLE former"))
           .as("the grant on the dropped view")
           .isEqualTo("42501");
+    }
+  }
+
+  @Test
+  void revokesTheGrantsOfARenamedViewUnlessItsNameIsReused() throws SQLException {
+    try (Connection bob = createBob()) {
+      runSql(ana, "CREATE VIEW shared AS SELECT 1", "CREATE VIEW staged AS SELECT 2");
+      runSql(administrator, "GRANT SELECT ON shared, staged TO bob");
+      runSql(ana, "ALTER VIEW shared RENAME TO backup; ALTER VIEW staged RENAME TO shared");
+      runSql(ana, "CREATE VIEW staged AS SELECT 3");
+      assertThat(runSql(bob, "TABLE shared")).containsExactly("2");
+      assertThat(catchState(bob, "TABLE staged")).isEqualTo("42501");
+    }
+  }
+
+  @Test
+  void refusesAGrantOnAConcurrentlyDroppedView() throws SQLException {
+    try (Connection bob = createBob()) {
+      runSql(ana, "CREATE VIEW former AS SELECT 1");
+      runSql(administrator, "BEGIN", "GRANT SELECT ON former TO bob");
+      runSql(ana, "DROP VIEW former");
+      assertThat(catchState(administrator, "COMMIT")).isEqualTo("40001");
+      runSql(ana, "CREATE VIEW former AS SELECT 2");
+      assertThat(catchState(bob, "TABLE former")).isEqualTo("42501");
     }
   }
 

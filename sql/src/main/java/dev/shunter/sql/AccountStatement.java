@@ -63,7 +63,7 @@ public sealed interface AccountStatement {
   }
 
   /** DROP OWNED, which only revokes grants. */
-  record DropOwned(List<String> names) implements AccountStatement {
+  record DropOwned(List<String> names, boolean isCascading) implements AccountStatement {
     @Override
     public String getTag() {
       return "DROP OWNED";

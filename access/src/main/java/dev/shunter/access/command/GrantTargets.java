@@ -14,9 +14,6 @@ public interface GrantTargets {
 
   List<Relation> listRelations(String schema);
 
-  /** Tests whether the user or role {@code name} owns a stored table or view. */
-  boolean ownsRelations(String name);
-
   /** Tests whether the session's transaction has changed views or tables of the cluster. */
   boolean hasUncommittedObjects();
 }

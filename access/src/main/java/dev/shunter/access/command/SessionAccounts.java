@@ -207,13 +207,8 @@ public final class SessionAccounts {
       case AccountStatement.SetRoleLimit set -> roles -> roles.setLimit(set);
       case AccountStatement.DropRole(var names, var isMissingAllowed) ->
           roles -> names.forEach(name -> roles.dropRole(name, isMissingAllowed));
-      case AccountStatement.DropOwned(var names) -> {
-        if (names.stream().anyMatch(targets::ownsRelations)) {
-          throw SqlException.createUnsupported("DROP OWNED for the owner of a table or view")
-              .withHint("First drop them, or run REASSIGN OWNED.");
-        }
-        yield roles -> names.forEach(name -> roles.editGrants(name, _ -> Set.of()));
-      }
+      case AccountStatement.DropOwned(var names, _) ->
+          roles -> names.forEach(name -> roles.editGrants(name, _ -> Set.of()));
       case AccountStatement.ChangeMembership(var isGrant, var names, var grantees) ->
           roles ->
               names.forEach(

@@ -90,9 +90,4 @@ class PrivilegeChangeTest implements GrantTargets {
   public boolean hasUncommittedObjects() {
     return false;
   }
-
-  @Override
-  public boolean ownsRelations(String name) {
-    return false;
-  }
 }

@@ -1,8 +1,6 @@
 package dev.shunter.server.session;
 
-import dev.shunter.access.User;
 import dev.shunter.access.command.GrantTargets;
-import dev.shunter.access.view.SessionViews;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.Table;
@@ -19,13 +17,19 @@ record AccountCommands(ClientSession session, AccountStatement command) implemen
   StatementResult runCommand(String text) {
     session.transaction.requireWritable(command.getTag());
     session.readModelVersion();
-    return session.analysis.runWithCurrentCatalog(
-        text,
-        () -> {
-          session.accounts.runStatement(
-              command, session.user.getUser(), session.user.getSessionUser(), this);
-          return new StatementResult.Command(command.getTag());
-        });
+    StatementResult result =
+        session.analysis.runWithCurrentCatalog(
+            text,
+            () -> {
+              session.accounts.runStatement(
+                  command, session.user.getUser(), session.user.getSessionUser(), this);
+              return new StatementResult.Command(command.getTag());
+            });
+    if (command instanceof AccountStatement.DropOwned drop) {
+      new OwnerCommands(session).dropOwned(drop);
+      session.transaction.reserveMemory();
+    }
+    return result;
   }
 
   @Override
@@ -58,13 +62,6 @@ record AccountCommands(ClientSession session, AccountStatement command) implemen
             .toList();
     relations.forEach(this::recordTarget);
     return relations;
-  }
-
-  @Override
-  public boolean ownsRelations(String name) {
-    return session.readUsers().findOwner(name) instanceof User owner
-        && !session.getCatalog().getOwnedViews(owner.accountId()).stream()
-            .allMatch(SessionViews::isTemporary);
   }
 
   /** A grant stores a name, which another table can have by the time of the commit. */

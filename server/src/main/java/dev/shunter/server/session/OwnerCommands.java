@@ -8,6 +8,7 @@ import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.sql.AccountStatement;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.Statement;
 import dev.shunter.sql.TableCommand;
@@ -15,10 +16,12 @@ import dev.shunter.tables.DefinitionCommands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Runs OWNER TO and REASSIGN OWNED. A view runs with its owner's grants, so only a user who may
- * become the new owner can give it one.
+ * Runs OWNER TO, REASSIGN OWNED and the drops of DROP OWNED. A view runs with its owner's grants,
+ * so only a user who may become the new owner can give it one.
  */
 final class OwnerCommands {
   private final ClientSession session;
@@ -39,7 +42,7 @@ final class OwnerCommands {
 
   void reassignOwned(TableCommand.ReassignOwned command) {
     User newOwner = requireNewOwner(command.newOwner());
-    List<RelationName> names = new ArrayList<>();
+    List<Relation> relations = new ArrayList<>();
     for (String name : command.oldOwners()) {
       String ownerId = requireOwner(name).accountId();
       if (!GrantCheck.hasOwnerRights(session.getUser(), ownerId, users)) {
@@ -47,13 +50,39 @@ final class OwnerCommands {
             SqlState.INSUFFICIENT_PRIVILEGE,
             "permission denied to reassign the objects of \"" + name + "\"");
       }
-      names.addAll(session.getCatalog().getOwnedViews(ownerId));
+      relations.addAll(listOwnedRelations(ownerId));
     }
-    names.removeIf(SessionViews::isTemporary);
-    names.stream()
+    relations.forEach(relation -> transferRelation(relation, newOwner));
+  }
+
+  /** The caller has checked that the user is an administrator. */
+  void dropOwned(AccountStatement.DropOwned command) {
+    // A role that this transaction has created owns nothing yet.
+    List<Relation> relations =
+        command.names().stream()
+            .flatMap(name -> Stream.ofNullable(users.findOwner(name)))
+            .flatMap(owner -> listOwnedRelations(owner.accountId()).stream())
+            .toList();
+    views.dropDependents(
+        relations.stream()
+            .map(relation -> new RelationName(relation.schema(), relation.name()))
+            .collect(Collectors.toSet()),
+        command.isCascading());
+    for (Relation relation : relations) {
+      if (relation.view() != null) {
+        views.putView(new RelationName(relation.schema(), relation.name()), null);
+      }
+    }
+    relations.stream()
+        .filter(relation -> relation.view() == null)
+        .forEach(new SchemaCommands(session)::dropRelation);
+  }
+
+  private List<Relation> listOwnedRelations(String ownerId) {
+    return session.getCatalog().getOwnedViews(ownerId).stream()
+        .filter(name -> !SessionViews.isTemporary(name))
         .map(name -> Objects.requireNonNull(session.findRelation(name.schema(), name.name())))
-        .toList()
-        .forEach(relation -> transferRelation(relation, newOwner));
+        .toList();
   }
 
   private void transferRelation(Relation relation, User newOwner) {

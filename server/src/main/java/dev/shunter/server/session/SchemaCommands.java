@@ -50,7 +50,7 @@ record SchemaCommands(ClientSession session) {
   }
 
   /** Throws 42501 unless the user owns {@code relation}. An earlier cascade may have dropped it. */
-  private void dropRelation(Relation relation) {
+  void dropRelation(Relation relation) {
     List<Statement.ViewName> names =
         List.of(new Statement.ViewName(relation.schema(), relation.name()));
     if (relation.view() == null) {

@@ -261,7 +261,6 @@ class AccountStatementTest extends AuditedNodeFixture {
         "SET ROLE bob",
         "CREATE VIEW team.own AS SELECT 1",
         "RESET ROLE");
-    assertThat(catchState(admin, "DROP OWNED BY bob")).isEqualTo("0A000");
     runSql(admin, "BEGIN", "REASSIGN OWNED BY bob TO analysts", "DROP OWNED BY bob", "COMMIT");
     assertThat(runSql(admin, "SELECT has_schema_privilege('bob', 'team', 'create')"))
         .containsExactly("f");

@@ -336,6 +336,36 @@ class TableRightsTest {
     }
   }
 
+  @Test
+  void dropsAllObjectsOfAnOwner() throws SQLException {
+    createBob().close();
+    runSql(
+        administrator,
+        "GRANT CREATE ON SCHEMA owned TO bob",
+        "SET ROLE bob",
+        "CREATE TABLE owned.t AS SELECT 1 AS n",
+        "CREATE VIEW owned.v AS TABLE owned.t",
+        "CREATE MATERIALIZED VIEW owned.m AS TABLE owned.v",
+        "CREATE VIEW owned.w AS TABLE owned.m",
+        "RESET ROLE",
+        "CREATE TABLE owned.kept AS SELECT 1",
+        "GRANT SELECT ON owned.kept TO bob");
+    String listing = "SELECT relname FROM pg_class WHERE relnamespace = 'owned'::regnamespace";
+    assertThat(catchState(ana, "DROP OWNED BY bob")).isEqualTo("42501");
+    runSql(administrator, "BEGIN", "DROP OWNED BY bob");
+    assertThat(runSql(administrator, listing)).containsExactly("kept");
+    runSql(administrator, "ROLLBACK", "CREATE VIEW owned.dependent AS TABLE owned.w");
+    assertThat(catchState(administrator, "DROP OWNED BY bob")).isEqualTo("2BP01");
+    assertThat(runSql(administrator, listing)).hasSize(6);
+
+    runSql(administrator, "DROP OWNED BY bob CASCADE");
+
+    assertThat(runSql(administrator, listing)).containsExactly("kept");
+    assertThat(runSql(administrator, "SELECT has_table_privilege('bob', 'owned.kept', 'select')"))
+        .containsExactly("f");
+    runSql(administrator, "DROP SCHEMA owned CASCADE", "DROP USER bob");
+  }
+
   private Connection createBob() throws SQLException {
     runSql(
         administrator,

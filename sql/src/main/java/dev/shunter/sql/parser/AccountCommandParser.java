@@ -56,8 +56,7 @@ record AccountCommandParser(TokenCursor cursor) {
     }
     if (cursor.accept("drop", "owned", "by")) {
       List<String> names = parseNames();
-      skipDropBehavior();
-      return new AccountStatement.DropOwned(names);
+      return new AccountStatement.DropOwned(names, TableCommandParser.parseCascade(cursor));
     }
     for (String keyword : ROLE_KEYWORDS) {
       if (cursor.isAt(cursor.peek().text(), "user", "mapping", "for")) {
@@ -224,18 +223,12 @@ record AccountCommandParser(TokenCursor cursor) {
     if (isGrant) {
       cursor.rejectUnsupported("an option of GRANT", "with");
     } else {
-      skipDropBehavior();
+      TableCommandParser.parseCascade(cursor);
     }
     return grantees;
   }
 
   /** No grant depends on another. */
-  private void skipDropBehavior() {
-    if (!cursor.accept("cascade")) {
-      cursor.accept("restrict");
-    }
-  }
-
   private List<String> parseNames() {
     return cursor.parseList(cursor::parseName);
   }

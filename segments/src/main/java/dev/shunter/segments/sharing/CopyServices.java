@@ -1,8 +1,10 @@
 package dev.shunter.segments.sharing;
 
+import dev.shunter.segments.file.FileStorage;
 import dev.shunter.segments.load.BudgetClaim;
 import dev.shunter.segments.load.Miss;
 import dev.shunter.segments.table.BackendCopies;
+import dev.shunter.segments.table.TableCopy;
 import dev.shunter.segments.table.TableVersion;
 import dev.shunter.segments.transfer.ChunkReader;
 import java.util.List;
@@ -16,6 +18,11 @@ public interface CopyServices {
   void startPublishing(BackendCopies copies, Consumer<BudgetClaim> claimSink);
 
   void stopPublishing(BackendCopies copies);
+
+  /** Takes over the segments of {@code copy}, which another publisher has loaded. */
+  void adoptCopy(BackendCopies copies, TableCopy copy);
+
+  FileStorage getStorage();
 
   void recordMiss(BackendCopies copies, Miss miss);
 

@@ -1,9 +1,11 @@
 package dev.shunter.segments.sharing;
 
+import dev.shunter.segments.file.FileStorage;
 import dev.shunter.segments.load.BudgetClaim;
 import dev.shunter.segments.load.Miss;
 import dev.shunter.segments.load.SegmentStore;
 import dev.shunter.segments.table.BackendCopies;
+import dev.shunter.segments.table.TableCopy;
 import dev.shunter.segments.table.TableVersion;
 import dev.shunter.segments.transfer.ChunkReader;
 import dev.shunter.segments.transfer.FileExchange;
@@ -20,6 +22,16 @@ public record PlannerServices(SegmentStore store, FileExchange files) implements
   @Override
   public void stopPublishing(BackendCopies copies) {
     store.stopPublishing(copies);
+  }
+
+  @Override
+  public void adoptCopy(BackendCopies copies, TableCopy copy) {
+    store.adoptCopy(copies, copy);
+  }
+
+  @Override
+  public FileStorage getStorage() {
+    return store.getStorage();
   }
 
   @Override

@@ -3,13 +3,11 @@ package dev.shunter.segments.sharing;
 import dev.shunter.segments.chunk.ChunkList;
 import dev.shunter.segments.network.PeerNetwork;
 import dev.shunter.segments.network.PeerStream;
-import dev.shunter.segments.replication.LocalChannel;
 import dev.shunter.segments.replication.Publisher;
 import dev.shunter.segments.replication.Replica;
 import dev.shunter.segments.sharing.Announcement.Role;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.TableVersion;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +20,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class SharedBackend {
   private static final Logger LOGGER = LoggerFactory.getLogger(SharedBackend.class);
-
-  /** A barrier or a load that began before a demotion can restart the feed until it has ended. */
-  private static final long FEED_STOP_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
    * The backend's copies as this planner sees them.
@@ -52,11 +47,11 @@ public final class SharedBackend {
   private final StreamContext context;
   private final Replica replica;
   private final PublisherLink link;
+  private final StandbyFeed feed;
   private volatile @Nullable SharedPublisher publisher;
   private @Nullable Election election;
   private @Nullable String publisherName;
   private long term;
-  private long feedStopNanos;
 
   SharedBackend(
       String name,
@@ -71,7 +66,7 @@ public final class SharedBackend {
     copies.setPublishing(false);
     replica = new Replica(context.getScheduler());
     link = new PublisherLink(context, replica);
-    feedStopNanos = context.getScheduler().getNanos();
+    feed = new StandbyFeed(name, copies, replica, () -> publisher != null);
   }
 
   public Replica getReplica() {
@@ -125,18 +120,13 @@ public final class SharedBackend {
           nowNanos,
           electorate,
           new Election.Condition(
-              isEligible && catalog.isAvailable(),
-              link.isServed(),
-              mayMove && replica.listVersions().isEmpty()));
+              isEligible && catalog.isAvailable(), link.isServed(), mayMove && !feed.isNeeded()));
       // A planner that has published for itself does so until the first election has ended.
       if (election.findPublisher() instanceof String elected) {
         setPublisher(elected, election.getRole().term());
       }
     }
-    if (publisher == null && nowNanos - feedStopNanos >= 0) {
-      feedStopNanos = nowNanos + FEED_STOP_INTERVAL_NANOS;
-      stopFeed();
-    }
+    feed.runTick(nowNanos, election != null && election.listStandbys().contains(localName));
   }
 
   /**
@@ -181,19 +171,8 @@ public final class SharedBackend {
     Publisher own = new Publisher(copies, miss -> context.services().recordMiss(copies, miss));
     SharedPublisher shared = new SharedPublisher(context, own);
     context.services().startPublishing(copies, shared::sendClaim);
-    LocalChannel.connectReplica(own, replica);
     copies.setPublishing(true);
+    shared.start(replica);
     publisher = shared;
-  }
-
-  private void stopFeed() {
-    context
-        .getScheduler()
-        .startTask(
-            () -> {
-              if (publisher == null) {
-                context.copies().stopFeed();
-              }
-            });
   }
 }

@@ -3,14 +3,17 @@ package dev.shunter.segments.sharing;
 import dev.shunter.segments.load.BudgetClaim;
 import dev.shunter.segments.network.PeerStream;
 import dev.shunter.segments.replication.ChunkEdit;
+import dev.shunter.segments.replication.LocalChannel;
 import dev.shunter.segments.replication.Publisher;
 import dev.shunter.segments.replication.PublisherMessage;
+import dev.shunter.segments.replication.Replica;
 import dev.shunter.segments.replication.TableKey;
 import dev.shunter.segments.replication.VersionDelta;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +36,20 @@ final class SharedPublisher {
   /** The publisher passes each delta to all replicas before the next. */
   private volatile @Nullable EncodedDelta lastDelta;
 
-  private boolean isClosed;
+  /** Replicas keep their versions until it completes, and would send statements without them. */
+  private CompletableFuture<?> adoption = new CompletableFuture<>();
+
+  private volatile boolean isClosed;
 
   SharedPublisher(StreamContext context, Publisher publisher) {
     this.context = context;
     this.publisher = publisher;
+  }
+
+  /** Adopts the versions of this planner's replica, and connects that. Must be called first. */
+  synchronized void start(Replica localReplica) {
+    adoption = new Adoption(context, () -> !isClosed).adoptVersions(localReplica.listVersions());
+    runAfterAdoption(() -> LocalChannel.connectReplica(publisher, localReplica));
   }
 
   /** Returns null unless the replica's server is this planner's. */
@@ -48,7 +60,12 @@ final class SharedPublisher {
     RemoteReplica replica = new RemoteReplica(stream, server);
     replica.queue.sendFrame(Frame.ACCEPTANCE.encodeEmpty());
     replicas.add(replica);
-    publisher.connectReplica(replica, replica::sendFirstVersions);
+    runAfterAdoption(
+        () -> {
+          if (replicas.contains(replica)) {
+            publisher.connectReplica(replica, replica::sendFirstVersions);
+          }
+        });
     return replica;
   }
 
@@ -62,6 +79,18 @@ final class SharedPublisher {
     isClosed = true;
     replicas.forEach(replica -> replica.queue.closeStream());
     publisher.close();
+  }
+
+  private void runAfterAdoption(Runnable connection) {
+    var _ =
+        adoption.thenRun(
+            () -> {
+              synchronized (this) {
+                if (!isClosed) {
+                  connection.run();
+                }
+              }
+            });
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -145,7 +174,9 @@ final class SharedPublisher {
     @Override
     public void handleClose() {
       queue.closeStream();
-      replicas.remove(this);
+      synchronized (SharedPublisher.this) {
+        replicas.remove(this);
+      }
       publisher.disconnectReplica(this);
     }
 

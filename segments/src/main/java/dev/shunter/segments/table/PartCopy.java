@@ -277,6 +277,8 @@ final class PartCopy extends TableCopy {
     if (narrowSegments.isEmpty()) {
       return rewrites;
     }
+    LOGGER.info(
+        "A segment of {} lacks the columns {}, by which rows have changed", getTable(), columns);
     if (isRepeated && Set.copyOf(getSegmentMap().getSegments()).containsAll(narrowSegments)) {
       dropSegments(narrowSegments, DropCause.MISSING_COLUMN);
       return rewrites;

@@ -45,6 +45,7 @@ final class SharingCluster {
     final String zone;
     final SimulatedNetwork network;
     final List<BackendCopies> copies = new ArrayList<>();
+    final List<PlannerFeed> feeds = new ArrayList<>();
     final List<SharedBackend> backends = new ArrayList<>();
     final Set<BackendCopies> publishedCopies = new HashSet<>();
     final List<BudgetClaim> receivedClaims = new ArrayList<>();
@@ -75,7 +76,8 @@ final class SharingCluster {
               new FileStorage(CopyLimits.createInMemory(BYTE_LIMIT)), network, scheduler, List::of);
       sharing = new CopySharing(network, announcements, this);
       for (int number = 0; number < backendCount; number++) {
-        copies.add(new BackendCopies(backend));
+        feeds.add(new PlannerFeed(backend, hidesLateFeedStart));
+        copies.add(new BackendCopies(feeds.getLast().access));
         copies.getLast().setByteLimit(BYTE_LIMIT);
         backends.add(
             sharing.createBackend(
@@ -121,6 +123,16 @@ final class SharingCluster {
     @Override
     public void stopPublishing(BackendCopies published) {
       publishedCopies.remove(published);
+    }
+
+    @Override
+    public void adoptCopy(BackendCopies published, TableCopy copy) {
+      adoptionCount++;
+    }
+
+    @Override
+    public FileStorage getStorage() {
+      return FileStorage.IN_MEMORY;
     }
 
     @Override
@@ -223,8 +235,13 @@ final class SharingCluster {
   int backendCount = 1;
   double announcementLossRate;
 
+  /** Whether a copy is adopted across the gap before a feed's start, which is a defect. */
+  boolean hidesLateFeedStart;
+
   /** The successful loads of all planners. */
   int loadCount;
+
+  int adoptionCount;
 
   private final Map<String, Planner> planners = new TreeMap<>();
   private final Map<String, SimulatedNetwork> networks = new TreeMap<>();

@@ -3,6 +3,7 @@ package dev.shunter.segments.replication;
 import static dev.shunter.segments.replication.ModelHistory.TABLES;
 import static dev.shunter.segments.replication.SimulatedScheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.common.collect.EnumMultiset;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(1800)
 final class SharingModelTest {
   private static final int SEED_COUNT = Integer.getInteger("shunter.seeds", 4);
+  private static final int MAXIMUM_DETECTION_SEED_COUNT = 100;
   private static final long SECOND = 1000 * MILLISECOND;
 
   private final Multiset<Outcome> outcomes = EnumMultiset.create(Outcome.class);
@@ -34,12 +36,29 @@ final class SharingModelTest {
   @ParameterizedTest
   @EnumSource
   void answersFromOneCurrentStateAcrossFailovers(Tracking tracking) {
+    int adoptionCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       SharingCluster cluster = new SharingCluster(seed, tracking);
       assertDoesNotThrow(() -> cluster.runScenario(new Scenario(cluster)), "seed " + seed);
+      adoptionCount += cluster.adoptionCount;
     }
+    assertThat(adoptionCount).isPositive();
 
     assertThat(outcomes.count(Outcome.HIT)).isGreaterThan(outcomes.size() / 10);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "NET_ROWS"})
+  void findsAWrongAnswerOfAnAdoptionAcrossAGapOfTheFeed(Tracking tracking) {
+    assertThatThrownBy(
+            () -> {
+              for (int seed = 0; seed < MAXIMUM_DETECTION_SEED_COUNT; seed++) {
+                SharingCluster cluster = new SharingCluster(seed, tracking);
+                cluster.hidesLateFeedStart = true;
+                cluster.runScenario(new Scenario(cluster));
+              }
+            })
+        .hasMessageStartingWith(ModelQuery.WRONG_ANSWER);
   }
 
   private final class Scenario implements Runnable {
@@ -124,7 +143,7 @@ final class SharingModelTest {
                   ? cluster.listPlanners()
                   : cluster.listPublishers());
       long nanos = random.nextLong(5 * SECOND);
-      switch (random.nextInt(7)) {
+      switch (random.nextInt(8)) {
         case 0 -> {
           planner.stopProcess();
           scheduler.pauseTask(nanos / 5);
@@ -137,6 +156,13 @@ final class SharingModelTest {
         case 5 -> {
           planner.membership = Membership.INELIGIBLE;
           var _ = scheduler.scheduleAction(() -> planner.membership = Membership.ELIGIBLE, nanos);
+        }
+        case 6 -> {
+          // The standbys lose their feeds shortly before they are needed.
+          cluster.listPlanners().stream()
+              .filter(each -> !cluster.listPublishers().contains(each))
+              .forEach(each -> each.copies.getFirst().stopFeed());
+          planner.pauseFor(nanos);
         }
         default -> {
           planner.reachesBackend = false;

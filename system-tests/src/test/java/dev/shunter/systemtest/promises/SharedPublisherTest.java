@@ -4,6 +4,7 @@ import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static dev.shunter.systemtest.support.Queries.readRows;
 import static dev.shunter.systemtest.support.Queries.readValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.shunter.sandbox.Engines;
 import dev.shunter.sandbox.Sandbox;
@@ -16,6 +17,7 @@ import dev.shunter.sandbox.engine.WriteSession;
 import dev.shunter.systemtest.support.MemberLinks;
 import dev.shunter.systemtest.support.SharedFixtures;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +64,9 @@ final class SharedPublisherTest {
 
   private static final Map<String, Connection> CONNECTIONS = new HashMap<>();
   private static final Map<String, WriteSession> WRITERS = new HashMap<>();
+  private static final Map<String, Integer> LOG_LENGTHS = new HashMap<>();
+  private static final Map<String, Integer> RESTART_LOG_LENGTHS = new HashMap<>();
+  private static List<List<String>> lastPublishers;
   private static Sandbox sandbox;
   private static MemberLinks links;
 
@@ -94,6 +100,21 @@ final class SharedPublisherTest {
   @BeforeEach
   void waitForAllPlanners() throws Exception {
     waitForCopies(PLANNERS);
+    for (String backend : List.of("sales", "events")) {
+      waitUntil(
+          "both standbys follow the feed of " + backend,
+          TIMEOUT,
+          () -> {
+            String publisher = findPublisher(backend);
+            return PLANNERS.stream()
+                .allMatch(
+                    planner -> planner.equals(publisher) || isFollowingFeed(planner, backend));
+          });
+    }
+    // The versions then have states that the standbys' feeds cover.
+    checkCurrentAnswers(PLANNERS);
+    lastPublishers = listPublishers(PLANNERS.getFirst());
+    PLANNERS.forEach(planner -> LOG_LENGTHS.put(planner, readLog(planner).length()));
   }
 
   @Test
@@ -124,7 +145,7 @@ final class SharedPublisherTest {
     try (Connection postgres =
         ((PostgresServer) sandbox.getBackendServer("sales")).openConnection()) {
       assertThat(Long.valueOf(readValue(postgres, "SELECT count(*) FROM pg_replication_slots")))
-          .isEqualTo(1);
+          .isEqualTo(PLANNERS.size());
     }
   }
 
@@ -135,6 +156,7 @@ final class SharedPublisherTest {
     try {
       checkFailover(publisher);
     } finally {
+      RESTART_LOG_LENGTHS.put(publisher, readLog(publisher).length());
       sandbox.start(publisher);
     }
   }
@@ -171,6 +193,30 @@ final class SharedPublisherTest {
     waitForCopies(others);
     checkCurrentAnswers(others);
     CONNECTIONS.remove(lostPlanner).abort(Runnable::run);
+    String logs =
+        others.stream()
+            .map(planner -> readLog(planner).substring(LOG_LENGTHS.get(planner)))
+            .collect(Collectors.joining());
+    assertThat(PROBES)
+        .filteredOn(probe -> lastPublishers.contains(List.of(probe.getBackend(), lostPlanner)))
+        .isNotEmpty()
+        .allSatisfy(
+            probe ->
+                assertThat(logs)
+                    .contains("Adopted the previous publisher's copy of " + probe.tableName)
+                    .doesNotContain("Dropped the previous publisher's copy of " + probe.tableName));
+  }
+
+  private static boolean isFollowingFeed(String planner, String backend) {
+    String log = readLog(planner);
+    String suffix = " the change feed of backend " + backend + " as a standby";
+    return log.lastIndexOf("planner follows" + suffix)
+        > Math.max(
+            log.lastIndexOf("all of" + suffix), RESTART_LOG_LENGTHS.getOrDefault(planner, 0));
+  }
+
+  private static String readLog(String planner) {
+    return assertDoesNotThrow(() -> Files.readString(sandbox.getLogFile(planner)));
   }
 
   /** Each planner must return the value of a write that has just been acknowledged. */

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Proves which rows of held parts survive mutations and merges. See journal/part-rewrites.md. */
 public record RewriteFinder(Table table, TrackedTable tracked, QueryRunner runner) {
@@ -26,9 +28,28 @@ public record RewriteFinder(Table table, TrackedTable tracked, QueryRunner runne
   /** Keeps the statement of the load below ClickHouse's default {@code max_query_size}. */
   private static final int MAXIMUM_RANGE_COUNT = 2000;
 
+  private static final int LOGGED_ROW_COUNT = 1_000_000;
+  private static final Logger LOGGER = LoggerFactory.getLogger(RewriteFinder.class);
+
   /** Implements {@link CopySource#findRewrites}. */
   public PartRewrites findRewrites(Set<?> heldParts, Set<?> newParts) {
     List<StoredPart> held = heldParts.stream().map(StoredPart.class::cast).toList();
+    PartRewrites rewrites = proveRewrites(held, newParts);
+    for (Object stored : newParts) {
+      Part part = ((StoredPart) stored).part();
+      if (part.rowCount() >= LOGGED_ROW_COUNT && !rewrites.sourcesByPart().containsKey(stored)) {
+        LOGGER.info(
+            "Loading all {} rows of part {} of {}, since they cannot be derived from the held parts {}",
+            part.rowCount(),
+            part.name(),
+            table,
+            held.stream().map(StoredPart::part).filter(part::overlaps).map(Part::name).toList());
+      }
+    }
+    return rewrites;
+  }
+
+  private PartRewrites proveRewrites(List<StoredPart> held, Set<?> newParts) {
     Map<StoredPart, List<StoredPart>> sourcesByPart = new HashMap<>();
     for (Object part : newParts) {
       if (findSources((StoredPart) part, held) instanceof List<StoredPart> sources) {

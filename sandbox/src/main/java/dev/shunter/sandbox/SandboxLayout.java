@@ -239,10 +239,7 @@ final class SandboxLayout {
     return configurations;
   }
 
-  /**
-   * Returns the keys of a planner's section {@code limits} that bound its copies together. In a
-   * cluster, none are on disk by default.
-   */
+  /** Returns the keys of a planner's section {@code limits} that bound its copies together. */
   Map<String, String> createCopyLimits() {
     if (!(specification.copyShare() instanceof Double share)) {
       return Map.of();
@@ -260,10 +257,8 @@ final class SandboxLayout {
     // An uncompressed value counts as eight bytes.
     long kilobytes = (long) (share * valueCount * Long.BYTES) / 1024;
     long memoryKilobytes = Math.min(kilobytes, MAXIMUM_COPY_MEMORY_KILOBYTES);
-    return kilobytes == memoryKilobytes && getPlanners().size() > 1
-        ? Map.of("copy_memory", kilobytes + "KB")
-        : Map.of(
-            "copy_memory", memoryKilobytes + "KB", "copy_disk", kilobytes - memoryKilobytes + "KB");
+    return Map.of(
+        "copy_memory", memoryKilobytes + "KB", "copy_disk", kilobytes - memoryKilobytes + "KB");
   }
 
   private ServerAddress createAddress(String name, String host, int port) {

@@ -32,6 +32,8 @@ final class SandboxLayoutTest {
             createLayout(createBuilder().copyShare(0.1).scale(1).plannerCount(1))
                 .createCopyLimits())
         .isEqualTo(Map.of("copy_memory", "81245KB", "copy_disk", "0KB"));
+    assertThat(createLayout(createBuilder().copyShare(0.1).scale(1)).createCopyLimits())
+        .isEqualTo(Map.of("copy_memory", "81245KB", "copy_disk", "0KB"));
     assertThat(createLayout(createBuilder().copyShare(1.0).scale(1)).createCopyLimits())
         .isEqualTo(Map.of("copy_memory", "262144KB", "copy_disk", "550308KB"));
   }

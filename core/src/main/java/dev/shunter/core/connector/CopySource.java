@@ -145,6 +145,9 @@ public interface CopySource extends StateCodec {
     return TableChanges.Gap.RESET;
   }
 
+  /** Reports the size of a copy that the feed keeps current, for a {@link FeedBudget}. */
+  default void setCopiedByteCount(Table table, long byteCount) {}
+
   /** Tests whether {@link #readChanges} sends a request, for which the store then holds a slot. */
   default boolean requestsChanges() {
     return false;

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * positions for which they are incomplete. Not thread-safe.
  */
 final class ChangeHistory {
-  private static final int MAXIMUM_KEY_COUNT = 1 << 15;
   private static final int MAXIMUM_NET_INTERVAL_COUNT = 1 << 12;
 
   private record Entry(TableState.Position from, TableState.Position to, List<long[]> rowImages) {
@@ -39,7 +38,7 @@ final class ChangeHistory {
       entries.addFirst(new Entry(from, to, rowImages));
       keyCount += entries.getFirst().countKeys();
     }
-    while (keyCount > MAXIMUM_KEY_COUNT) {
+    while (keyCount > RowImages.MAXIMUM_KEY_COUNT) {
       Entry oldest = entries.removeLast();
       keyCount -= oldest.countKeys();
       firstPosition = oldest.to;

@@ -1,9 +1,11 @@
 package dev.shunter.segments.table;
 
+import com.google.common.collect.Lists;
 import dev.shunter.core.concurrent.WorkMeter;
 import dev.shunter.core.connector.RowChange;
 import dev.shunter.segments.chunk.Chunk;
 import dev.shunter.segments.chunk.ChunkBuilder;
+import dev.shunter.segments.chunk.ChunkList;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
 import dev.shunter.segments.chunk.RowSelection;
@@ -48,6 +50,9 @@ final class ChangeApplication {
   /** A rewrite holds a chunk's text decoded, and in a growing buffer. */
   private static final int REWRITE_SIZE_FACTOR = 4;
 
+  /** Changes are applied in slices, so that only this many rows are decoded at a time. */
+  private static final int SLICE_CHANGE_COUNT = 1 << 14;
+
   private final WorkMeter meter = WorkMeter.getCurrent();
   private final TableCopy copy;
   private final SegmentMap segments;
@@ -58,23 +63,37 @@ final class ChangeApplication {
   private final Map<List<Object>, @Nullable Object[]> rowsByKey = new LinkedHashMap<>();
 
   private final Map<Segment, List<VisibleRows>> newChunks = new HashMap<>();
+
+  /** The chunks after the previous slice, of the segments that any has changed. */
+  private final Map<Segment, ChunkList> baseChunks = new HashMap<>(0);
+
   private final Set<Segment> lostSegments = new HashSet<>();
   private final List<long[]> rowImages = new ArrayList<>();
+  private boolean hasTooManyImages;
+  private long packedByteCount;
 
   ChangeApplication(TableCopy copy, SegmentMap segments, List<RowChange> changes) {
     this.copy = copy;
     this.segments = segments;
     keyColumnIndexes = copy.getKeyColumnIndexes();
     columnCount = copy.getKeyedTable().columns().size();
-    if (!changes.isEmpty()) {
-      extractChangedRows(changes);
-      changes.forEach(this::applyChange);
+    long initialByteCount = meter.getChargedByteCount();
+    for (List<RowChange> slice : Lists.partition(changes, SLICE_CHANGE_COUNT)) {
+      if (!rowsByKey.isEmpty() || !newChunks.isEmpty()) {
+        buildChunks().forEach((segment, list) -> baseChunks.put(segment, ChunkList.copyOf(list)));
+        rowsByKey.clear();
+      }
+      meter.releaseBytes(meter.getChargedByteCount() - initialByteCount - packedByteCount);
+      extractChangedRows(slice);
+      slice.forEach(this::applyChange);
+      // A version that a later change replaces needs only its image.
+      rowsByKey.values().forEach(this::findLostSegments);
     }
   }
 
   /**
    * Returns a new list of chunks for each segment that has held a version of a changed row, even if
-   * its rows are the same in the end. Called once.
+   * its rows are the same in the end.
    */
   Map<Segment, List<VisibleRows>> buildChunks() {
     Map<Segment, List<@Nullable Object[]>> addedRows = new HashMap<>();
@@ -122,7 +141,7 @@ final class ChangeApplication {
               KeyRanges.createFromKeys(columnKeys.elements(), columnKeys.size())));
     }
     for (Segment segment : segments.getSegments()) {
-      for (RowSelection selection : segment.getChunks().selectRows(constraints)) {
+      for (RowSelection selection : getBaseChunks(segment).selectRows(constraints)) {
         for (int row : selection.findRows().toIntArray()) {
           extractRow(segment, selection.getIndex(), row, keys);
         }
@@ -131,7 +150,7 @@ final class ChangeApplication {
   }
 
   private void extractRow(Segment segment, int chunkIndex, int row, Set<List<Object>> keys) {
-    Chunk chunk = segment.getChunks().get(chunkIndex).chunk();
+    Chunk chunk = getBaseChunks(segment).get(chunkIndex).chunk();
     IntFunction<@Nullable Object> decoder =
         index -> chunk.gatherColumn(index, new int[] {row}, 1).getValue(0);
     List<Object> key = normalizeKey(selectKey(decoder));
@@ -152,7 +171,6 @@ final class ChangeApplication {
     if (change.newRow() != null) {
       @Nullable Object[] row = change.newRow().toArray(new Object[0]);
       putRow(normalizeKey(selectKey(change.newRow()::get)), row, oldRow);
-      findLostSegments(row);
     }
   }
 
@@ -173,10 +191,36 @@ final class ChangeApplication {
     }
     rowsByKey.put(key, row);
     List<Segment> holders = findSegments(row);
+    holders.addAll(findUndecidedSegments(row));
     if (!holders.isEmpty()) {
-      rowImages.add(image);
+      addImage(image);
       holders.forEach(this::getNewChunks);
     }
+  }
+
+  /** One image without any key stands for more than a replica would keep. */
+  private void addImage(long[] image) {
+    if (hasTooManyImages) {
+      return;
+    }
+    hasTooManyImages = (rowImages.size() + 1L) * columnCount > RowImages.MAXIMUM_KEY_COUNT;
+    if (hasTooManyImages) {
+      rowImages.clear();
+      Arrays.fill(image, RowImages.UNKNOWN_KEY);
+    }
+    rowImages.add(image);
+  }
+
+  /** Returns the segments on the columns in which {@code row} may have any value. */
+  private List<Segment> findUndecidedSegments(@Nullable Object[] row) {
+    List<Segment> found = new ArrayList<>(0);
+    for (int columnIndex : segments.getRangeColumns()) {
+      if (row[columnIndex] == RowChange.Marker.UNKNOWN) {
+        found.addAll(
+            segments.findConflicting(new Region(columnIndex, Long.MIN_VALUE, Long.MAX_VALUE)));
+      }
+    }
+    return found;
   }
 
   /** A range column that is still unchanged has a value outside all segments on that column. */
@@ -198,11 +242,8 @@ final class ChangeApplication {
     BitSet missingColumns = new BitSet();
     for (int index = 0; index < columnCount; index++) {
       missingColumns.set(index, row[index] instanceof RowChange.Marker);
-      if (row[index] == RowChange.Marker.UNKNOWN && segments.getRangeColumns().contains(index)) {
-        lostSegments.addAll(
-            segments.findConflicting(new Region(index, Long.MIN_VALUE, Long.MAX_VALUE)));
-      }
     }
+    lostSegments.addAll(findUndecidedSegments(row));
     if (!missingColumns.isEmpty()) {
       for (Segment segment : findSegments(row)) {
         if (segment.getColumns().intersects(missingColumns)) {
@@ -254,6 +295,7 @@ final class ChangeApplication {
             segment,
             chunk -> {
               meter.chargeBytes(chunk.getByteCount());
+              packedByteCount += chunk.getByteCount();
               output.add(new VisibleRows(chunk, null));
             });
     for (VisibleRows source : chunks) {
@@ -270,6 +312,10 @@ final class ChangeApplication {
         + (long) REWRITTEN_VALUE_BYTE_COUNT
             * rows.getRowCount()
             * segment.getColumns().cardinality();
+  }
+
+  private ChunkList getBaseChunks(Segment segment) {
+    return baseChunks.getOrDefault(segment, segment.getChunks());
   }
 
   private List<VisibleRows> getNewChunks(Segment segment) {

@@ -31,6 +31,8 @@ final class FeedCopy extends TableCopy {
   /** A late barrier or feed should not cost the rows that a load has already read. */
   private static final int MAXIMUM_ATTEMPT_COUNT = 6;
 
+  private SegmentMap reportedSegments = SegmentMap.EMPTY;
+
   FeedCopy(Table table, ChangeTracking.Rows tracking, BackendAccess backend, Barriers barriers) {
     super(table, tracking, backend, barriers);
   }
@@ -79,6 +81,16 @@ final class FeedCopy extends TableCopy {
           throw failure;
         }
       }
+    }
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  synchronized void publishVersion(RowImages changes) {
+    super.publishVersion(changes);
+    if (reportedSegments != getSegmentMap()) {
+      reportedSegments = getSegmentMap();
+      backend.getCopySource().setCopiedByteCount(getTable(), getByteCount());
     }
   }
 

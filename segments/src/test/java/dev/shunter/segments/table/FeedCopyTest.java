@@ -120,6 +120,40 @@ final class FeedCopyTest {
     assertThat(readStatus(1).listChunks()).hasSize(1);
   }
 
+  /** Decoded all at once, the rows would exceed the limit. Each is changed in two slices. */
+  @Test
+  void keepsTheCopyThroughABulkChange() {
+    int rowCount = 200_000;
+    String text = "x".repeat((int) (Runtime.getRuntime().maxMemory() / 16 / rowCount));
+    loadRows(Region.WHOLE_TABLE, rowCount, _ -> text);
+    TableRead earlier = readStatus(3);
+    List<RowChange> changes = new ArrayList<>();
+    LongStream.range(0, rowCount).forEach(id -> changes.add(createUpdate(id, 2)));
+    for (long id = 0; id < rowCount; id += 10) {
+      changes.add(createUpdate(id, 3));
+      changes.add(new RowChange(List.of(1L, id + 1), null));
+    }
+    applyChanges(1, new TableChanges.Rows(changes));
+
+    assertThat(LongStream.of(1, 2, 3).mapToObj(this::countRows))
+        .containsExactly(0, rowCount / 10 * 8, rowCount / 10);
+    assertThat(replica.isUnchangedAt(new ReadRecord(earlier), new Sequence(1))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsASegmentUnlessTheLastVersionOfARowLacksAValue(boolean isRange) {
+    loadRows(isRange ? new Region(STATUS_INDEX, 1, 2) : Region.WHOLE_TABLE, 1, _ -> "");
+    TableRead read = readStatus(2);
+    RowChange unknown = new RowChange(null, List.of(1L, 7L, Marker.UNKNOWN, ""));
+    applyChanges(2, new TableChanges.Rows(List.of(unknown, new RowChange(List.of(1L, 7L), null))));
+    assertThat(countRows(1)).isOne();
+    assertThat(replica.isUnchangedAt(new ReadRecord(read), new Sequence(1))).isFalse();
+
+    applyChanges(3, new TableChanges.Rows(List.of(unknown)));
+    assertThat(copy.isEmpty()).isTrue();
+  }
+
   /** COPY304 and COPY305. The feed has more changes than the heap holds. */
   @Test
   void dropsTheCopyIfTheFeedsChangesExceedTheMemoryLimit() {
@@ -222,6 +256,13 @@ final class FeedCopyTest {
         .readRows(
             List.of(new Constraint(STATUS_INDEX, KeyRanges.createRange(status, status))),
             ALL_COLUMNS);
+  }
+
+  private int countRows(long status) {
+    TableRead read = readStatus(status);
+    return read.listChunks().stream()
+        .mapToInt(rows -> rows.findRows(read.constraints()).size())
+        .sum();
   }
 
   private void applyChanges(int sequenceNumber, TableChanges changes) {

@@ -196,6 +196,17 @@ class MongoChangeStreamTest {
   }
 
   @Test
+  void reportsABulkChangeOfALargeCopy() {
+    harness.getConnector().findCopySource().setCopiedByteCount(harness.getTable("items"), 1 << 30);
+    insertInTransaction(1_200, 30_000);
+    assertThat(replica.compareWithLoad()).isZero();
+    server.runCommand("{update: 'items', updates: [{q: {}, u: {$set: {n: 1}}, multi: true}]}");
+    assertThat(replica.readCompletedRows())
+        .hasSizeGreaterThan(1_200)
+        .noneMatch(row -> row.contains(RowChange.Marker.UNCHANGED));
+  }
+
+  @Test
   void appliesATransactionOfManyBatchesAndResetsAfterAHugeOne() throws Exception {
     insertInTransaction(5_000, 0);
     assertThat(replica.advanceToBarrier()).hasSize(5_010);

@@ -65,6 +65,14 @@ final class PostgresFeedFaultTest extends PostgresFeedFixture {
   }
 
   @Test
+  void reportsABulkChangeOfALargeCopy() throws Exception {
+    source.setCopiedByteCount(harness.getTable("item"), 1 << 30);
+    executeStatement(LARGE_INSERT.formatted("item", 70_000));
+    executeStatement("DELETE FROM item WHERE id > 1000");
+    assertThat(replica.compareWithLoad()).isZero();
+  }
+
+  @Test
   void resetsOnlyTheTableWhoseChangesLeftTheLog() throws Exception {
     executeStatement(
         "CREATE TABLE other (LIKE item INCLUDING ALL); ALTER PUBLICATION shunter ADD TABLE other");

@@ -76,6 +76,11 @@ final class MongoCopySource implements CopySource {
   }
 
   @Override
+  public void setCopiedByteCount(Table table, long byteCount) {
+    backend.feed().getBudget().setCopiedByteCount(table, byteCount);
+  }
+
+  @Override
   public void stopFeed() {
     backend.feed().unwatchCollections();
   }
@@ -149,6 +154,7 @@ final class MongoCopySource implements CopySource {
             ChangeCompletion.decodeEvents(
                 decoder,
                 events,
+                backend.feed().getBudget(),
                 ids ->
                     findDocuments(getHandle(table), decoder.listDecodedFields(), ids, end.time()));
     return backend

@@ -76,6 +76,11 @@ final class PostgresCopySource implements CopySource, AutoCloseable {
   }
 
   @Override
+  public void setCopiedByteCount(Table table, long byteCount) {
+    feed.getBudget().setCopiedByteCount(table, byteCount);
+  }
+
+  @Override
   public String identifyServer() {
     return serverId.get();
   }

@@ -9,6 +9,7 @@ import dev.shunter.connector.postgresql.wire.WireBackend;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.Connector;
+import dev.shunter.core.connector.FeedBudget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -46,6 +47,7 @@ final class PublicationFeed implements AutoCloseable {
 
   private final Supplier<WireBackend> backend;
   private final IntSupplier majorVersion;
+  private final FeedBudget budget = new FeedBudget();
   private final LoadingCache<TableDefinition, Subscription> subscriptions =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -93,6 +95,10 @@ final class PublicationFeed implements AutoCloseable {
     return null;
   }
 
+  FeedBudget getBudget() {
+    return budget;
+  }
+
   /** Reports that the proof of {@code table} may no longer hold. */
   void discardProof(Table table) {
     getSubscription(table).proof = null;
@@ -118,7 +124,7 @@ final class PublicationFeed implements AutoCloseable {
 
   /** Returns why there can be no stream, with the remedy, or null. Creates no slot. */
   @Nullable String findObstacle() {
-    try (ReplicationStream unopened = new ReplicationStream();
+    try (ReplicationStream unopened = new ReplicationStream(budget);
         ReplicationConnection connection = new ReplicationConnection()) {
       String obstacle =
           ServerStatus.readStatus(backend.get(), Objects.requireNonNullElse(stream, unopened))
@@ -194,7 +200,7 @@ final class PublicationFeed implements AutoCloseable {
   /** Starts or confirms the stream, or returns why it must not run. */
   private @Nullable String maintainStream() throws IOException {
     ReplicationStream current =
-        stream instanceof ReplicationStream open ? open : new ReplicationStream();
+        stream instanceof ReplicationStream open ? open : new ReplicationStream(budget);
     latestStream = current;
     long receivedLsn = current.getLog().getReceivedLsn();
     ServerStatus status = ServerStatus.readStatus(backend.get(), current);

@@ -1,7 +1,10 @@
 package dev.shunter.connector.mongodb.stream;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.shunter.connector.mongodb.codec.RowIds;
 import dev.shunter.core.concurrent.WorkMeter;
+import dev.shunter.core.connector.FeedBudget;
 import dev.shunter.core.connector.RowChange;
 import dev.shunter.core.connector.RowChange.Marker;
 import dev.shunter.core.connector.TableChanges;
@@ -20,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * {@code updateLookup} returns a document of an unknown later time.
  */
 public final class ChangeCompletion {
-  private static final int MAXIMUM_DOCUMENT_COUNT = 1000;
+  private static final int BATCH_DOCUMENT_COUNT = 1000;
+
+  /** A look-up costs about as much as loading this much of a copy again. */
+  private static final int COPIED_BYTE_COUNT_PER_LOOKUP = 1024;
 
   private ChangeCompletion() {}
 
@@ -28,6 +34,7 @@ public final class ChangeCompletion {
   public static TableChanges decodeEvents(
       EventDecoder decoder,
       List<RawBsonDocument> events,
+      FeedBudget budget,
       Function<List<BsonValue>, List<BsonValue>> reader) {
     if (!(decoder.decodeEvents(events) instanceof TableChanges.Rows rows)) {
       return TableChanges.Gap.RESET;
@@ -38,10 +45,13 @@ public final class ChangeCompletion {
             .mapToObj(
                 index -> events.get(index).getDocument("documentKey").get("_id", BsonNull.VALUE))
             .distinct()
-            .limit(MAXIMUM_DOCUMENT_COUNT)
+            .limit(
+                BATCH_DOCUMENT_COUNT + budget.getCopiedByteCount() / COPIED_BYTE_COUNT_PER_LOOKUP)
             .toList();
     Map<List<Object>, List<@Nullable Object>> laterRows = new HashMap<>();
-    for (BsonValue document : reader.apply(ids)) {
+    for (BsonValue document :
+        Iterables.concat(
+            Lists.transform(Lists.partition(ids, BATCH_DOCUMENT_COUNT), reader::apply))) {
       List<@Nullable Object> row = decoder.decodeDocument(document);
       WorkMeter.getCurrent().chargeBytes(RowChange.estimateByteCount(row));
       laterRows.put(RowIds.computeRowId(document.asDocument().get("_id", BsonNull.VALUE)), row);

@@ -7,6 +7,8 @@ import com.mongodb.MongoOperationTimeoutException;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -74,6 +76,9 @@ final class ChangeCursor implements AutoCloseable {
   /** A resume token starts with this type byte, which precedes a timestamp. */
   private static final String TOKEN_PREFIX = "82";
 
+  /** An event's length, the type of its first field and the name {@code _id} precede the token. */
+  private static final int TOKEN_OFFSET = 9;
+
   /** All events after the previous result, up to and including {@code endTime}. */
   record Events(List<RawBsonDocument> documents, BsonTimestamp endTime) {}
 
@@ -136,13 +141,15 @@ final class ChangeCursor implements AutoCloseable {
     for (long byteCount = 0; byteCount <= maximumByteCount; ) {
       RawBsonDocument response = runCommand(command);
       int responseByteCount = response.getByteBuffer().remaining();
-      byteCount += responseByteCount;
       BsonDocument cursor = response.getDocument("cursor");
       if (!cursorId.equals(cursor.get("id"))) {
         throw new MongoException("the server has ended the change stream");
       }
       List<BsonValue> batch = List.copyOf(cursor.getArray("nextBatch"));
-      batch.forEach(event -> documents.add((RawBsonDocument) event));
+      for (BsonValue event : batch) {
+        documents.add(removeToken((RawBsonDocument) event));
+        byteCount += EventLog.countBytes(documents.getLast());
+      }
       if (batch.size() < BATCH_SIZE && responseByteCount <= UNCUT_RESPONSE_BYTE_COUNT) {
         return new Events(documents, parseTokenTime(cursor.getDocument("postBatchResumeToken")));
       }
@@ -163,6 +170,22 @@ final class ChangeCursor implements AutoCloseable {
             LOGGER.debug("Could not close a change stream; its timeout will", exception);
           }
         });
+  }
+
+  /** Copies the bytes of {@code event} without its resume token, which is about half of them. */
+  private static RawBsonDocument removeToken(RawBsonDocument event) {
+    ByteBuffer bytes = event.getByteBuffer().asNIO().slice().order(ByteOrder.LITTLE_ENDIAN);
+    bytes.position(Integer.BYTES);
+    if (event.getFirstKey().equals("_id")) {
+      bytes.position(TOKEN_OFFSET + bytes.getInt(TOKEN_OFFSET));
+    }
+    int length = Integer.BYTES + bytes.remaining();
+    return new RawBsonDocument(
+        ByteBuffer.allocate(length)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putInt(length)
+            .put(bytes)
+            .array());
   }
 
   private static BsonTimestamp parseTokenTime(BsonDocument token) {

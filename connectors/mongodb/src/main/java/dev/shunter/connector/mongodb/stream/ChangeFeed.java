@@ -6,6 +6,7 @@ import com.mongodb.MongoException;
 import com.mongodb.MongoOperationTimeoutException;
 import com.mongodb.MongoSocketException;
 import com.mongodb.client.MongoClient;
+import dev.shunter.core.connector.FeedBudget;
 import dev.shunter.core.connector.TableChanges;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +50,8 @@ public final class ChangeFeed implements AutoCloseable {
 
   private final Supplier<MongoClient> client;
   private final String databaseName;
-  private final EventLog log = new EventLog();
+  private final FeedBudget budget = new FeedBudget();
+  private final EventLog log = new EventLog(budget);
 
   /** Grows when the open cursor, and the results of a running poll, must be discarded. */
   private long generation;
@@ -74,6 +76,10 @@ public final class ChangeFeed implements AutoCloseable {
   public ChangeFeed(Supplier<MongoClient> client, String databaseName) {
     this.client = client;
     this.databaseName = databaseName;
+  }
+
+  public FeedBudget getBudget() {
+    return budget;
   }
 
   /** Returns false from a failure to open the stream until the next success. */
@@ -216,6 +222,7 @@ public final class ChangeFeed implements AutoCloseable {
 
   private synchronized void addEvents(Poll poll, ChangeCursor.Events events) {
     if (poll.generation == generation) {
+      log.enforceBudget();
       events.documents().forEach(log::addEvent);
       logEndTime = Comparators.max(logEndTime, events.endTime());
       verifiedTime = Comparators.min(logEndTime, poll.targetTime);
@@ -236,7 +243,7 @@ public final class ChangeFeed implements AutoCloseable {
         try {
           waitMillis = Math.max(waitMillis, poll.awaitsCommit ? COMMIT_WAIT_MILLIS : 0);
           ChangeCursor.Events events =
-              ensureCursor(poll).readEvents(waitMillis, EventLog.MAXIMUM_BYTE_COUNT);
+              ensureCursor(poll).readEvents(waitMillis, budget.getByteLimit());
           boolean isCommitted = events.endTime().compareTo(poll.targetTime) >= 0;
           waitMillis = isCommitted ? 0 : Math.min(waitMillis + 1, MAXIMUM_WAIT_MILLIS);
           addEvents(poll, events);

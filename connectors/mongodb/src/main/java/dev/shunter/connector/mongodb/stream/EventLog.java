@@ -1,6 +1,7 @@
 package dev.shunter.connector.mongodb.stream;
 
 import com.google.common.collect.Comparators;
+import dev.shunter.core.connector.FeedBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
@@ -18,11 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest events of each watched collection. Not thread-safe. */
 final class EventLog {
-  static final long MAXIMUM_BYTE_COUNT = 32 << 20;
-
-  /** An event also retains the rest of its response. */
-  private static final int EVENT_OVERHEAD_BYTE_COUNT = 512;
-
+  private static final int EVENT_OVERHEAD_BYTE_COUNT = 144;
   private static final Set<String> ROW_OPERATIONS = Set.of("insert", "update", "replace", "delete");
 
   private static final class CollectionLog {
@@ -42,15 +40,22 @@ final class EventLog {
     }
   }
 
-  private record Event(CollectionLog log, BsonTimestamp time, RawBsonDocument document) {
-    int getByteCount() {
-      return document.getByteBuffer().remaining() + EVENT_OVERHEAD_BYTE_COUNT;
-    }
-  }
+  private record Event(
+      CollectionLog log, BsonTimestamp time, RawBsonDocument document, long arrivalNanos) {}
 
   private final Map<String, CollectionLog> logsByName = new HashMap<>();
   private final Deque<Event> allEvents = new ArrayDeque<>();
+  private final FeedBudget budget;
   private long byteCount;
+
+  EventLog(FeedBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Estimates the heap that an event takes in the log. It must not share its array. */
+  static int countBytes(RawBsonDocument event) {
+    return event.getByteBuffer().remaining() + EVENT_OVERHEAD_BYTE_COUNT;
+  }
 
   Set<String> getCollectionNames() {
     return Set.copyOf(logsByName.keySet());
@@ -77,12 +82,12 @@ final class EventLog {
   }
 
   void removeCollections() {
-    evictEvents(0);
+    evictEvents(_ -> true);
     logsByName.clear();
   }
 
   void restartAt(BsonTimestamp startTime) {
-    evictEvents(0);
+    evictEvents(_ -> true);
     logsByName.values().forEach(log -> log.startTime = startTime);
   }
 
@@ -98,12 +103,17 @@ final class EventLog {
             }
           });
     } else if (logsByName.get(name) instanceof CollectionLog log) {
-      Event event = new Event(log, time, document);
+      Event event = new Event(log, time, document, System.nanoTime());
       log.events.addLast(event);
       allEvents.addLast(event);
-      byteCount += event.getByteCount();
-      evictEvents(MAXIMUM_BYTE_COUNT);
+      byteCount += countBytes(document);
+      enforceBudget();
     }
+  }
+
+  void enforceBudget() {
+    evictEvents(
+        oldest -> budget.requiresEviction(byteCount, System.nanoTime() - oldest.arrivalNanos));
   }
 
   /** Tests whether no event of {@code name} after {@code time} was missed, or was a DDL command. */
@@ -132,12 +142,12 @@ final class EventLog {
         : null;
   }
 
-  private void evictEvents(long retainedByteCount) {
-    while (byteCount > retainedByteCount) {
+  private void evictEvents(Predicate<Event> isEvicted) {
+    while (!allEvents.isEmpty() && isEvicted.test(allEvents.getFirst())) {
       Event event = allEvents.removeFirst();
       event.log.events.removeFirst();
       event.log.advanceStart(event.time);
-      byteCount -= event.getByteCount();
+      byteCount -= countBytes(event.document);
     }
   }
 }

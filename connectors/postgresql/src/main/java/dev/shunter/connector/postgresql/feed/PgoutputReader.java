@@ -30,7 +30,7 @@ final class PgoutputReader {
   private final Map<Long, List<String>> columnNamesByRelation = new HashMap<>();
   private final Map<Integer, StreamedTransaction> streamedTransactions = new HashMap<>();
   private @Nullable StreamedTransaction currentStreamed;
-  private Transaction current = new Transaction(0);
+  private Transaction current = new Transaction(0, 0);
 
   /** {@code recentXid} supplies the high bits of the 32-bit ids in messages. */
   PgoutputReader(TransactionLog log, LongPredicate isTrackedRelation, LongSupplier recentXid) {
@@ -88,11 +88,12 @@ final class PgoutputReader {
   private Transaction createTransaction(int xid) {
     long reference = recentXid.getAsLong();
     int distance = xid - (int) reference;
-    return new Transaction(reference + distance);
+    return new Transaction(reference + distance, log.getTransactionByteLimit());
   }
 
   private void commitTransaction(Transaction transaction, ByteBuffer message) {
     transaction.commitLsn = skipBytes(message, 1 + Long.BYTES).getLong();
+    transaction.commitNanos = System.nanoTime();
     log.addTransaction(transaction);
   }
 

@@ -2,6 +2,7 @@ package dev.shunter.connector.postgresql.feed;
 
 import dev.shunter.connector.postgresql.wire.Login;
 import dev.shunter.connector.postgresql.wire.ReplicationConnection;
+import dev.shunter.core.connector.FeedBudget;
 import dev.shunter.core.connector.History;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -43,10 +44,14 @@ public final class ReplicationStream implements AutoCloseable {
               System.currentTimeMillis(),
               new SecureRandom().nextLong());
   private final ReplicationConnection connection = new ReplicationConnection();
-  private final TransactionLog log = new TransactionLog();
+  private final TransactionLog log;
   private final Set<Long> trackedOids = ConcurrentHashMap.newKeySet();
   private final Set<String> concurrentSlotNames = ConcurrentHashMap.newKeySet();
   private volatile long recentXid;
+
+  public ReplicationStream(FeedBudget budget) {
+    log = new TransactionLog(budget);
+  }
 
   /** The log will have each published transaction that gets its id after this call. */
   public void startStream(Login login) throws IOException {

@@ -9,9 +9,6 @@ import java.util.Set;
 
 /** The published changes of one transaction. It does not change once it is in the log. */
 final class Transaction {
-  /** With the initial {@link #byteCount}, this also excludes each message that was cut. */
-  private static final int MAXIMUM_BYTE_COUNT = ReplicationConnection.MAXIMUM_MESSAGE_LENGTH;
-
   private static final int OVERHEAD_BYTE_COUNT = 128;
 
   record Change(long relationOid, RowMessage message) {}
@@ -23,15 +20,23 @@ final class Transaction {
   final Set<Long> incompleteRelationOids = new HashSet<>();
 
   long commitLsn;
+  long commitNanos;
   long byteCount = 3 * OVERHEAD_BYTE_COUNT;
 
-  Transaction(long xid) {
+  private final long byteLimit;
+
+  Transaction(long xid, long byteLimit) {
+    this.byteLimit = byteLimit;
     this.xid = xid;
   }
 
-  /** Copies {@code tuples}, unless the transaction is too large. */
+  /**
+   * Copies {@code tuples}, unless the transaction is too large, or their message may have been cut.
+   */
   void addChange(long relationOid, boolean isInsert, List<String> columnNames, ByteBuffer tuples) {
-    if (byteCount + tuples.remaining() > MAXIMUM_BYTE_COUNT) {
+    if (byteCount + tuples.remaining() > byteLimit
+        || tuples.remaining()
+            > ReplicationConnection.MAXIMUM_MESSAGE_LENGTH - OVERHEAD_BYTE_COUNT) {
       incompleteRelationOids.add(relationOid);
       return;
     }

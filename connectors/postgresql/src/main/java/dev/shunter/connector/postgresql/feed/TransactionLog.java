@@ -1,5 +1,6 @@
 package dev.shunter.connector.postgresql.feed;
 
+import dev.shunter.core.connector.FeedBudget;
 import dev.shunter.core.connector.RowChange;
 import dev.shunter.core.connector.TableChanges;
 import java.util.ArrayList;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class TransactionLog {
-  private static final long MAXIMUM_BYTE_COUNT = 32 << 20;
-
   /** An insert position can lie behind a page header, which is shorter than any commit record. */
   private static final int PAGE_HEADER_BYTE_COUNT = 24;
 
@@ -32,12 +31,17 @@ public final class TransactionLog {
   /** The highest id of an evicted transaction that changed a relation, by the relation's OID. */
   private final Map<Long, Long> evictedXidsByRelation = new HashMap<>();
 
+  private final FeedBudget budget;
   private long byteCount;
   private long receivedLsn;
   private boolean isClosed;
 
   /** Each transaction that it sees was received, or will never be. */
   private @Nullable Snapshot completeSnapshot;
+
+  TransactionLog(FeedBudget budget) {
+    this.budget = budget;
+  }
 
   /** Returns the position up to which all commit records were received. */
   public synchronized long getReceivedLsn() {
@@ -97,10 +101,20 @@ public final class TransactionLog {
     return new TableChanges.Rows(changes);
   }
 
+  /** One transaction leaves most of the log's least size to the others. */
+  long getTransactionByteLimit() {
+    return budget.getByteLimit() - FeedBudget.MINIMUM_BYTE_COUNT * 3 / 4;
+  }
+
   synchronized void addTransaction(Transaction transaction) {
     transactionsByXid.put(transaction.xid, transaction);
     byteCount += transaction.byteCount;
-    while (byteCount > MAXIMUM_BYTE_COUNT) {
+    advanceLsn(transaction.commitLsn);
+  }
+
+  private void evictTransactions() {
+    while (transactionsByXid.firstEntry() instanceof Map.Entry<Long, Transaction> oldest
+        && budget.requiresEviction(byteCount, System.nanoTime() - oldest.getValue().commitNanos)) {
       Transaction evicted = Objects.requireNonNull(transactionsByXid.pollFirstEntry()).getValue();
       byteCount -= evicted.byteCount;
       Stream.concat(
@@ -108,10 +122,10 @@ public final class TransactionLog {
               evicted.changes.stream().map(Transaction.Change::relationOid))
           .forEach(oid -> evictedXidsByRelation.merge(oid, evicted.xid, Math::max));
     }
-    advanceLsn(transaction.commitLsn);
   }
 
   synchronized void advanceLsn(long lsn) {
+    evictTransactions();
     receivedLsn = Math.max(receivedLsn, lsn);
     notifyAll();
   }

@@ -91,8 +91,8 @@ final class ResultWriter {
       Type type = columns.get(index).type();
       writer
           .writeString(columns.get(index).name())
-          .writeInt32(0) // The OID of the source table.
-          .writeInt16(0) // The number of the source column.
+          .writeInt32((int) columns.get(index).tableOid())
+          .writeInt16(columns.get(index).columnNumber())
           .writeInt32(CatalogVectors.getOid(type))
           .writeInt16(Types.getLength(type))
           .writeInt32(Types.getTypeModifier(type))

@@ -35,6 +35,7 @@ public final class QueryTemplate {
   public record Description(
       String normalizedText,
       List<String> outputNames,
+      List<OutputSource> outputSources,
       ParameterProgram parameters,
       int columnCount,
       List<Table> tables,
@@ -117,6 +118,10 @@ public final class QueryTemplate {
 
   public List<String> getOutputNames() {
     return description.outputNames();
+  }
+
+  public List<OutputSource> getOutputSources() {
+    return description.outputSources();
   }
 
   public List<Type> getOutputTypes() {
@@ -206,6 +211,7 @@ public final class QueryTemplate {
         new Description(
             description.normalizedText(),
             description.outputNames(),
+            description.outputSources(),
             description.parameters(),
             sharing.getColumnCount(),
             description.tables(),

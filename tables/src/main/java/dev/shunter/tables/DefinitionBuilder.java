@@ -1,6 +1,7 @@
 package dev.shunter.tables;
 
 import com.google.common.collect.Iterables;
+import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.conversion.Casts;
 import dev.shunter.core.error.SqlException;
@@ -140,7 +141,8 @@ final class DefinitionBuilder {
         clause.defaultText() instanceof String text
             ? StoredExpression.create(normalizeDefault(text, type), base, session)
             : null,
-        clause.identity());
+        clause.identity(),
+        ColumnCollation.getDefault(type));
   }
 
   /** As in PostgreSQL, the catalogs show the value of a string such as {@code 'today'}. */
@@ -172,7 +174,8 @@ final class DefinitionBuilder {
             .collect(Collectors.toSet());
     for (ResultColumn column : sourceColumns) {
       addColumn(
-          new ColumnDefinition(column.name(), column.type(), notNullNames.contains(column.name())));
+          ColumnDefinition.createFromResult(
+              column.name(), column, notNullNames.contains(column.name())));
     }
   }
 
@@ -219,6 +222,12 @@ final class DefinitionBuilder {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,
           "data type " + type + " has no default operator class for access method \"btree\"");
+    }
+    if (index.kind() != IndexKind.PLAIN_INDEX
+        && !columns.get(columnIndex).collation().isDeterministic()) {
+      throw SqlException.createUnsupported(
+              "a key on column \"" + name + "\", whose collation is nondeterministic,")
+          .withHint("Create the column with COLLATE \"default\" in the query.");
     }
     return columnIndex;
   }

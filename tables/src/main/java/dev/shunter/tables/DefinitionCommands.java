@@ -188,7 +188,7 @@ public final class DefinitionCommands {
     for (int index = 0; index < columns.size(); index++) {
       ResultColumn column = columns.get(index);
       String name = index < givenNames.size() ? givenNames.get(index) : column.name();
-      builder.addColumn(new TableDefinition.ColumnDefinition(name, column.type(), false));
+      builder.addColumn(TableDefinition.ColumnDefinition.createFromResult(name, column, false));
     }
     return new CreatedTable(builder.buildDefinition());
   }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.shunter.access.UserDirectory;
 import dev.shunter.catalog.store.CatalogSection;
 import dev.shunter.cluster.Protocol;
+import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.text.CaseMapping;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
@@ -58,7 +59,8 @@ record StoredTable(
       StoredType type,
       boolean isNotNull,
       @Nullable StoredExpression defaultValue,
-      @Nullable Identity identity) {}
+      @Nullable Identity identity,
+      @Nullable ColumnCollation collation) {}
 
   /** A type; {@code name} and {@code labels} describe one of a backend. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -124,7 +126,10 @@ record StoredTable(
                         StoredType.convertType(column.type()),
                         column.isNotNull(),
                         column.defaultValue(),
-                        column.identity() == Identity.NONE ? null : column.identity()))
+                        column.identity() == Identity.NONE ? null : column.identity(),
+                        column.collation().equals(ColumnCollation.DEFAULT)
+                            ? null
+                            : column.collation()))
             .toList(),
         definition.indexes(),
         definition.checks(),
@@ -148,7 +153,8 @@ record StoredTable(
                         column.type().resolveType(),
                         column.isNotNull(),
                         column.defaultValue(),
-                        requireNonNullElse(column.identity(), Identity.NONE)))
+                        requireNonNullElse(column.identity(), Identity.NONE),
+                        requireNonNullElse(column.collation(), ColumnCollation.DEFAULT)))
             .toList(),
         indexes,
         checks,

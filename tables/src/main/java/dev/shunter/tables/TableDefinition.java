@@ -1,9 +1,13 @@
 package dev.shunter.tables;
 
 import com.google.common.base.Strings;
+import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.View;
+import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.core.text.Quoting;
 import dev.shunter.core.type.Type;
+import dev.shunter.pgwire.ResultColumn;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.TableCommand.CommitAction;
 import dev.shunter.sql.TableCommand.Identity;
@@ -37,13 +41,26 @@ record TableDefinition(
       Type type,
       boolean isNotNull,
       @Nullable StoredExpression defaultValue,
-      Identity identity) {
+      Identity identity,
+      ColumnCollation collation) {
     ColumnDefinition(String name, Type type, boolean isNotNull) {
-      this(name, type, isNotNull, null, Identity.NONE);
+      this(name, type, isNotNull, null, Identity.NONE, ColumnCollation.getDefault(type));
+    }
+
+    static ColumnDefinition createFromResult(String name, ResultColumn source, boolean isNotNull) {
+      if (source.collation().name().isEmpty()) {
+        throw new SqlException(
+                SqlState.INDETERMINATE_COLLATION,
+                "no collation was derived for column \"%s\" with collatable type %s"
+                    .formatted(name, source.type()))
+            .withHint("Use the COLLATE clause to set the collation explicitly.");
+      }
+      return new ColumnDefinition(
+          name, source.type(), isNotNull, null, Identity.NONE, source.collation());
     }
 
     ColumnDefinition withNotNull() {
-      return new ColumnDefinition(name, type, true, defaultValue, identity);
+      return new ColumnDefinition(name, type, true, defaultValue, identity, collation);
     }
 
     @Nullable String findDefaultText() {

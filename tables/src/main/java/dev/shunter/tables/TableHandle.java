@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.shunter.catalog.CatalogSnapshot;
 import dev.shunter.catalog.backend.BackendDirectory;
+import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableDetails;
 import dev.shunter.core.catalog.View;
@@ -16,6 +17,7 @@ import dev.shunter.core.vector.LongVector;
 import dev.shunter.core.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     again when the table has doubled or halved
  */
 record TableHandle(TableDefinition definition, long minimumRowCount)
-    implements Table.Created, TableDetails.Source {
+    implements Table.Created, Table.Collated, TableDetails.Source {
   @Override
   public String getId() {
     return definition.id();
@@ -57,6 +59,11 @@ record TableHandle(TableDefinition definition, long minimumRowCount)
         description.primaryKey(),
         List.of(),
         this);
+  }
+
+  @Override
+  public Map<String, ColumnCollation> collationsByColumn() {
+    return TableDescription.getFor(definition).collationsByColumn();
   }
 
   @Override

@@ -17,11 +17,13 @@ class StoredTableTest {
       "changedAt":"2027-01-09T20:00:00Z","columns":[{"name":"a","type":{"kind":"VARCHAR","precision":5,
       "isArray":true},"isNotNull":true,"defaultValue":
       {"text":"'{}'","tableName":"m","searchPath":[],"timeZone":"UTC","timeMicros":1,"isDayFirst":true},
-      "identity":"ALWAYS"},{"name":"b","type":{"kind":"NUMERIC","precision":3,"scale":0}}],"indexes":[{"name":"k","kind":"UNIQUE_INDEX","columnNames":["a"],
+      "identity":"ALWAYS","collation":{"name":"C","isDeterministic":true,"fields":[]}},
+      {"name":"b","type":{"kind":"NUMERIC","precision":3,"scale":0}}],"indexes":[{"name":"k","kind":"UNIQUE_INDEX","columnNames":["a"],
       "areNullsDistinct":true}],"checks":[{"name":"c","condition":{"text":"true","tableName":"m",
       "searchPath":["reports"],"timeZone":"Asia/Tokyo","timeMicros":2,"isDayFirst":false}}],"materialization":
       {"queryText":"TABLE t","creation":{"owner":"ana","columnNames":["a"],"searchPath":["reports"],
-      "dependencies":[{"schema":"reports","name":"t","columnNames":["a"],"tableId":"t"}],"timeZone":"UTC","timeMicros":1,"isDayFirst":true},
+      "dependencies":[{"schema":"reports","name":"t","columnNames":["a"],"tableId":"t",
+      "inferredTypes":{"a":"bigint"}}],"timeZone":"UTC","timeMicros":1,"isDayFirst":true},
       "refreshInterval":"PT5M","isPopulated":true},"comments":{"":"text"},"sequences":{"a":3},
       "files":[{"name":"d/f.parquet","rowCount":2,"byteCount":400,"valueByteCount":90,"checksum":-7}]}"""
           .replace("\n", "");

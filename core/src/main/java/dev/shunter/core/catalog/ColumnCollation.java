@@ -1,5 +1,7 @@
 package dev.shunter.core.catalog;
 
+import dev.shunter.core.type.Type;
+import dev.shunter.core.type.TypeKind;
 import java.util.List;
 
 /**
@@ -10,4 +12,9 @@ import java.util.List;
  */
 public record ColumnCollation(String name, boolean isDeterministic, List<ColumnCollation> fields) {
   public static final ColumnCollation DEFAULT = new ColumnCollation("default", true, List.of());
+
+  /** Returns the collation that a column of {@code type} has unless it names one. */
+  public static ColumnCollation getDefault(Type type) {
+    return type.containsKind(TypeKind.NAME) ? new ColumnCollation("C", true, List.of()) : DEFAULT;
+  }
 }

@@ -2,6 +2,7 @@ package dev.shunter.server.session;
 
 import dev.shunter.access.GrantCheck;
 import dev.shunter.catalog.CatalogSnapshot;
+import dev.shunter.catalog.Relation;
 import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.catalog.inference.InferredColumnCheck;
 import dev.shunter.core.catalog.Table;
@@ -19,6 +20,7 @@ import dev.shunter.pgwire.ResultTypeChangedException;
 import dev.shunter.pgwire.StatementResult;
 import dev.shunter.server.session.SessionQuery.Purpose;
 import dev.shunter.sql.AnalysisContext;
+import dev.shunter.sql.OutputSource;
 import dev.shunter.sql.PreparedQuery;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
@@ -314,7 +316,7 @@ final class QueryHandle {
           || (expectedColumns != null && !expectedColumns.equals(createColumns(template)))) {
         throw new ResultTypeChangedException();
       }
-      publishedColumns = expectedColumns;
+      publishedColumns = expectedColumns == null ? null : describeOutputs(template);
       if (!listNamedRelations(template).equals(listNamedRelations(query.getTemplate()))) {
         verifiedSearchPath = List.of();
       }
@@ -437,16 +439,35 @@ final class QueryHandle {
   List<ResultColumn> describeColumns() {
     session.analysis.updateViews();
     updateQuery();
-    return createColumns(query.getTemplate());
+    return describeOutputs(query.getTemplate());
   }
 
   List<ResultColumn> publishColumns() {
     if (publishedColumns == null) {
-      publishedColumns = createColumns(query.getTemplate());
+      publishedColumns = describeOutputs(query.getTemplate());
     }
     return publishedColumns;
   }
 
+  private List<ResultColumn> describeOutputs(QueryTemplate template) {
+    List<ResultColumn> columns = new ArrayList<>(template.getOutputNames().size());
+    for (OutputSource source : template.getOutputSources()) {
+      Relation table =
+          source.table() instanceof RelationName name
+              ? session.views.getCatalog().findRelation(name.schema(), name.name())
+              : null;
+      columns.add(
+          new ResultColumn(
+              template.getOutputNames().get(columns.size()),
+              template.getOutputTypes().get(columns.size()),
+              source.collation(),
+              table == null ? 0 : table.oid(),
+              table == null ? 0 : source.columnNumber()));
+    }
+    return columns;
+  }
+
+  /** Returns the names and types, which may not change once a client has seen them. */
   static List<ResultColumn> createColumns(QueryTemplate template) {
     List<String> names = template.getOutputNames();
     List<Type> types = template.getOutputTypes();

@@ -88,6 +88,20 @@ class SavedTableTest {
   }
 
   @Test
+  void storesTheCollationsOfAQuery() throws SQLException {
+    runSql(
+        ana,
+        "CREATE TABLE t AS SELECT s COLLATE \"C\" AS c, s COLLATE \"en-US-x-icu\" AS icu, s"
+            + " FROM (VALUES ('É'), ('Z')) v(s)",
+        "CREATE TABLE u (LIKE t); INSERT INTO u TABLE t",
+        "CREATE MATERIALIZED VIEW m AS TABLE t");
+    for (String table : List.of("t", "u", "m")) {
+      assertThat(runSql(otherAna, "SELECT lower(max(c)), min(icu), lower(max(s)) FROM " + table))
+          .containsExactly("É|É|é");
+    }
+  }
+
+  @Test
   void showsEachCommitOnAllPlannersAtOnce() throws SQLException {
     for (int round = 0; round < 10; round++) {
       runSql(ana, "CREATE TABLE t AS SELECT 1 AS c" + round);

@@ -9,11 +9,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
-import dev.shunter.testing.KnownBug;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -188,7 +188,6 @@ class TemporaryTableTest {
   }
 
   @Test
-  @KnownBug(id = "TAB2", symptom = "the stored collation")
   void keepsTheCollationOfAQuery() throws Exception {
     try (Connection connection = node.connect("ana")) {
       runSql(connection, "CREATE TEMP TABLE t AS SELECT 'É' COLLATE \"C\" AS code");
@@ -199,7 +198,6 @@ class TemporaryTableTest {
   }
 
   @Test
-  @KnownBug(id = "TAB3", symptom = "zero-length delimited identifier")
   void updatesARowOfAResultSet() throws Exception {
     try (Connection connection = node.connect("ana");
         Statement statement =
@@ -213,6 +211,54 @@ class TemporaryTableTest {
         rows.updateRow();
       }
       assertThat(runSql(connection, "TABLE t")).containsExactly("1|b");
+    }
+  }
+
+  @Test
+  void insertsAndDeletesRowsOfAResultSet() throws Exception {
+    try (Connection connection = node.connect("ana");
+        Statement statement =
+            connection.createStatement(
+                ResultSet.TYPE_SCROLL_INSENSITIVE, ResultSet.CONCUR_UPDATABLE)) {
+      runSql(
+          connection,
+          "CREATE TEMP TABLE t (id int PRIMARY KEY, note text, code text);"
+              + " INSERT INTO t VALUES (1, '', 'a'), (2, '', 'b')");
+      try (ResultSet rows = statement.executeQuery("SELECT code, id FROM t ORDER BY id")) {
+        rows.next();
+        rows.updateString("code", "c");
+        rows.updateRow();
+        rows.next();
+        rows.deleteRow();
+        rows.moveToInsertRow();
+        rows.updateInt("id", 3);
+        rows.updateString("code", "d");
+        rows.insertRow();
+      }
+      assertThat(runSql(connection, "SELECT id, code FROM t ORDER BY 1"))
+          .containsExactly("1|c", "3|d");
+    }
+  }
+
+  @Test
+  void namesTheTableOfAResultColumnOnlyIfTheQueryReadsItDirectly() throws Exception {
+    try (Connection connection = node.connect("ana");
+        Statement statement = connection.createStatement()) {
+      runSql(connection, "CREATE TEMP TABLE t (id int); CREATE TEMP VIEW v AS TABLE t");
+      ResultSetMetaData columns =
+          statement.executeQuery("SELECT t.id, t.id + 1, v.id FROM t, v").getMetaData();
+      assertThat(List.of(columns.getTableName(1), columns.getTableName(2), columns.getTableName(3)))
+          .containsExactly("t", "", "");
+    }
+  }
+
+  @Test
+  void refusesAColumnOfConflictingCollations() throws Exception {
+    try (Connection connection = node.connect("ana")) {
+      runSql(
+          connection, "CREATE TEMP TABLE t AS SELECT 'a' COLLATE \"C\" a, 'b' COLLATE unicode b");
+      assertThat(catchState(connection, "CREATE TEMP TABLE u AS SELECT a || b FROM t"))
+          .isEqualTo("42P22");
     }
   }
 

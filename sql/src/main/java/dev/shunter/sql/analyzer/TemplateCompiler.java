@@ -6,10 +6,12 @@ import dev.shunter.core.catalog.RecordingCatalog;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.InferredSchema;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.Expression;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.core.plan.PlanNode;
 import dev.shunter.sql.AnalysisContext;
+import dev.shunter.sql.OutputSource;
 import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.TemplateEnvironment;
 import dev.shunter.sql.algebra.Laziness;
@@ -32,6 +34,7 @@ import dev.shunter.sql.rewrite.PlanNormalizer;
 import dev.shunter.sql.syntax.Command;
 import dev.shunter.sql.syntax.Query;
 import dev.shunter.sql.syntax.Write;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -87,11 +90,17 @@ final class TemplateCompiler {
           ? new WidenedViewException(error)
           : error;
     }
+    CollationResolver collations = new CollationResolver(factory);
     PlanNode boundPlan =
-        CollationResolver.resolveCollations(
+        collations.resolveNode(
             SettingChanges.applyToPlan(
-                binding.defineStatementRelations(bound.projectOutputs(binding)), binding),
-            factory);
+                binding.defineStatementRelations(bound.projectOutputs(binding)), binding));
+    List<OutputSource> outputSources = new ArrayList<>();
+    for (Column column : boundPlan.columns()) {
+      outputSources.add(
+          binding.describeOutput(
+              bound.outputs().get(outputSources.size()), collations.getColumnCollation(column)));
+    }
     boundPlan = binding.addColumnVerification(boundPlan);
     if (binding.getTables().stream()
         .anyMatch(table -> table.handle() instanceof Table.DerivedTypes)) {
@@ -115,6 +124,7 @@ final class TemplateCompiler {
         new QueryTemplate.Description(
             fingerprint.text(),
             List.copyOf(bound.names()),
+            outputSources,
             program,
             factory.getColumnCount(),
             binding.getTables(),

@@ -1,6 +1,8 @@
 package dev.shunter.sql.binder;
 
+import dev.shunter.core.catalog.ColumnCollation;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.catalog.View;
 import dev.shunter.core.catalog.View.Creation;
 import dev.shunter.core.expression.Column;
@@ -11,6 +13,7 @@ import dev.shunter.core.plan.Plans;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeDefinition;
 import dev.shunter.sql.AnalysisContext;
+import dev.shunter.sql.OutputSource;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
 import dev.shunter.sql.UndefinedColumnException;
@@ -336,6 +339,24 @@ public final class BindingContext {
   /** Returns the table or view that outputs {@code column}, or null for a derived column. */
   @Nullable RelationName findRelation(Column column) {
     return relationsByColumn.get(column);
+  }
+
+  /**
+   * Drivers query the catalogs for each table that a result names, so only a created table, which
+   * they can update, is named.
+   */
+  public OutputSource describeOutput(Expression output, ColumnCollation collation) {
+    if (output instanceof Expression.ColumnReference(var column)
+        && findRelation(column) instanceof RelationName name) {
+      for (Table table : tables) {
+        if (table.handle() instanceof Table.Created
+            && name.equals(new RelationName(table.schema(), table.name()))) {
+          List<String> names = table.columns().stream().map(TableColumn::name).toList();
+          return new OutputSource(collation, name, names.indexOf(column.name()) + 1);
+        }
+      }
+    }
+    return new OutputSource(collation, null, 0);
   }
 
   /** Returns the type of a row of {@code variable}, whose fields have the type {@code record}. */

@@ -68,13 +68,16 @@ public final class CollationResolver {
 
   private final IcuRewriter icu;
 
-  private CollationResolver(PlanFactory factory) {
+  public CollationResolver(PlanFactory factory) {
     icu = new IcuRewriter(factory, this::getCollation);
   }
 
-  /** Returns {@code plan} without {@link CollationMarker}s, or raises 0A000, 42P21 or 42P22. */
-  public static PlanNode resolveCollations(PlanNode plan, PlanFactory factory) {
-    return new CollationResolver(factory).resolveNode(plan);
+  /** Returns the collation of a column of a plan that {@link #resolveNode} has seen. */
+  public ColumnCollation getColumnCollation(Column column) {
+    Collation collation = getCollation(column);
+    return isCollatable(column.type()) && !collation.equals(Collation.DEFAULT)
+        ? new ColumnCollation(collation.name(), !collation.isNondeterministic(), List.of())
+        : ColumnCollation.DEFAULT;
   }
 
   static boolean isCollatable(Type type) {
@@ -82,7 +85,8 @@ public final class CollationResolver {
         || type.components().stream().anyMatch(CollationResolver::isCollatable);
   }
 
-  private PlanNode resolveNode(PlanNode bound) {
+  /** Returns {@code bound} without {@link CollationMarker}s, or raises 0A000, 42P21 or 42P22. */
+  public PlanNode resolveNode(PlanNode bound) {
     if (bound instanceof PlanNode.With with) {
       definitionsByRelation.put(with.relationId(), with.definition());
     } else if (bound instanceof PlanNode.Recursion recursion) {

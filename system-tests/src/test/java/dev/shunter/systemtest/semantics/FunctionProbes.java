@@ -255,7 +255,7 @@ final class FunctionProbes {
     ParameterTable parameters = new ParameterTable(new Fingerprint("", List.of(), 0), List.of());
     PlanFactory factory = new PlanFactory(REGISTRY, parameters, Laziness.NONE);
     return ((Call)
-            PlanExpressions.getOwn(CollationResolver.resolveCollations(plan, factory)).getFirst())
+            PlanExpressions.getOwn(new CollationResolver(factory).resolveNode(plan)).getFirst())
         .function();
   }
 

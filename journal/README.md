@@ -45,6 +45,7 @@ A partly superseded entry says which claims no longer hold.
 ## Changing plans
 
 - [timeout-and-fallback](timeout-and-fallback.md): Why one plan runs at a time, and how the 3x bound is checked.
+- [promotion-by-pairs](promotion-by-pairs.md): Why a timeout no longer changes a plan, and why fallbacks beat rescues under a permit.
 - [one-race](one-race.md): Racing one challenger against the best-known plan. **Superseded** by [timeout-and-fallback](timeout-and-fallback.md).
 - [promotion](promotion.md): The sequential test that replaces a plan. *Partly superseded.*
 - [slowdown-causes](slowdown-causes.md): Why the 3x bound failed under overload.

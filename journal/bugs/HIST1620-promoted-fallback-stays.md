@@ -1,4 +1,4 @@
-# HIST1620: a fallback on a cold cluster replaced a faster plan, and stayed (open)
+# HIST1620: a fallback on a cold cluster replaced a faster plan, and stayed
 
 **Found by.** Independent testing with [`bench faults`](../../docs/promises.md#results) at 1,200 queries/s, on commit 28262a51.
 
@@ -7,6 +7,6 @@ Two belong to one class: 25 s after all planners were killed, one execution fell
 
 **Cause.** Not established. No experiment of any class ran from 220 s to the end at 320 s, so the former plan was never tested again. A change of the leader pauses experiments for 15 s, which may not explain the whole gap.
 
-**Open.** No fix was tried. A second run with only the last four faults had the same gap in experiments, but no such plan.
+**Fix.** [Only pairs change a plan](../promotion-by-pairs.md), and the timeouts of one training round give a fallback one pair. The gap in experiments was not traced.
 
-**Test.** None, since the trigger is unknown.
+**Tests.** `PlanSimulationTest.briefStallLeavesNoSlowerPlan` and `PlanVerificationTest.oneTimeoutChangesNoPlan`.

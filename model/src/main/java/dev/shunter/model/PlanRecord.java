@@ -4,8 +4,7 @@ package dev.shunter.model;
  * The measurements of one plan in one query class.
  *
  * @param placement the planner's encoding, from which any node rebuilds the plan
- * @param runCount the completed runs since its last timeout; while it is 0, both means are lower
- *     bounds
+ * @param runCount the completed runs; while it is 0, both means are lower bounds
  * @param logCost the recent mean logarithm of the plan's cost in nanoseconds, without the load
  * @param logElapsed the recent mean logarithm of its latency, with the load
  * @param formerLogCost its lowest baseline as the incumbent; infinite if it never was
@@ -33,10 +32,5 @@ public record PlanRecord(
    */
   public boolean isStale() {
     return retestMillis == 0;
-  }
-
-  /** Tests whether the plan was the incumbent until a timeout, and has not completed since. */
-  public boolean hasTimedOut() {
-    return runCount == 0 && Float.isFinite(formerLogCost);
   }
 }

@@ -8,8 +8,7 @@ import java.util.concurrent.TimeUnit;
  * @param costNanos the objective, which combines the latency and the total work at all sites
  * @param logLoad the logarithm of the load factor of the sites, weighted by their share of the work
  * @param isLowerBound whether the run ended without a result
- * @param pairedPlanId the incumbent that ran the same query before it, or 0; see also {@link
- *     #isTimeout}
+ * @param pairedPlanId the incumbent that ran the same query before it, or 0
  * @param pairedCostNanos the cost of that run, or a lower bound if only this run completed
  * @param pairedElapsedNanos the same for its latency
  */
@@ -30,31 +29,6 @@ public record PlanSample(
 
   /** A run that is overdue at its cut-off is assumed to need as long again. */
   public static final double LOWER_BOUND_LOG_EXCESS = Math.log(2);
-
-  /**
-   * Marks this lower bound as a {@linkplain #isTimeout timeout}, by pairing it with its own plan.
-   */
-  public PlanSample toTimeout() {
-    return new PlanSample(
-        templateId,
-        classKey,
-        planId,
-        placement,
-        costNanos,
-        elapsedNanos,
-        logLoad,
-        true,
-        planId,
-        0,
-        0);
-  }
-
-  /**
-   * Tests whether the run timed out, and the fallback that answered its query should replace it.
-   */
-  public boolean isTimeout() {
-    return isLowerBound && pairedPlanId == planId && pairedCostNanos == 0;
-  }
 
   /** Returns the logarithm of the cost, without the load. */
   public double getLogCost() {

@@ -217,12 +217,12 @@ class PlanVerificationTest {
     assertThat(getHistory().getBestPlan().planId()).isEqualTo(SECOND);
   }
 
-  private void addTimeout(boolean isConclusive) {
+  private void addTimeout() {
     var timeout =
         new PlanSample(
             1, CLASS_KEY, FIRST, new byte[0], 250_000_000, 250_000_000, 0, true, 0, 0, 0);
     fixture.trainPlans(
-        isConclusive ? timeout.toTimeout() : timeout,
+        timeout,
         new PlanSample(
             1,
             CLASS_KEY,
@@ -237,20 +237,19 @@ class PlanVerificationTest {
             250_000_000));
   }
 
+  /** HIST1620. The fallback takes 2.5 times the incumbent's usual time. */
   @Test
-  void conclusiveTimeoutReplacesThePlanUntilItCompletes() {
-    addTimeout(true);
-    assertThat(getHistory().getBestPlan().planId()).isEqualTo(SECOND);
-    assertThat(getHistory().findPlan(FIRST).isStale()).isTrue();
-    addPair(FIRST, 10_000, 25_000);
+  void oneTimeoutChangesNoPlan() {
+    addTimeout();
+    addRuns(FIRST, 10_000, 100);
     assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
   }
 
   @Test
-  void inconclusiveTimeoutsReplaceThePlanInTheThirdRound() {
+  void pairsOfRepeatedTimeoutsReplaceThePlanInTheThirdRound() {
     for (int round = 0; round < 3; round++) {
       assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
-      addTimeout(false);
+      addTimeout();
     }
     assertThat(getHistory().getBestPlan().planId()).isEqualTo(SECOND);
   }

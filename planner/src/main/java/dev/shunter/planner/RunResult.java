@@ -27,6 +27,10 @@ public record RunResult(
         status, lastPlan, Math.max(nanos, costNanos), Math.max(nanos, elapsedNanos), logLoad);
   }
 
+  public RunResult withLastPlan(PhysicalPlan plan) {
+    return new RunResult(status, plan, costNanos, elapsedNanos, logLoad);
+  }
+
   /** Returns the part of this cumulative result that followed {@code earlier}. */
   public RunResult subtractResult(RunResult earlier) {
     return new RunResult(

@@ -39,16 +39,16 @@ final class ExperimentRunner implements AutoCloseable {
     recorder.cluster().addMemberCountListener(sampler::setNodeCount);
   }
 
-  /**
-   * Starts an experiment against the incumbent's run {@code rival}, if one is due. Does not block.
-   */
-  void sampleQuery(QueryRequest request, Decision decision, RunResult rival) {
+  /** Starts an experiment against the run {@code rival}, if one is due. Does not block. */
+  void sampleQuery(QueryRequest request, Decision decision, RunResult rival, boolean isFallback) {
     if (sampler.trySampleQuery(decision, System.nanoTime())) {
       CompletionStage<?> search =
           decision.search() == null ? CompletableFuture.completedStage(true) : decision.search();
       var _ =
           search.thenRun(
-              () -> Thread.startVirtualThread(() -> requestExperiment(request, decision, rival)));
+              () ->
+                  Thread.startVirtualThread(
+                      () -> requestExperiment(request, decision, rival, isFallback)));
     }
   }
 
@@ -57,12 +57,15 @@ final class ExperimentRunner implements AutoCloseable {
     runningTokens.forEach(ExperimentRunner::cancelExperiment);
   }
 
-  private void requestExperiment(QueryRequest request, Decision decision, RunResult rival) {
+  private void requestExperiment(
+      QueryRequest request, Decision decision, RunResult rival, boolean isFallback) {
     Experiment experiment;
     try {
       experiment =
-          sampler.proposeExperiment(
-              decision, rival, recorder.runner()::isOverloaded, System.nanoTime());
+          isFallback
+              ? sampler.proposeRetest(decision, rival, recorder.runner()::isOverloaded)
+              : sampler.proposeExperiment(
+                  decision, rival, recorder.runner()::isOverloaded, System.nanoTime());
     } catch (SqlException _) {
       // A backend was removed since the query ran.
       return;

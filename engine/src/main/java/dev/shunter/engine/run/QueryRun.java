@@ -179,11 +179,13 @@ public final class QueryRun implements AutoCloseable {
     if (status != Status.COMPLETED && !(failure instanceof LocalPlanException)) {
       recorder.appendObservation(request, getTrace(), status, samples);
     }
-    if (experiments != null
-        && status != Status.FAILED
-        && sequence.hasRunOnlyIncumbent()
-        && !request.cancellation().isCancelled()) {
-      experiments.sampleQuery(request, decision, result);
+    if (experiments == null || status == Status.FAILED || request.cancellation().isCancelled()) {
+      return;
+    }
+    if (sequence.hasRunOnlyIncumbent()) {
+      experiments.sampleQuery(request, decision, result, false);
+    } else if (sequence.findUnpairedFallback() instanceof RunResult fallback) {
+      experiments.sampleQuery(request, decision, fallback, true);
     }
   }
 }

@@ -1,7 +1,5 @@
 package dev.shunter.model.training;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.shunter.model.PlanComparison;
 import dev.shunter.model.PlanHistory;
 import dev.shunter.model.PlanHistory.Baseline;
@@ -10,7 +8,9 @@ import dev.shunter.model.PlanSample;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one round of runs to the history of their query class: means, drift and promotion. */
@@ -77,16 +77,26 @@ final class PlanHistoryUpdate {
     PlanHistoryUpdate update = new PlanHistoryUpdate(history, time);
     update.addIncumbentRuns(incumbentRuns, commonLogRatio);
     update.expireDelayedComparisons();
-    for (PlanSample sample : samples) {
-      if (sample.planId() != incumbentId) {
+    // The timeouts of one round share their cause, so they give each fallback only one pair.
+    Set<Long> fallbackIds = new HashSet<>();
+    for (int index = 0; index < samples.size(); index++) {
+      PlanSample sample = samples.get(index);
+      if (sample.planId() != incumbentId
+          && (index == 0
+              || !followsTimeout(sample, samples.get(index - 1))
+              || fallbackIds.add(sample.planId()))) {
         update.addChallengerRun(sample);
       }
     }
-    if (!update.tryReplaceTimedOutPlan(samples, update.driftCount > history.driftCount())
-        && !update.tryRestoreTimedOutPlan(history, samples)) {
-      update.promoteAcceptedChallenger();
-    }
+    update.promoteAcceptedChallenger();
     return update.restoreInvariant();
+  }
+
+  /** The two samples of a query that a fallback has answered are adjacent. */
+  private static boolean followsTimeout(PlanSample sample, PlanSample previous) {
+    return previous.isLowerBound()
+        && previous.planId() == sample.pairedPlanId()
+        && previous.costNanos() == sample.pairedCostNanos();
   }
 
   private static PlanHistory createHistory(List<PlanSample> samples, long time) {
@@ -222,58 +232,6 @@ final class PlanHistoryUpdate {
       addPair(plan, sample, logRatio);
     }
     plan.setStale(false);
-  }
-
-  /** Promotes a fallback at once if the timeout of the incumbent was conclusive, or shows drift. */
-  private boolean tryReplaceTimedOutPlan(List<PlanSample> samples, boolean hasDrifted) {
-    PlanRecordBuilder incumbent = plans.getFirst();
-    // The two samples of a query that a fallback answered are adjacent.
-    for (int index = 1; index < samples.size(); index++) {
-      PlanSample timeout = samples.get(index - 1);
-      PlanSample fallback = samples.get(index);
-      if (timeout.planId() == incumbent.planId
-          && (timeout.isTimeout() || (hasDrifted && timeout.isLowerBound()))
-          && fallback.planId() != incumbent.planId
-          && fallback.pairedCostNanos() == timeout.costNanos()
-          && !fallback.isLowerBound()) {
-        if (!hasDrifted) {
-          recordDrift(timeout.getLogCost() - baselineLogCost);
-        }
-        incumbent.runCount = 0;
-        incumbent.moveMeans(timeout, 1);
-        replaceIncumbent(fallback);
-        incumbent.setStale(true);
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Restores a former incumbent that had timed out, once a run of it beats its replacement. */
-  private boolean tryRestoreTimedOutPlan(PlanHistory history, List<PlanSample> samples) {
-    PlanRecordBuilder incumbent = plans.getFirst();
-    for (PlanSample sample : samples) {
-      if (!sample.isLowerBound()
-          && sample.planId() != incumbent.planId
-          && history.findPlan(sample.planId()) instanceof PlanRecord record
-          && record.hasTimedOut()
-          && (sample.pairedPlanId() == incumbent.planId
-              ? sample.costNanos() < sample.pairedCostNanos()
-              : compareWithUsualRun(sample) < 0)) {
-        replaceIncumbent(sample);
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Promotes the plan of {@code sample} without a test, which voids every comparison. */
-  private void replaceIncumbent(PlanSample sample) {
-    PlanRecordBuilder winner = requireNonNull(findPlan(sample.planId()));
-    getChallengers().forEach(plan -> plan.setStale(true));
-    winner.comparison = PlanComparison.NONE;
-    winner.moveMeans(sample, 1);
-    promoteChallenger(winner);
   }
 
   /** One pair confirms a stale comparison, unless it is a win, which starts a new test. */

@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** One run of a challenger, which repeats a query after the incumbent has ended. Immutable. */
+/**
+ * One run of a challenger, which repeats a query after the incumbent has ended, or of the incumbent
+ * after a fallback. Immutable.
+ */
 public final class Experiment {
   /**
    * Shorter differences are scheduling noise, and cancelling a statement costs more than they do.
@@ -79,7 +82,14 @@ public final class Experiment {
             + challenger.getWarmUpNanos();
     RunResult measured =
         result.status() == RunResult.Status.PLAN_FAILED ? result.withMinimum(failureNanos) : result;
-    return List.of(measured.createSample(decision, getPlan(), isComparable ? rival : null));
+    if (getPlan().getPlanId() != decision.plan().getPlanId()) {
+      return List.of(measured.createSample(decision, getPlan(), isComparable ? rival : null));
+    }
+    PlanSample incumbentRun = measured.createSample(decision, getPlan(), null);
+    return result.status() == RunResult.Status.COMPLETED
+            || measured.elapsedNanos() > rival.elapsedNanos()
+        ? List.of(incumbentRun, rival.createSample(decision, rival.lastPlan(), measured))
+        : List.of(incumbentRun);
   }
 
   double getPriority() {

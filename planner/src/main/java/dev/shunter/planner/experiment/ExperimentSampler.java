@@ -3,6 +3,7 @@ package dev.shunter.planner.experiment;
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.model.PlanComparison;
+import dev.shunter.model.PlanRecord;
 import dev.shunter.planner.Decision;
 import dev.shunter.planner.QueryClass;
 import dev.shunter.planner.RunResult;
@@ -83,6 +84,19 @@ public final class ExperimentSampler {
     return priority >= random.getAsDouble() * deniedPriority.getValue(nowNanos)
         ? new Experiment(decision, challenger, rival, priority)
         : null;
+  }
+
+  /**
+   * Returns an experiment that gives the run of a fallback a pair with the incumbent, or null.
+   * While queries start with their fallback, they provide none.
+   */
+  public @Nullable Experiment proposeRetest(
+      Decision decision, RunResult fallback, Predicate<PhysicalPlan> isOverloaded) {
+    if (isOverloaded.test(decision.plan())) {
+      return null;
+    }
+    PlanRecord record = requireNonNull(decision.subject().findHistory()).getBestPlan();
+    return new Experiment(decision, new Challenger(decision.plan(), record, 0, 0), fallback, 0);
   }
 
   /** Moves the priority below which experiments are thinned out. */

@@ -79,6 +79,7 @@ public final class PlanSequence {
   private @Nullable Statement timedOutStatement;
   private int ownTimeoutCount;
   private boolean hasEnded;
+  private @Nullable RunResult unpairedFallback;
 
   /**
    * Starts the sequence.
@@ -96,7 +97,7 @@ public final class PlanSequence {
       StatementTimeouts timeouts,
       LongSupplier nanoClock) {
     this.decision = decision;
-    incumbentNanos = Math.max(decision.getExpectedNanos(), (double) roundTripNanos);
+    incumbentNanos = Math.max(computeExpectedNanos(decision), (double) roundTripNanos);
     this.timeouts = timeouts;
     clock = nanoClock;
     startNanos = clock.getAsLong();
@@ -117,6 +118,25 @@ public final class PlanSequence {
       firstStep = new Step(primaryPlan, StallSet.EMPTY, false);
     }
     step = firstStep;
+  }
+
+  /**
+   * Timeouts raise the incumbent's mean, and with it its next timeouts. So while a far faster plan
+   * wins its pairs, the incumbent times out as soon as that plan may replace it.
+   */
+  private static double computeExpectedNanos(Decision decision) {
+    double nanos = decision.getExpectedNanos();
+    if (decision.subject().findHistory() instanceof PlanHistory history) {
+      for (PlanRecord record : history.getChallengers()) {
+        if (record.runCount() > 0 && record.comparison().isWinning()) {
+          double timeoutNanos = FallbackSchedule.FALLBACK_RATIO * Math.exp(record.logElapsed());
+          if (timeoutNanos < decision.getExpectedNanos()) {
+            nanos = Math.min(nanos, timeoutNanos / FallbackSchedule.TIMEOUT_RATIO);
+          }
+        }
+      }
+    }
+    return nanos;
   }
 
   public Step getFirstStep() {
@@ -156,6 +176,11 @@ public final class PlanSequence {
   /** Tests whether the incumbent is the only plan that has run. */
   public synchronized boolean hasRunOnlyIncumbent() {
     return discardedResult == null && !step.isFallback;
+  }
+
+  /** Returns the run of the fallback that has answered, unless it has a pair with the incumbent. */
+  public synchronized @Nullable RunResult findUnpairedFallback() {
+    return unpairedFallback;
   }
 
   /** Returns the time from the start of the query to that of its last step. */
@@ -282,6 +307,7 @@ public final class PlanSequence {
     }
     if (step.isFallback && result.status() == Status.COMPLETED) {
       timeouts.recordFallback(step.plan, true, startNanos, clock.getAsLong());
+      unpairedFallback = result.withLastPlan(step.plan);
     }
     if (!step.isFallback || timedOut == null) {
       return List.of(result.createSample(decision, step.plan, null));
@@ -292,16 +318,14 @@ public final class PlanSequence {
         timeoutCount > 0
             && primaryPlan.equals(decision.plan())
             && result.elapsedNanos() < timedOut.elapsedNanos();
-    PlanSample lowerBound = timedOut.createSample(decision, primaryPlan, null);
+    unpairedFallback = isPair ? null : unpairedFallback;
     return List.of(
-        isPair && result.elapsedNanos() <= computeReplacementLimit(timeoutCount)
-            ? lowerBound.toTimeout()
-            : lowerBound,
+        timedOut.createSample(decision, primaryPlan, null),
         result.createSample(decision, step.plan, isPair ? timedOut : null));
   }
 
   /**
-   * Returns the duration of the slowest plan that may replace the incumbent for other queries too.
+   * Returns the duration of the slowest plan that may replace the incumbent before its own timeout.
    * One timeout may have been an accident, so it justifies only a plan within the bound of P3.
    */
   private double computeReplacementLimit(int timeoutCount) {
@@ -351,8 +375,7 @@ public final class PlanSequence {
         plan ->
             !excludedPlanIds.contains(plan.getPlanId())
                 && !timeouts.hasConflict(plan, clock.getAsLong())
-                && (hasLateOperator || !timeouts.hasTimedOutOperator(plan, clock.getAsLong()))
-                && (ownTimeoutCount > 1 || !wasReplacedAfterTimeout(plan));
+                && (hasLateOperator || !timeouts.hasTimedOutOperator(plan, clock.getAsLong()));
     try {
       return FallbackSelector.selectFallback(
           decision,
@@ -479,12 +502,6 @@ public final class PlanSequence {
     }
     schedule.startRetry(clock.getAsLong());
     nextStep = new Step(findFastestPlan(), StallSet.EMPTY, false);
-  }
-
-  private boolean wasReplacedAfterTimeout(PhysicalPlan plan) {
-    return decision.subject().findHistory() instanceof PlanHistory history
-        && history.findPlan(plan.getPlanId()) instanceof PlanRecord record
-        && record.hasTimedOut();
   }
 
   private PhysicalPlan findFastestPlan() {

@@ -274,6 +274,25 @@ class PlanSimulationTest {
     assertThat(computeRegret(laterQueries)).as("regret").isLessThan(3);
   }
 
+  /** HIST1620. Without permits, no experiment would test the former plan again. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 6, 13, 15, 16})
+  void briefStallLeavesNoSlowerPlan(long seed) {
+    simulation = new Simulation(FIXTURE, seed);
+    runMix(60);
+    simulation.isExplorationPaused = true;
+    List<Traffic> joins = List.of(MIX.get(1));
+    double regret = computeRegret(simulation.runTraffic(joins, ofSeconds(5)));
+
+    simulation.getBackend("rows").multiplyUnitCost(WorkFeature.JOINED_ROW, 1e6);
+    List<SimulatedQuery> queries = simulation.runTraffic(joins, Duration.ofMillis(400));
+    simulation.getBackend("rows").multiplyUnitCost(WorkFeature.JOINED_ROW, 1e-6);
+    simulation.runTraffic(joins, ofSeconds(10));
+
+    assertThat(queries).anyMatch(query -> query.hasUsedFallback);
+    assertThat(computeRegret(simulation.runTraffic(joins, ofSeconds(5)))).isLessThan(1.1 * regret);
+  }
+
   /** KC4. A timer that is 300 ms late cannot end a fallback before twice the timeout of 250 ms. */
   @ParameterizedTest
   @CsvSource({"0, true", "300, false"})
@@ -292,7 +311,7 @@ class PlanSimulationTest {
 
   /** KC1: the planners have 63 connections to 12 workers. These seeds push the joins down. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 6, 9, 15, 16})
+  @ValueSource(longs = {1, 2, 6, 9, 15, 16, 23})
   void stalledOperatorDoesNotOccupyAllWorkers(long seed) {
     simulation = new Simulation(FIXTURE, seed, 12, new QueueLimits(21, 21, true));
     List<Traffic> mix = new ArrayList<>(List.of(new Traffic(MIX.getFirst().text(), 360)));
@@ -312,11 +331,10 @@ class PlanSimulationTest {
         .isZero();
   }
 
-  /** One query discards 1.4 s before its fallback answers. */
   @Test
-  @KnownBug(id = "KC1", symptom = "(?s)queries over 1 s.*but was: \\dL")
-  void stalledOperatorDoesNotOccupyAllWorkersWithSeed23() {
-    stalledOperatorDoesNotOccupyAllWorkers(23);
+  @KnownBug(id = "KC1", symptom = "queries over 1 s")
+  void stalledOperatorDoesNotOccupyAllWorkersWithSeed29() {
+    stalledOperatorDoesNotOccupyAllWorkers(29);
   }
 
   @ParameterizedTest

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Runs one query and its experiment on the simulated clock, and asserts their invariants. */
 final class SimulatedQuery {
@@ -118,7 +119,7 @@ final class SimulatedQuery {
     latencyNanos = simulation.loop.getNanoTime() - startNanos;
     simulation.addObservation(sequence.finishQuery(totalResult), workSamples);
     if (!isPlanFixed
-        && sequence.hasRunOnlyIncumbent()
+        && (sequence.hasRunOnlyIncumbent() || sequence.findUnpairedFallback() != null)
         && node.sampler().trySampleQuery(decision, simulation.loop.getNanoTime())) {
       Objects.<CompletionStage<?>>requireNonNullElse(
               decision.search(), CompletableFuture.completedStage(true))
@@ -129,15 +130,13 @@ final class SimulatedQuery {
 
   private void startExperiment(RunResult rival) {
     long nowNanos = simulation.loop.getNanoTime();
+    Predicate<PhysicalPlan> isOverloaded =
+        plan ->
+            plan.getBackends().stream().anyMatch(name -> simulation.getBackend(name).hasQueue());
     Experiment experiment =
-        node.sampler()
-            .proposeExperiment(
-                decision,
-                rival,
-                plan ->
-                    plan.getBackends().stream()
-                        .anyMatch(name -> simulation.getBackend(name).hasQueue()),
-                nowNanos);
+        sequence.findUnpairedFallback() instanceof RunResult fallback
+            ? node.sampler().proposeRetest(decision, fallback, isOverloaded)
+            : node.sampler().proposeExperiment(decision, rival, isOverloaded, nowNanos);
     if (experiment == null) {
       return;
     }

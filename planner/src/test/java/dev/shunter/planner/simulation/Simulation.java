@@ -50,6 +50,8 @@ final class Simulation {
   /** The delay of every check of a timeout. */
   long timerDelayNanos;
 
+  boolean isExplorationPaused;
+
   private final PlannerFixture fixture;
   private final long seed;
   private final int workerCount;
@@ -154,7 +156,7 @@ final class Simulation {
 
   /** Returns the granted timeout, or 0. */
   long grantPermit(long timeoutNanos) {
-    if (permitTokens < 1) {
+    if (permitTokens < 1 || isExplorationPaused) {
       return 0;
     }
     permitTokens--;

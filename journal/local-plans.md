@@ -33,7 +33,7 @@ Elapsed time was rejected as the measure. Under overload it would abandon local 
 
 ## What was left out
 
-- A work sample for the site `shunter`. All local runs would share one shape with times from 0.05 to 25 ms, which the trainer would take for drift. So local runs do not yet raise the price of the planners' CPU.
+- A work sample for the site `shunter`. All local runs would share one shape with times from 0.05 to 25 ms, which the trainer would take for drift. So local runs do not raise the price of the planners' CPU. A sample for the price alone was rejected by reasoning: the price follows the cluster's concurrency, not its utilization. At 12,000 queries/s of 0.4 ms it would rise from 0.25 to 1.7 on planners that are mostly idle, and push queries to the backends, whose statements cost a planner more than local runs do.
 - Row samples. A covered class does not use the row model.
 - Volatile queries, since an abandoned run would repeat their calls.
 
@@ -71,4 +71,4 @@ By the code, such a query waits for the read index and the pending range twice, 
 
 - Keys crossed a view's barrier: a scan of hidden rows reduced the reader's own scan, whose errors then revealed them. No keys cross a barrier now.
 - Without a timer, a run beside a paused backend noticed its deadline only when the barrier failed, after 2 s. Its waits now end at the deadline.
-- Open: on stand-ins under load, a version's barrier often exceeds twice the table's fastest statement, and 25 to 66% of the queries then had no local plan.
+- On stand-ins under load, a version's barrier often exceeds twice the table's fastest statement, and 25 to 66% of the queries then had no local plan. The barrier now [counts as work](query-state-machine.md#two-waits).

@@ -10,7 +10,7 @@ A query on copies also waited three times in a row: for the majority that confir
 
 ## Design
 
-    (bind, plan, request the read index) > confirm the rights > admit
+    admit > (bind, plan, request the read indexes) > confirm the rights
       > ANALYZING > PLANNING > RUNNING > COMMITTING > AUTHORIZING > VALIDATING > FINISHED
     A retry returns to ANALYZING, PLANNING or RUNNING.
 
@@ -18,12 +18,13 @@ A query on copies also waited three times in a row: for the majority that confir
 
 | Cause | Continues at | Ends because |
 |---|---|---|
-| Changed table, inferred column or view with hidden rows | ANALYZING | Three retries for all of them together |
+| Changed table, also under `COPY`; changed inferred column or view with hidden rows | ANALYZING | Three retries for all of them together |
 | Changed view or primary | ANALYZING | It is looked for only once |
 | Untried form | ANALYZING | Laziness only rises |
 | Process pause, newer model | ANALYZING | The deadline |
 | Abandoned local plan | PLANNING | The next plan is searched |
 | Lost snapshot | RUNNING | Two to eight retries per attempt; preemptions until the deadline |
+| Outdated or damaged copy | RUNNING | The third run reads no copy of that backend |
 | Rejected pushdown, failed operator | RUNNING | Restrictions only grow |
 | Wrong estimate | RUNNING | Caps are removed after six |
 | Timeout, failed fallback | RUNNING | `FallbackSchedule`, and the deadline |
@@ -42,28 +43,39 @@ These were decided by reading the code and its tests, not by measurement.
 
 ## Two waits
 
-If all tables of a query have copies, it is bound and planned under the planner's present catalog, and a local plan requests its read indexes. Only then the majority round runs.
+If any table of a query has a copy, the query is bound and planned under the planner's present catalog, and its plan requests its read indexes. Only then the majority round runs.
+The requests belong to the statement (`ReadIndexes`) until a run takes them.
 
-- **Rights.** No row is read before the round and the check of the grants. The early request is kept only if the catalog's revision, the tables' definitions and the template are unchanged. Otherwise the query starts again, with a new read index.
+- **Rights.** No row is read before the round and the check of the grants. The early requests are kept only if the catalog's revision, the tables' definitions and the template are unchanged.
 - **Errors** of the early step are dropped. One that persists is raised again after the check.
-- **One state of the backend.** The barrier still begins after the statement's arrival. A new primary changes the catalog's revision, which discards the request.
+- **One state of the backend.** The barrier still begins after the statement's arrival. A new primary changes the catalog's revision, which discards the requests.
 - **Model versions.** The plan can come from an older model than before. The commit compares it with the newest, as it always has.
+- **Admission comes first,** since the early step may now search. A long wait in the queue then also precedes the round, instead of following it.
+- **Pairs.** The incumbent's run no longer contains the part of the barrier that overlaps the round. An experiment therefore requests its read indexes before its permit.
 
-A query takes the three waits if it is volatile, has `LIMIT 0`, divides an inferred integer column, has a searched plan, or has missed its copies in one of its last three runs.
-A local plan's learned cost no longer includes the part of the barrier that overlaps the round, while that of its experiments and of searched plans does.
+| A plan requests early if | Verdict |
+|---|---|
+| It is local, and its last three runs were hits | The first version. New shapes, searched plans and the three runs after any pending range waited three times |
+| It has a table with a copy | Rejected by reasoning: with copies of 2% of the data, most queries would add a scope to a barrier that they never use |
+| **Its last runs were hits, or the layout of the latest version covers its filters** | Chosen. It reads no row, and follows the parameters |
 
-The searched plan that follows an abandoned local plan requests new read indexes. Reusing them was built and reverted: `CopyReads` kept its latest ticket,
-whose soft reference retained dropped segments for the whole run, which `RunningReadTest` forbids. Only a local run should keep it.
+Three waits remain for a query that is volatile, has `LIMIT 0` or divides an inferred integer column, and for a scope that only keys can narrow.
+
+An abandoned local plan gives its requests back, and the searched plan takes them. The first attempt at this kept the ticket in every run, whose soft reference then retained dropped segments (`RunningReadTest`).
+Now only a local run keeps it, and a searched run ends the requests that it has not taken before it waits for slots.
+
+**Slow barriers.** A local plan was refused if a version's barrier took twice the table's fastest statement. Load raises the first figure and not the second, so on stand-ins 25 to 66% of the queries lost their local plan.
+The barrier now counts as the plan's work: it is accepted within the limit of work, and above 3 ms it makes the class look for challengers.
+
+## Times
+
+`QueryTimes` gives each instant to the open waits for backends, in equal shares, and otherwise to the phase of the statement's thread. So the parts add up by construction, also for a query that fails in a wait.
+A wait in a backend's queue counts only while no other is open, as it did in `execution_ms`, on which the check of P3 relies.
+
+Rejected by reasoning: the sum of the tasks' times, which exceeds the elapsed time, and the exact critical path, which needs the dependencies between operators.
+The price is that operators count for nothing while another branch waits for a statement. A connection that a driver opens inside its first statement counts as that statement.
 
 ## Tasks
 
 `QueryTasks` meters, cancels and joins the counts and the monitor of `StagedExecution`. The search for a fallback stays with `TimeoutMonitor`: all queries of a class share it,
-so the end of one query must not cancel it.
-
-## What is missing
-
-- Nothing here was timed. Tests show that the barrier overlaps the round, but not what that gains.
-- The aim of fewer lines was missed: the path has about 600 more. States, causes and the session's interface are now types, while no mechanism was deleted.
-  Fewer lines need fewer causes: the retries for inferred columns, and staging.
-- `Execution.run` still has its own loop for outdated copies, and `SessionStatement.readTable` one for `COPY`. Both are within the statement's deadline, but each pass of the latter is admitted again.
-- `QueryTimes` has three phases, and does not name the backend of a wait.
+so the end of one query must not cancel it. It is metered as the work of the user who started it, and joined when the planner stops.

@@ -7,7 +7,10 @@
  * @typedef {{name: string, type: string, isAvailable: boolean, error: string?, tableCount: number,
  *   connectionLimit: number, activeConnections: number, queuedRequests: number,
  *   statementCount: number, transferredRows: number, loadFactor: number, copyReadCount: number,
- *   copyMissCount: number, copyBytes: number, barrierCount: number}} Backend
+ *   copyMissCount: number, copyBytes: number, barrierCount: number, publisher: string?,
+ *   standbys: string?, copyLagMs: number}} Backend
+ * @typedef {{copy: {tableName: string, rangeColumn: string?, tracking: string, rowCount: number, bytes: number,
+ *   diskBytes: number, publisher: string?}, tableRowCount: number?}} CopyCoverage
  * @typedef {{backend: string, availableMs: number, spentMs: number, runningExperiments: number,
  *   queryTokens: number, queryShare: number, observationCount: number, grantedCount: number, deniedCount: number,
  *   isPaused: boolean}} Budget
@@ -17,7 +20,7 @@
  *   backendNames: string[]}} Status
  * @typedef {{node: string, connectionCount: number, traffic: Sample[], backends: Backend[]}} NodeLoad
  * @typedef {{modelVersion: number, loads: NodeLoad[], traffic: Sample[], budgets: Budget[], drift: Drift[],
- *   planChanges: {templateId: string, text: string, change: PlanChange}[]}} Overview
+ *   planChanges: {templateId: string, text: string, change: PlanChange}[], copies: CopyCoverage[]}} Overview
  * @typedef {{node: string, pid: number, userName: string, text: string, startedAt: string,
  *   elapsedMs: number, phase: string, awaitedBackends: string[], queuedBackends?: string[]?, completedStatementCount: number,
  *   statementCount: number, receivedRows: number}} RunningQuery

@@ -1,5 +1,5 @@
 // @ts-check
-/** @import {Backend, Budget, ClusterNode, Drift, NodeLoad, Overview, Sample} from "./api.js" */
+/** @import {Backend, Budget, ClusterNode, CopyCoverage, Drift, NodeLoad, Overview, Sample} from "./api.js" */
 import { fetchResource } from "./api.js";
 import { createLineChart } from "./charts.js";
 import {
@@ -36,12 +36,9 @@ export async function createOverviewPage() {
       "#Queued": (rows) => formatNumber(sumField(rows, "queuedRequests")),
       "#Statements": (rows) => formatNumber(sumField(rows, "statementCount")),
       "#Rows transferred": (rows) => formatNumber(sumField(rows, "transferredRows")),
-      "#Copy hits": (rows) => formatNumber(sumField(rows, "copyReadCount")),
-      "#Copy misses": (rows) => formatNumber(sumField(rows, "copyMissCount")),
-      "#Barriers": (rows) => formatNumber(sumField(rows, "barrierCount")),
-      "#Copies, kB": (rows) => formatNumber(Math.round(sumField(rows, "copyBytes") / 1024)),
       "#Load factor": ([backend]) => formatFactor(backend.loadFactor),
     })),
+    ...createCopySections(backends, overview.copies),
     createNodeSection(nodes, loads),
     createBudgetSection(overview.budgets),
     createSection("Drift", createTable(overview.drift, "No drift has been detected.", {
@@ -59,6 +56,46 @@ export async function createOverviewPage() {
       To: ({ change }) => createElement("code", change.newPlacement),
     })),
   ];
+}
+
+/**
+ * @param {Backend[][]} backends each as every planner sees it
+ * @param {CopyCoverage[]} copies
+ */
+function createCopySections(backends, copies) {
+  return [
+    createSection("Copies, over all planners", createTable(backends, "No backends.", {
+      Backend: ([backend]) => createSiteLabel(backend.name),
+      Publisher: (rows) => [...new Set(rows.map((backend) => backend.publisher ?? "none"))].join(" or "),
+      Standbys: ([backend]) => backend.standbys,
+      "#Longest lag": (rows) => formatDuration(Math.max(...rows.map((backend) => backend.copyLagMs))),
+      "#Hits": (rows) => formatNumber(sumField(rows, "copyReadCount")),
+      "#Misses": (rows) => formatNumber(sumField(rows, "copyMissCount")),
+      "#Barriers": (rows) => formatNumber(sumField(rows, "barrierCount")),
+      "#Size, kB": (rows) => formatNumber(Math.round(sumField(rows, "copyBytes") / 1024)),
+    })),
+    createSection("Largest copies on this planner", createTable(copies, "No table is copied.", {
+      Table: ({ copy }) => copy.tableName,
+      Holds: ({ copy }) => (copy.rangeColumn ? `ranges of ${copy.rangeColumn}` : "all rows"),
+      Tracking: ({ copy }) => copy.tracking,
+      "#Rows": ({ copy }) => formatNumber(copy.rowCount),
+      "#Coverage": formatCoverage,
+      "#Size, kB": ({ copy }) => formatNumber(Math.round(copy.bytes / 1024)),
+      "#On disk, kB": ({ copy }) => formatNumber(Math.round(copy.diskBytes / 1024)),
+    })),
+  ];
+}
+
+/**
+ * The row count of a large table is an estimate.
+ *
+ * @param {CopyCoverage} coverage
+ */
+function formatCoverage({ copy, tableRowCount }) {
+  if (copy.rangeColumn === null) {
+    return "100%";
+  }
+  return tableRowCount ? `${formatNumber(Math.min(100, (100 * copy.rowCount) / tableRowCount))}%` : formatNumber(null);
 }
 
 /**

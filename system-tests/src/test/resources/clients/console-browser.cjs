@@ -35,7 +35,9 @@ test("shows traffic, plans, templates and costs", async (context) => {
   }
 
   await page.goto(consoleUrl);
-  await verifyPage("overview", "Queries per second", "warehouse", "planner3", "Exploration budget", "Drift", "Latest plan changes");
+  await verifyPage("overview", "Queries per second", "warehouse", "planner3", "Exploration budget", "Drift", "Latest plan changes", "Largest copies");
+  const copyRow = page.locator("section", { hasText: "Copies, over all planners" }).locator("tr", { hasText: "sales" });
+  await copyRow.getByText(/^planner\d$/).first().waitFor();
   // WEB6: the count of experiments omits probes, but their time does not.
   await verifyPage("overview", /\d experiments were allowed/, "The time spent includes probes");
 

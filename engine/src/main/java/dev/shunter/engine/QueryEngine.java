@@ -119,7 +119,13 @@ public final class QueryEngine implements AutoCloseable {
         new TextRows(
             isJson
                 ? List.of(ExplainJson.formatPlan(description, modelVersion, replanCount, times))
-                : new ExplainText(description, modelVersion, replanCount, times).getLines()),
+                : new ExplainText(
+                        description,
+                        modelVersion,
+                        replanCount,
+                        times,
+                        services.runner().getBackends()::findPublisher)
+                    .getLines()),
         modelVersion,
         answer.result().observationId());
   }

@@ -125,6 +125,7 @@ final class ExecutionCopies {
                   request.tableSizes(),
                   () -> request.deadlineNanos() - System.nanoTime(),
                   localWorkLimitNanos,
+                  !request.user().isEmpty(),
                   request.readIndexes(),
                   request.times()));
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param resultByteLimit the estimated result size above which the attempt fails with 54000
  * @param isBackground whether the attempt fails with 53000 instead of waiting for a connection slot
  * @param retainedSnapshots by backend name, pinned for the query or from its earlier attempt
- * @param user the user whose share of each queue the attempt takes
+ * @param user the user whose share of each queue the attempt takes; empty if it answers no client
  * @param tableSizes returns the model's row count of a table, or NaN; null forbids reading copies
  * @param admission shared by all attempts of the query
  */
@@ -61,7 +61,7 @@ public record ExecutionRequest(
         new QueryTimes());
   }
 
-  /** Returns a request that may read copies. */
+  /** Returns the request of a client, which may read copies. */
   public ExecutionRequest withCopies(ToDoubleFunction<Table> newTableSizes) {
     return new ExecutionRequest(
         context,
@@ -71,7 +71,7 @@ public record ExecutionRequest(
         resultByteLimit,
         isBackground,
         retainedSnapshots,
-        user,
+        "client",
         newTableSizes,
         admission,
         readIndexes,

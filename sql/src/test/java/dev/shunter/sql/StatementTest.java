@@ -29,6 +29,14 @@ class StatementTest {
     assertThat(database.analyze(" -- ping\n;")).isEqualTo(new Statement.Empty());
   }
 
+  /** WEB603. */
+  @Test
+  void keepsTheCommentsBeforeAStatement() {
+    assertThat(StatementAnalyzer.splitStatements("/* a */ select ';'; /* b */;\n -- c\nselect 2"))
+        .extracting(StatementText::getText)
+        .containsExactly("/* a */ select ';';", "-- c\nselect 2");
+  }
+
   @Test
   void stopsLexingAtACancellation() {
     var meter =

@@ -3,6 +3,7 @@ package dev.shunter.catalog.backend;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.executor.Backend;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The backends that queries can read. */
 public interface BackendDirectory {
@@ -10,6 +11,11 @@ public interface BackendDirectory {
   String SYSTEM_BACKEND = "system";
 
   Backend getBackend(String name);
+
+  /** Returns the planner that answers this one's read indexes of {@code backend}, if any. */
+  default @Nullable String findPublisher(String backend) {
+    return null;
+  }
 
   /** Returns the loaded tables of all backends but {@link #SYSTEM_BACKEND}. */
   List<Table> listTables();

@@ -25,6 +25,7 @@ import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
 import dev.shunter.core.function.FunctionRegistry;
 import dev.shunter.executor.Backend;
+import dev.shunter.segments.sharing.SharedBackend;
 import dev.shunter.segments.table.TableCopy;
 import dev.shunter.sql.QueryTemplate;
 import java.time.Duration;
@@ -223,6 +224,14 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
 
   public List<BackendStatus> listStatuses() {
     return backends.values().stream().map(ManagedBackend::getStatus).toList();
+  }
+
+  @Override
+  public @Nullable String findPublisher(String backend) {
+    return backends.get(backend) instanceof ManagedBackend managed
+            && managed.sharing instanceof SharedBackend shared
+        ? shared.getStatus().publisher()
+        : null;
   }
 
   /** Returns the copies that this planner publishes. */

@@ -1,5 +1,6 @@
 package dev.shunter.engine.report;
 
+import dev.shunter.core.concurrent.QueryTimes;
 import dev.shunter.engine.report.PlanDescription.Alternative;
 import dev.shunter.engine.report.PlanDescription.Interval;
 import dev.shunter.engine.report.PlanDescription.Node;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The result of EXPLAIN: one text column with one line per row. */
@@ -15,7 +17,11 @@ public final class ExplainText {
 
   /** {@code times} is null unless the query has run. */
   public ExplainText(
-      PlanDescription plan, long modelVersion, int replanCount, @Nullable TimeBreakdown times) {
+      PlanDescription plan,
+      long modelVersion,
+      int replanCount,
+      @Nullable TimeBreakdown times,
+      Function<String, @Nullable String> publishers) {
     addNode(plan.root(), "");
     lines.add("Placement: " + plan.placement());
     lines.add("Plan " + plan.planId() + ": " + plan.reason());
@@ -25,6 +31,13 @@ public final class ExplainText {
     lines.add(time.toString());
     if (times != null) {
       lines.add("Elapsed: " + times.formatSum());
+      for (QueryTimes.Part part : times.parts()) {
+        if (part.activity() == QueryTimes.Activity.READ_INDEX
+            && part.backend() instanceof String backend
+            && publishers.apply(backend) instanceof String publisher) {
+          lines.add("Publisher of " + backend + ": " + publisher);
+        }
+      }
     }
     if (replanCount > 0) {
       lines.add("Plans abandoned during execution: " + replanCount);

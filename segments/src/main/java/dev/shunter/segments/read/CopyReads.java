@@ -181,7 +181,9 @@ public final class CopyReads {
   }
 
   private void reportMiss(FragmentRead missedRead, long statementNanos) {
-    backend.recordMiss();
+    if (readOptions.isCounted()) {
+      backend.recordMiss();
+    }
     missedRead.recordMisses(replica.getDemand(), statementNanos, readOptions.tableSizes());
   }
 
@@ -401,7 +403,9 @@ public final class CopyReads {
                   savedNanos,
                   read.getExpectedStatementNanos()));
         });
-    backend.recordHit();
+    if (readOptions.isCounted()) {
+      backend.recordHit();
+    }
     return true;
   }
 

@@ -15,6 +15,7 @@ import dev.shunter.engine.report.PlanRow;
 import dev.shunter.engine.report.QueryRecord;
 import dev.shunter.peers.ClusterCall;
 import dev.shunter.peers.Json;
+import dev.shunter.pgcatalog.node.CopyRow;
 import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.pgcatalog.node.NodeViews;
 import dev.shunter.pgcatalog.node.NodeViews.BackendRow;
@@ -28,6 +29,7 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,13 +52,17 @@ final class ConsoleApi {
       List<TrafficHistory.Sample> traffic,
       List<BackendRow> backends) {}
 
+  /** {@code tableRowCount} is null until the table is probed. */
+  private record CopyCoverage(CopyRow copy, @Nullable Long tableRowCount) {}
+
   private record Overview(
       long modelVersion,
       List<NodeLoad> loads,
       List<TrafficHistory.Sample> traffic,
       List<BudgetRow> budgets,
       List<DriftHistory.Entry> drift,
-      List<LearningHistory.TemplateChange> planChanges) {}
+      List<LearningHistory.TemplateChange> planChanges,
+      List<CopyCoverage> copies) {}
 
   private record QueryLists(
       int limit,
@@ -190,7 +196,21 @@ final class ConsoleApi {
         TrafficHistory.mergeSamples(nodeLoads.stream().map(NodeLoad::traffic).toList()),
         NodeViews.listBudgets(services),
         metrics.getDrift().listEntries(),
-        metrics.getLearning().listLatestChanges(LIST_LENGTH));
+        metrics.getLearning().listLatestChanges(LIST_LENGTH),
+        listLargestCopies());
+  }
+
+  private List<CopyCoverage> listLargestCopies() {
+    Map<String, Long> rowCounts = new HashMap<>();
+    services
+        .engine()
+        .listTableStatistics()
+        .forEach(table -> rowCounts.put(table.tableName(), table.rowCount()));
+    return CopyRow.listRows(services).stream()
+        .sorted(Comparator.comparingLong(CopyRow::bytes).reversed())
+        .limit(LIST_LENGTH)
+        .map(copy -> new CopyCoverage(copy, rowCounts.get(copy.tableName())))
+        .toList();
   }
 
   /** A template among the first of one planner also gets its runs on the other planners. */

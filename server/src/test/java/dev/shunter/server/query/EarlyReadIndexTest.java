@@ -131,6 +131,16 @@ class EarlyReadIndexTest {
         .contains("read_index:store");
   }
 
+  @Test
+  void explainAnalyzeNamesThePublisherOfAReadIndex() {
+    store.barrierListener = _ -> sleepUninterruptibly(Duration.ofMillis(20));
+
+    waitUntil(
+        () ->
+            assertThat(runSql(owner, "EXPLAIN ANALYZE " + QUERY))
+                .anyMatch(line -> line.startsWith("Publisher of store: ")));
+  }
+
   private void runBeforeReadIndex(String command) {
     store.readIndexActions.add(() -> assertThat(catchState(owner, command)).isNull());
   }

@@ -70,11 +70,33 @@ class ReadIndexesTest {
     assertThat(readTable(createReads(1), FragmentRead.NO_STATEMENT)).isNull();
   }
 
+  /** WEB608. The warm-up and experiments have no user. */
+  @Test
+  void countsOnlyTheHitsOfClients() {
+    CopiedBackend.loadCopy(backend, table);
+
+    for (boolean isCounted : List.of(false, true)) {
+      var reads =
+          new QueryReads(
+              new ReadOptions(
+                  _ -> 10, () -> MINUTE_NANOS, 0, isCounted, readIndexes, new QueryTimes()));
+      reads.addBackend("store", backend.getCopies(), replica, List.of(), false);
+      assertThat(readTable(reads, MINUTE_NANOS).isHit()).isTrue();
+    }
+
+    assertThat(backend.getCopies().getStatistics().hitCount()).isOne();
+  }
+
   private QueryReads createReads(long localWorkLimitNanos) {
     var reads =
         new QueryReads(
             new ReadOptions(
-                _ -> 10, () -> MINUTE_NANOS, localWorkLimitNanos, readIndexes, new QueryTimes()));
+                _ -> 10,
+                () -> MINUTE_NANOS,
+                localWorkLimitNanos,
+                true,
+                readIndexes,
+                new QueryTimes()));
     reads.addBackend("store", backend.getCopies(), replica, List.of(), false);
     return reads;
   }

@@ -63,16 +63,24 @@ public final class StatementAnalyzer {
     return semicolonIndex < 0 || semicolonIndex == source.stripTrailing().length() - 1;
   }
 
-  /** Splits a text at its semicolons. Returns at least one statement, which may be empty. */
+  /**
+   * Splits a text at its semicolons, and keeps the comments before each statement. Returns at least
+   * one statement, which may be empty.
+   */
   public static List<StatementText> splitStatements(String source) {
     List<StatementText> statements = new ArrayList<>();
-    int start = -1;
+    int start = source.startsWith("\uFEFF") ? 1 : 0;
+    boolean hasTokens = false;
     for (Token token : reportErrors(source, () -> Lexer.tokenize(source, 0, source.length()))) {
       if (!token.matches(";") && token.kind() != Token.Kind.END) {
-        start = start < 0 ? token.start() : start;
-      } else if (start >= 0) {
-        statements.add(new StatementText(source, start, token.end()));
-        start = -1;
+        hasTokens = true;
+      } else {
+        if (hasTokens) {
+          int length = source.substring(start, token.end()).stripLeading().length();
+          statements.add(new StatementText(source, token.end() - length, token.end()));
+        }
+        start = token.end();
+        hasTokens = false;
       }
     }
     return statements.isEmpty() ? List.of(new StatementText(source)) : statements;

@@ -8,7 +8,6 @@ import dev.shunter.planner.Decision;
 import dev.shunter.planner.RunResult;
 import dev.shunter.planner.experiment.Experiment;
 import dev.shunter.planner.fallback.PlanSequence;
-import dev.shunter.planner.fallback.StatementTimeouts;
 import dev.shunter.planner.search.PhysicalPlan;
 import dev.shunter.sql.algebra.PlanProperties;
 import java.util.ArrayList;
@@ -23,9 +22,6 @@ import java.util.function.Predicate;
 
 /** Runs one query and its experiment on the simulated clock, and asserts their invariants. */
 final class SimulatedQuery {
-  /** Whether an overdue run continues, and a fallback runs beside it under a permit. */
-  private static final boolean USES_RESCUES = Boolean.getBoolean("rescues");
-
   private static final double MESSAGE_NANOS = 0.5e6;
   private static final double TICK_NANOS = 5e6;
   private static final double ABORT_NANOS = 20e6;
@@ -46,7 +42,6 @@ final class SimulatedQuery {
   private final PlanSequence sequence;
   private final List<WorkSample> workSamples = new ArrayList<>();
   private SimulatedAttempt attempt;
-  private SimulatedAttempt rescue;
 
   SimulatedQuery(Simulation simulation, String text, Decision decision, Simulation.Node node) {
     this.simulation = simulation;
@@ -62,7 +57,7 @@ final class SimulatedQuery {
             !isPlanFixed,
             0,
             simulation.timerDelayNanos,
-            USES_RESCUES ? new StatementTimeouts() : node.timeouts(),
+            node.timeouts(),
             simulation.loop::getNanoTime);
     startStep(sequence.getStep());
     if (!isPlanFixed) {
@@ -91,63 +86,10 @@ final class SimulatedQuery {
             endListener);
   }
 
-  private void startRescue() {
-    if (isAnswered) {
-      return;
-    }
-    if (simulation.grantPermit(Long.MAX_VALUE) == 0) {
-      simulation.loop.scheduleTask(10 * TICK_NANOS, this::startRescue);
-      return;
-    }
-    long lateNanos = simulation.loop.getNanoTime() - startNanos;
-    var late = new RunResult(RunResult.Status.CUT_OFF, decision.plan(), lateNanos, lateNanos, 0);
-    PhysicalPlan plan = sequence.startNextStep(late).plan();
-    hasUsedFallback = true;
-    rescue =
-        new SimulatedAttempt(
-            simulation,
-            plan,
-            decision.subject().estimation(),
-            site -> simulation.getQueue(node, site),
-            "",
-            this::endRace);
-  }
-
-  /** The first complete run answers, and ends the other. */
-  private void endRace(RunResult result) {
-    if (isAnswered) {
-      return;
-    }
-    isAnswered = true;
-    latencyNanos = simulation.loop.getNanoTime() - startNanos;
-    var late =
-        new RunResult(
-            RunResult.Status.CUT_OFF,
-            decision.plan(),
-            latencyNanos,
-            latencyNanos,
-            result.logLoad());
-    simulation.addObservation(
-        result.lastPlan().equals(decision.plan())
-            ? List.of(result.createSample(decision, decision.plan(), null))
-            : List.of(
-                late.createSample(decision, decision.plan(), null),
-                result.createSample(decision, result.lastPlan(), late)),
-        List.of());
-    attempt.cancelAttempt();
-    if (rescue != null) {
-      rescue.cancelAttempt();
-    }
-  }
-
   private void checkTimeout() {
     if (!isAnswered) {
       sequence.setTimerDelay(simulation.timerDelayNanos);
       sequence.checkTimeout(attempt.getProgress());
-      if (sequence.hasNextStep() && USES_RESCUES) {
-        startRescue();
-        return;
-      }
       if (sequence.hasNextStep()) {
         simulation.loop.scheduleTask(ABORT_NANOS, attempt::cancelAttempt);
       }
@@ -159,10 +101,6 @@ final class SimulatedQuery {
   }
 
   private void endStep(RunResult result) {
-    if (rescue != null) {
-      endRace(result);
-      return;
-    }
     workSamples.addAll(attempt.workSamples);
     Streams.forEachPair(
         result.lastPlan().getStatements().stream(),

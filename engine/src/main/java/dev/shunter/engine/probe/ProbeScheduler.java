@@ -1,5 +1,7 @@
 package dev.shunter.engine.probe;
 
+import org.slf4j.event.Level;
+import dev.shunter.core.error.SqlState;
 import static dev.shunter.engine.probe.ProbeSchedule.findStatistics;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -172,7 +174,8 @@ public final class ProbeScheduler implements AutoCloseable {
         LOGGER.debug("the probe of {} took {} ms", target, executor.getBusyTime().toMillis());
       }
     } catch (SqlException failure) {
-      LOGGER.info("could not probe {}: SQLSTATE {}", target, failure.getState().getCode());
+      // A busy backend refuses every planner's probes, for as long as it is busy.
+      LOGGER.atLevel(failure.getState() == SqlState.INSUFFICIENT_RESOURCES ? Level.DEBUG : Level.INFO).log("could not probe {}: SQLSTATE {}", target, failure.getState().getCode());
     } catch (RuntimeException failure) {
       if (!isClosed) {
         LOGGER.warn("the probe of {} failed unexpectedly", target, failure);

@@ -1,7 +1,5 @@
 package dev.shunter.engine.probe;
 
-import org.slf4j.event.Level;
-import dev.shunter.core.error.SqlState;
 import static dev.shunter.engine.probe.ProbeSchedule.findStatistics;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -12,6 +10,7 @@ import dev.shunter.cluster.Permit;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.concurrent.PeriodicTask;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.core.error.SqlState;
 import dev.shunter.engine.execution.PlanRunner;
 import dev.shunter.executor.Backend;
 import dev.shunter.model.Formats;
@@ -38,6 +37,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Runs the due probes, one per backend at a time, each under an exploration permit. */
 public final class ProbeScheduler implements AutoCloseable {
@@ -175,7 +175,9 @@ public final class ProbeScheduler implements AutoCloseable {
       }
     } catch (SqlException failure) {
       // A busy backend refuses every planner's probes, for as long as it is busy.
-      LOGGER.atLevel(failure.getState() == SqlState.INSUFFICIENT_RESOURCES ? Level.DEBUG : Level.INFO).log("could not probe {}: SQLSTATE {}", target, failure.getState().getCode());
+      LOGGER
+          .atLevel(failure.getState() == SqlState.INSUFFICIENT_RESOURCES ? Level.DEBUG : Level.INFO)
+          .log("could not probe {}: SQLSTATE {}", target, failure.getState().getCode());
     } catch (RuntimeException failure) {
       if (!isClosed) {
         LOGGER.warn("the probe of {} failed unexpectedly", target, failure);
